@@ -1,0 +1,90 @@
+// Package disk defines the storage that one replica uses: a log and an ordered key-value state.
+// Package storage implements it on Pebble, and package memorydisk for tests and the simulation.
+package disk
+
+// Reader reads a replica's state. It is safe for concurrent use.
+type Reader interface {
+	// Get returns a value that the caller owns.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan visits the keys in [lower, upper) until visit returns false. A nil bound is open.
+	// The slices are valid only during the call to visit.
+	Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error
+}
+
+// State is a replica's key-value state. It is derived from the log, so commits are not synced: a
+// crash may lose the latest batches, but never part of a batch or a batch before one that survives.
+type State interface {
+	Reader
+	NewBatch() Batch
+	NewSnapshot() Snapshot
+}
+
+// Batch collects writes that become visible atomically. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	// Commit applies the writes and releases the batch.
+	Commit() error
+}
+
+// Snapshot is a read-only view of a State at one point in time.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// Entry is one entry of a replica's Raft log.
+type Entry struct {
+	Index, Term uint64
+	Type        uint8
+	Data        []byte
+}
+
+// HardState is the Raft state that must survive a restart.
+type HardState struct {
+	Term, Vote, Commit uint64
+}
+
+// LogWrite is one atomic change to a Log.
+type LogWrite struct {
+	// Entries are consecutive. They replace every stored entry at or after the first one's index.
+	Entries []Entry
+	// HardState replaces the stored one unless it is zero.
+	HardState HardState
+	// Metadata replaces the stored metadata unless it is nil. Its format belongs to the replica.
+	Metadata []byte
+}
+
+// LogState describes a Log as it was found at start.
+type LogState struct {
+	HardState HardState
+	Metadata  []byte
+	// The log holds the entries in (BaseIndex, LastIndex]. BaseTerm is the term of the entry at
+	// BaseIndex, which is zero unless older entries were archived or came as a checkpoint.
+	BaseIndex, BaseTerm, LastIndex uint64
+}
+
+// Log is a replica's durable Raft log.
+type Log interface {
+	Load() (LogState, error)
+	// Entries returns durable entries from [low, high): at least one, then as many as fit maxBytes.
+	Entries(low, high uint64, maxBytes int) ([]Entry, error)
+	// Append queues write for the node's next group commit and returns at once. It calls done from
+	// any goroutine, in the order of the calls, once write is synced and the anchor records it.
+	// The caller must not modify write before then.
+	Append(write LogWrite, done func(error))
+}
+
+// Trust says what a node's anchor proves about its data at start.
+type Trust uint8
+
+const (
+	// TrustNone means that the data is empty, corrupt or behind the anchor.
+	TrustNone Trust = iota
+	// TrustUnproven means that the data may have been rolled back together with the anchor: the
+	// machine has rebooted, or the anchor is missing.
+	TrustUnproven
+	// TrustProven means that the data matches an anchor of this boot, or that the operator
+	// vouched for it.
+	TrustProven
+)
