@@ -1,0 +1,254 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// ManifestVersion is the version of the manifest format.
+	ManifestVersion = 1
+	// DefaultShardCount keeps the busiest shard's part of skewed traffic small.
+	DefaultShardCount = 64
+	// MaxShardCount bounds Manifest.ShardCount.
+	MaxShardCount = 4096
+	// MaxPlatformKeys bounds the length of Manifest.PlatformKeys.
+	MaxPlatformKeys = 64
+
+	maxNameLength   = 128
+	maxManifestSize = 64 << 10
+)
+
+// Manifest is the public description of a cluster that all operators agree on at creation.
+// It holds no addresses, so nodes can move without changing the cluster's ID.
+type Manifest struct {
+	Version    int
+	ShardCount int
+	// Operators holds the keys of operator i at index i-1.
+	Operators [OperatorCount]OperatorKeys
+	// PlatformKeys are the Ed25519 keys that may create businesses.
+	PlatformKeys [][32]byte
+	Base         BaseSettings
+}
+
+// OperatorKeys is the public part of an operator's key file.
+type OperatorKeys struct {
+	Name string
+	// IdentityKey is the Ed25519 key that authenticates the operator's nodes and statements.
+	IdentityKey [32]byte
+	// EncryptionKey is the X25519 key to which dealers encrypt the operator's key shares.
+	EncryptionKey [32]byte
+}
+
+// BaseSettings selects the EVM chain and the token contract that wallets on "base" pay with.
+type BaseSettings struct {
+	ChainID uint64
+	Token   [20]byte
+	// TokenName and TokenVersion are the fields of the token's EIP-712 domain.
+	TokenName, TokenVersion string
+}
+
+// NewDefaultBaseSettings returns the settings of USDC on Base mainnet.
+func NewDefaultBaseSettings() BaseSettings {
+	return BaseSettings{
+		ChainID: 8453,
+		Token: [20]byte{
+			0x83, 0x35, 0x89, 0xfc, 0xd6, 0xed, 0xb6, 0xe0, 0x8f, 0x4c,
+			0x7c, 0x32, 0xd4, 0xf7, 0x1b, 0x54, 0xbd, 0xa0, 0x29, 0x13,
+		},
+		TokenName:    "USD Coin",
+		TokenVersion: "2",
+	}
+}
+
+// ID returns the SHA-256 hash of Encode's result. It encodes the manifest, so callers cache it.
+func (m *Manifest) ID() ID { return sha256.Sum256(m.Encode()) }
+
+// String returns the ID in hexadecimal.
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// LocateShard returns the shard that holds all state of a business.
+func (m *Manifest) LocateShard(businessID string) Shard {
+	var buffer [128]byte // Holds the longest valid ID, so the conversion does not allocate.
+	digest := sha256.Sum256(append(buffer[:0], businessID...))
+	return Shard(binary.BigEndian.Uint64(digest[:]) % uint64(m.ShardCount))
+}
+
+// FindOperator returns the operator that has the given identity key.
+func (m *Manifest) FindOperator(identityKey [32]byte) (Operator, bool) {
+	for i := range m.Operators {
+		if m.Operators[i].IdentityKey == identityKey {
+			return Operator(i + 1), true
+		}
+	}
+	return 0, false
+}
+
+// Validate returns an error that names the first invalid field.
+func (m *Manifest) Validate() error {
+	if m.Version != ManifestVersion {
+		return fmt.Errorf("version = %d: expected %d", m.Version, ManifestVersion)
+	}
+	if m.ShardCount < 1 || m.ShardCount > MaxShardCount {
+		return fmt.Errorf("shard_count = %d: expected 1 to %d", m.ShardCount, MaxShardCount)
+	}
+	for i, keys := range m.Operators {
+		if err := keys.Validate(); err != nil {
+			return fmt.Errorf("operator %d: %w", i+1, err)
+		}
+		for j, other := range m.Operators[:i] {
+			if keys.IdentityKey == other.IdentityKey || keys.EncryptionKey == other.EncryptionKey {
+				return fmt.Errorf("operators %d and %d have the same identity_key or encryption_key", j+1, i+1)
+			}
+		}
+	}
+	if len(m.PlatformKeys) < 1 || len(m.PlatformKeys) > MaxPlatformKeys {
+		return fmt.Errorf("platform_keys has %d keys: expected 1 to %d", len(m.PlatformKeys), MaxPlatformKeys)
+	}
+	for i, key := range m.PlatformKeys {
+		if slices.Contains(m.PlatformKeys[:i], key) {
+			return fmt.Errorf("platform_keys contains %x twice", key)
+		}
+	}
+	return m.Base.validate()
+}
+
+// Validate returns an error that names the first invalid field.
+func (k OperatorKeys) Validate() error {
+	return validateName("name", k.Name)
+}
+
+func (s BaseSettings) validate() error {
+	if s.ChainID < 1 || s.ChainID >= 1<<53 {
+		return fmt.Errorf("base.chain_id = %d: expected 1 to 2^53-1", s.ChainID)
+	}
+	if s.Token == [20]byte{} {
+		return fmt.Errorf("base.token = 0x%x: expected a contract address", s.Token)
+	}
+	if err := validateName("base.token_name", s.TokenName); err != nil {
+		return err
+	}
+	return validateName("base.token_version", s.TokenVersion)
+}
+
+func validateName(field, name string) error {
+	if name == "" || len(name) > maxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%s = %q: expected 1 to %d bytes of UTF-8 without control characters", field, name, maxNameLength)
+	}
+	return nil
+}
+
+// The field order of these types is part of the canonical encoding, and so of every cluster ID.
+type (
+	manifestJSON struct {
+		Version      int            `json:"version"`
+		ShardCount   int            `json:"shard_count"`
+		Operators    []operatorJSON `json:"operators"`
+		PlatformKeys []string       `json:"platform_keys"`
+		Base         baseJSON       `json:"base"`
+	}
+	operatorJSON struct {
+		Operator      Operator `json:"operator"`
+		Name          string   `json:"name"`
+		IdentityKey   string   `json:"identity_key"`
+		EncryptionKey string   `json:"encryption_key"`
+	}
+	baseJSON struct {
+		ChainID      uint64 `json:"chain_id"`
+		Token        string `json:"token"`
+		TokenName    string `json:"token_name"`
+		TokenVersion string `json:"token_version"`
+	}
+)
+
+// Encode returns the canonical encoding: JSON with a fixed field order, lowercase hexadecimal,
+// minimal escapes and no whitespace. It panics if a name is not UTF-8, which Validate rejects.
+func (m *Manifest) Encode() []byte {
+	document := manifestJSON{
+		Version:    m.Version,
+		ShardCount: m.ShardCount,
+		Base:       baseJSON{m.Base.ChainID, fmt.Sprintf("0x%x", m.Base.Token), m.Base.TokenName, m.Base.TokenVersion},
+	}
+	for i, keys := range m.Operators {
+		document.Operators = append(document.Operators, operatorJSON{
+			Operator(i + 1), keys.Name, hex.EncodeToString(keys.IdentityKey[:]), hex.EncodeToString(keys.EncryptionKey[:]),
+		})
+	}
+	for _, key := range m.PlatformKeys {
+		document.PlatformKeys = append(document.PlatformKeys, hex.EncodeToString(key[:]))
+	}
+	data, err := json.Marshal(document)
+	if err != nil {
+		panic(fmt.Sprintf("encode manifest: %v", err))
+	}
+	return data
+}
+
+// ParseManifest decodes and validates a manifest. Whitespace, field order and the letter case of
+// hexadecimal digits do not affect the result; unknown and duplicate fields are errors.
+func ParseManifest(data []byte) (*Manifest, error) {
+	if len(data) > maxManifestSize {
+		return nil, fmt.Errorf("manifest has %d bytes: expected at most %d", len(data), maxManifestSize)
+	}
+	var document manifestJSON
+	if err := json.Unmarshal(data, &document, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("invalid manifest: %w", err)
+	}
+	manifest, err := document.decode()
+	if err == nil {
+		err = manifest.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid manifest: %w", err)
+	}
+	return manifest, nil
+}
+
+func (d *manifestJSON) decode() (*Manifest, error) {
+	m := &Manifest{
+		Version:      d.Version,
+		ShardCount:   d.ShardCount,
+		PlatformKeys: make([][32]byte, len(d.PlatformKeys)),
+		Base:         BaseSettings{ChainID: d.Base.ChainID, TokenName: d.Base.TokenName, TokenVersion: d.Base.TokenVersion},
+	}
+	if len(d.Operators) != OperatorCount {
+		return nil, fmt.Errorf("operators has %d entries: expected %d", len(d.Operators), OperatorCount)
+	}
+	for i, entry := range d.Operators {
+		if int(entry.Operator) != i+1 {
+			return nil, fmt.Errorf("operators[%d].operator = %d: expected %d", i, entry.Operator, i+1)
+		}
+		keys := &m.Operators[i]
+		keys.Name = entry.Name
+		if err := DecodeHex(keys.IdentityKey[:], fmt.Sprintf("operators[%d].identity_key", i), entry.IdentityKey); err != nil {
+			return nil, err
+		}
+		if err := DecodeHex(keys.EncryptionKey[:], fmt.Sprintf("operators[%d].encryption_key", i), entry.EncryptionKey); err != nil {
+			return nil, err
+		}
+	}
+	for i, key := range d.PlatformKeys {
+		if err := DecodeHex(m.PlatformKeys[i][:], fmt.Sprintf("platform_keys[%d]", i), key); err != nil {
+			return nil, err
+		}
+	}
+	return m, DecodeHex(m.Base.Token[:], "base.token", strings.TrimPrefix(d.Base.Token, "0x"))
+}
+
+// DecodeHex fills destination from the hexadecimal value of a public field. The error quotes value.
+func DecodeHex(destination []byte, field, value string) error {
+	decoded, err := hex.DecodeString(value)
+	if err != nil || len(decoded) != len(destination) {
+		return fmt.Errorf("%s = %q: expected %d hexadecimal digits", field, value, 2*len(destination))
+	}
+	copy(destination, decoded)
+	return nil
+}
