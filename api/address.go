@@ -1,0 +1,115 @@
+package api
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/mr-tron/base58"
+	"golang.org/x/crypto/sha3"
+)
+
+// Chain identifies a blockchain. The numeric values are part of the stored formats.
+type Chain uint8
+
+// The supported chains.
+const (
+	ChainSolana Chain = 1
+	ChainBase   Chain = 2
+)
+
+func (c Chain) String() string {
+	switch c {
+	case ChainSolana:
+		return "solana"
+	case ChainBase:
+		return "base"
+	}
+	return fmt.Sprintf("chain(%d)", uint8(c))
+}
+
+// AddressSize returns the number of bytes in an address of the chain, or 0 for an unknown chain.
+func (c Chain) AddressSize() int {
+	switch c {
+	case ChainSolana:
+		return 32
+	case ChainBase:
+		return 20
+	}
+	return 0
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Chain) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Chain) UnmarshalText(text []byte) error {
+	for _, known := range []Chain{ChainSolana, ChainBase} {
+		if string(text) == known.String() {
+			*c = known
+			return nil
+		}
+	}
+	return fmt.Errorf("chain %.80q must be \"solana\" or \"base\"", text)
+}
+
+// Address is an account on a chain. A Base address occupies the first 20 bytes; the rest are zero.
+type Address struct {
+	Chain Chain
+	Bytes [32]byte
+}
+
+// ParseAddress parses a base58 Solana address or a 0x-prefixed Base address. The base58 alphabet has
+// no zero, so the text determines the chain. Mixed-case hex must carry a correct EIP-55 checksum.
+func ParseAddress(text string) (Address, error) {
+	if strings.HasPrefix(text, "0x") || strings.HasPrefix(text, "0X") {
+		return parseBaseAddress(text)
+	}
+	const maxBase58Length = 44
+	if len(text) <= maxBase58Length {
+		if decoded, err := base58.Decode(text); err == nil && len(decoded) == ChainSolana.AddressSize() {
+			return Address{Chain: ChainSolana, Bytes: [32]byte(decoded)}, nil
+		}
+	}
+	return Address{}, fmt.Errorf("address %.80q must be 32 bytes in base58, or 0x and 40 hex digits", text)
+}
+
+func parseBaseAddress(text string) (Address, error) {
+	digits := text[2:]
+	decoded, err := hex.DecodeString(digits)
+	if err != nil || len(decoded) != ChainBase.AddressSize() {
+		return Address{}, fmt.Errorf("address %.80q must be 0x and 40 hex digits", text)
+	}
+	address := Address{Chain: ChainBase}
+	copy(address.Bytes[:], decoded)
+	isMixedCase := digits != strings.ToLower(digits) && digits != strings.ToUpper(digits)
+	if isMixedCase && digits != address.String()[2:] {
+		return Address{}, fmt.Errorf("address %q has a wrong EIP-55 checksum", text)
+	}
+	return address, nil
+}
+
+// String returns base58 for Solana and EIP-55 hex for Base.
+func (a Address) String() string {
+	if a.Chain != ChainBase {
+		return base58.Encode(a.Bytes[:])
+	}
+	digits := hex.AppendEncode(nil, a.Bytes[:ChainBase.AddressSize()])
+	hash := sha3.NewLegacyKeccak256()
+	hash.Write(digits)
+	for i, checksumDigit := range hex.AppendEncode(nil, hash.Sum(nil))[:len(digits)] {
+		if digits[i] >= 'a' && checksumDigit >= '8' {
+			digits[i] -= 'a' - 'A'
+		}
+	}
+	return "0x" + string(digits)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseAddress(string(text))
+	return err
+}

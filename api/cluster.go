@@ -1,0 +1,20 @@
+package api
+
+// Cluster is the body of GET /v1/cluster.
+type Cluster struct {
+	ClusterID Hash   `json:"cluster_id"`
+	Operator  int    `json:"operator"`
+	Threshold int    `json:"threshold"`
+	Nodes     []Node `json:"nodes"`
+	// Manifest is the canonical encoding of the manifest, whose SHA-256 hash is ClusterID.
+	Manifest []byte `json:"manifest"`
+	// Leaders holds, for each shard, the index in Nodes of its last known leader, or -1.
+	Leaders []int `json:"leaders"`
+}
+
+// Node is one node of the cluster.
+type Node struct {
+	Operator int    `json:"operator"`
+	Number   int    `json:"number"`
+	URL      string `json:"url"`
+}

@@ -1,0 +1,30 @@
+package api
+
+import "time"
+
+// Page is one part of a list. The list continues while NextCursor is set, even if a filter left
+// Items short or empty.
+type Page[T any] struct {
+	Items      []T    `json:"items"`
+	NextCursor string `json:"next_cursor,omitzero"`
+}
+
+// PaymentFilter selects payments. A zero field selects all.
+type PaymentFilter struct {
+	Wallet string
+	Status Status
+	Payee  Address
+	// Since is inclusive and Until is exclusive. They apply to the time at which a payment became
+	// final, or to the creation time of an open one.
+	Since, Until time.Time
+}
+
+// Event is one item of a business's history: a payment that became final, pending_approval or
+// approved, or an admin change that took effect. Exactly one of Payment and Change is set.
+type Event struct {
+	// Sequence counts the business's events from 1, without gaps.
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Payment  *Payment  `json:"payment,omitzero"`
+	Change   *Change   `json:"change,omitzero"`
+}

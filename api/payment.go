@@ -1,0 +1,122 @@
+package api
+
+import "time"
+
+// AssetUSDC is the only supported asset.
+const AssetUSDC = "USDC"
+
+// Intent is what an agent says that a transaction does.
+type Intent struct {
+	Asset       string  `json:"asset"`
+	Payee       Address `json:"payee"`
+	Amount      Amount  `json:"amount"`
+	Description string  `json:"description,omitzero"`
+}
+
+// PaymentRequest is the body of PUT .../payments/{request_id} and of POST .../check.
+type PaymentRequest struct {
+	Intent Intent `json:"intent"`
+	// Transaction is the bytes to sign. A check may omit it.
+	Transaction []byte `json:"transaction,omitzero"`
+}
+
+// Status is the state of a payment.
+type Status string
+
+// The states of a payment.
+const (
+	StatusPendingApproval Status = "pending_approval"
+	StatusApproved        Status = "approved"
+	StatusSigning         Status = "signing"
+	StatusSigned          Status = "signed"
+	StatusRefused         Status = "refused"
+	StatusFailed          Status = "failed"
+)
+
+// IsFinal reports whether a payment in this state never changes again.
+func (s Status) IsFinal() bool { return s == StatusSigned || s == StatusRefused || s == StatusFailed }
+
+// Payment is a payment in any state.
+type Payment struct {
+	RequestID     string        `json:"request_id"`
+	Wallet        string        `json:"wallet"`
+	Status        Status        `json:"status"`
+	Intent        Intent        `json:"intent"`
+	Transaction   []byte        `json:"transaction,omitzero"`
+	Agent         Key           `json:"agent"`
+	Reason        *Reason       `json:"reason,omitzero"`
+	PolicyVersion PolicyVersion `json:"policy_version"`
+
+	// These are set once the payment is sealed. Day is the UTC date that it was charged to.
+	Signature      []byte `json:"signature,omitzero"`
+	Day            string `json:"day,omitzero"`
+	Signers        []int  `json:"signers,omitempty"`
+	ApprovalDigest Hash   `json:"approval_digest,omitzero"`
+
+	ApprovalsRequired int   `json:"approvals_required,omitzero"`
+	ApprovedBy        []Key `json:"approved_by,omitempty"`
+
+	CreatedAt time.Time `json:"created_at"`
+	// ExpiresAt is set while the payment is open, and DecidedAt once it is sealed or refused.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	DecidedAt time.Time `json:"decided_at,omitzero"`
+}
+
+// ReasonCode names the rule that refused a payment.
+type ReasonCode string
+
+// The reasons for a refused or failed payment.
+const (
+	ReasonPayeeNotAllowed         ReasonCode = "payee_not_allowed"
+	ReasonPerPaymentLimitExceeded ReasonCode = "per_payment_limit_exceeded"
+	ReasonDailyCapExceeded        ReasonCode = "daily_cap_exceeded"
+	ReasonBusinessCapExceeded     ReasonCode = "business_cap_exceeded"
+	ReasonPayeeCapExceeded        ReasonCode = "payee_cap_exceeded"
+	ReasonMonthlyCapExceeded      ReasonCode = "monthly_cap_exceeded"
+	ReasonRollingCapExceeded      ReasonCode = "rolling_cap_exceeded"
+	ReasonRateLimitExceeded       ReasonCode = "rate_limit_exceeded"
+	ReasonTransactionMismatch     ReasonCode = "transaction_mismatch"
+	ReasonTransactionInvalid      ReasonCode = "transaction_invalid"
+	ReasonFeeLimitExceeded        ReasonCode = "fee_limit_exceeded"
+	ReasonDuplicateTransaction    ReasonCode = "duplicate_transaction"
+	ReasonWalletFrozen            ReasonCode = "wallet_frozen"
+	ReasonBusinessFrozen          ReasonCode = "business_frozen"
+	ReasonAgentRevoked            ReasonCode = "agent_revoked"
+	ReasonApprovalRejected        ReasonCode = "approval_rejected"
+	ReasonCanceled                ReasonCode = "canceled"
+	ReasonExpired                 ReasonCode = "expired"
+	ReasonSignerDisagreement      ReasonCode = "signer_disagreement"
+	// ReasonBadShare accompanies StatusFailed.
+	ReasonBadShare ReasonCode = "bad_share"
+)
+
+// Reason explains a refused or failed payment. Limit and Remaining accompany a limit in dollars.
+type Reason struct {
+	Code      ReasonCode `json:"code"`
+	Message   string     `json:"message"`
+	Limit     *Amount    `json:"limit,omitzero"`
+	Remaining *Amount    `json:"remaining,omitzero"`
+}
+
+// Decision is an approver's answer.
+type Decision string
+
+// The answers of an approver.
+const (
+	DecisionApprove Decision = "approve"
+	DecisionReject  Decision = "reject"
+)
+
+// DecisionRequest is the body of POST .../approvals. It repeats the intent that the approver saw.
+type DecisionRequest struct {
+	Decision Decision `json:"decision"`
+	Intent   Intent   `json:"intent"`
+}
+
+// CheckResult is what the policy would say to a payment now. Nothing is reserved.
+type CheckResult struct {
+	Allowed           bool          `json:"allowed"`
+	ApprovalsRequired int           `json:"approvals_required"`
+	Reason            *Reason       `json:"reason,omitzero"`
+	PolicyVersion     PolicyVersion `json:"policy_version"`
+}

@@ -1,0 +1,82 @@
+package api
+
+import "time"
+
+// BusinessPolicy governs a business and all its wallets. A nil cap means no cap.
+type BusinessPolicy struct {
+	Version uint64 `json:"version"`
+	Admins  []Key  `json:"admins"`
+	// AdminQuorum is the number of admins that must send a change. Zero stands for the default, 1.
+	AdminQuorum int     `json:"admin_quorum,omitzero"`
+	Approvers   []Key   `json:"approvers,omitempty"`
+	DailyCap    *Amount `json:"daily_cap,omitzero"`
+	// PayeeLists are named lists that wallet policies can refer to.
+	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
+	Frozen     bool                 `json:"frozen"`
+}
+
+// WalletPolicy governs one wallet. A nil cap means no cap, and any other nil field its default.
+type WalletPolicy struct {
+	Version         uint64         `json:"version"`
+	Agents          []Key          `json:"agents"`
+	Payees          []Address      `json:"payees"`
+	PerPaymentLimit Amount         `json:"per_payment_limit"`
+	DailyCap        Amount         `json:"daily_cap"`
+	Approvals       []ApprovalTier `json:"approvals,omitempty"`
+	Frozen          bool           `json:"frozen"`
+
+	// PayeeLists names lists of the business policy whose members are allowed beside Payees.
+	PayeeLists        []string `json:"payee_lists,omitempty"`
+	PayeeDailyCap     *Amount  `json:"payee_daily_cap,omitzero"`
+	MonthlyCap        *Amount  `json:"monthly_cap,omitzero"`
+	Rolling24HourCap  *Amount  `json:"rolling_24h_cap,omitzero"`
+	PaymentsPerMinute *uint32  `json:"payments_per_minute,omitzero"`
+	// AgentExpiry gives the time from which a key in Agents stops being an agent.
+	AgentExpiry map[Key]time.Time `json:"agent_expiry,omitempty"`
+	// ApprovalTimeoutSeconds is how long a payment waits for approvers; 24 hours by default.
+	ApprovalTimeoutSeconds *uint32 `json:"approval_timeout_seconds,omitzero"`
+
+	// MaxFeeLamports bounds a Solana transaction's fee and rent; 100,000 by default.
+	MaxFeeLamports *uint64 `json:"max_fee_lamports,omitzero"`
+	// MaxFeeWei bounds a Base transaction's gas limit times its fee cap; 10^14 by default.
+	MaxFeeWei *uint64 `json:"max_fee_wei,omitzero"`
+	// MaxAuthorizationSeconds bounds how long a Base authorization stays valid; 3,600 by default.
+	MaxAuthorizationSeconds *uint32 `json:"max_authorization_seconds,omitzero"`
+}
+
+// ApprovalTier requires approvals for payments of more than Above.
+type ApprovalTier struct {
+	Above    Amount `json:"above"`
+	Required int    `json:"required"`
+}
+
+// PolicyVersion names the two policies that govern a payment.
+type PolicyVersion struct {
+	Business uint64 `json:"business"`
+	Wallet   uint64 `json:"wallet"`
+}
+
+// ChangeKind says what an admin change does.
+type ChangeKind string
+
+// The kinds of admin change.
+const (
+	ChangeBusinessPolicy ChangeKind = "business_policy"
+	ChangeWalletPolicy   ChangeKind = "wallet_policy"
+	ChangeCreateWallets  ChangeKind = "create_wallets"
+)
+
+// Change is an admin change that is pending or has taken effect. It is also the body of a 202
+// response to an admin call. Kind selects one of BusinessPolicy, WalletPolicy and Wallets.
+type Change struct {
+	ID             Hash            `json:"id"`
+	Kind           ChangeKind      `json:"kind"`
+	Wallet         string          `json:"wallet,omitzero"`
+	BusinessPolicy *BusinessPolicy `json:"business_policy,omitzero"`
+	WalletPolicy   *WalletPolicy   `json:"wallet_policy,omitzero"`
+	Wallets        []NewWallet     `json:"wallets,omitempty"`
+	SentBy         []Key           `json:"sent_by"`
+	Required       int             `json:"required"`
+	// Time is when the change was first sent, if it is pending, or else when it took effect.
+	Time time.Time `json:"time"`
+}

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"fmt"
+)
+
+// ProblemCode classifies an error response.
+type ProblemCode string
+
+// The codes of error responses.
+const (
+	ProblemInvalidRequest    ProblemCode = "invalid_request"
+	ProblemUnauthenticated   ProblemCode = "unauthenticated"
+	ProblemForbidden         ProblemCode = "forbidden"
+	ProblemNotFound          ProblemCode = "not_found"
+	ProblemRequestIDConflict ProblemCode = "request_id_conflict"
+	ProblemVersionConflict   ProblemCode = "version_conflict"
+	ProblemTooLarge          ProblemCode = "too_large"
+	ProblemOverloaded        ProblemCode = "overloaded"
+	ProblemUnavailable       ProblemCode = "unavailable"
+)
+
+var problemStatuses = map[ProblemCode]int{
+	ProblemInvalidRequest:    400,
+	ProblemUnauthenticated:   401,
+	ProblemForbidden:         403,
+	ProblemNotFound:          404,
+	ProblemRequestIDConflict: 409,
+	ProblemVersionConflict:   409,
+	ProblemTooLarge:          413,
+	ProblemOverloaded:        429,
+	ProblemUnavailable:       503,
+}
+
+// Problem is an RFC 9457 problem document.
+type Problem struct {
+	Status int         `json:"status"`
+	Code   ProblemCode `json:"code"`
+	Detail string      `json:"detail"`
+}
+
+// NewProblem returns the problem with the given code and its HTTP status.
+func NewProblem(code ProblemCode, format string, arguments ...any) *Problem {
+	return &Problem{Status: problemStatuses[code], Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (p *Problem) Error() string { return string(p.Code) + ": " + p.Detail }
