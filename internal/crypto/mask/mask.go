@@ -1,0 +1,163 @@
+// Package mask hides a threshold signature until the log has chosen it.
+//
+// The mask comes from pseudorandom secret sharing (Cramer, Damgård and Ishai, TCC 2005). Each pair
+// of operators {a, b} has a seed that only the other three hold. For one signing round, operator i
+// computes
+//
+//	m_i = Σ PRF(seed_ab, group ‖ digest ‖ R) · (a − i)(b − i)
+//
+// over its six seeds. The terms of the four seeds that it lacks are zero at i, so the m_i lie on
+// one polynomial of degree 2. Its value at 0 is the mask m. Any two operators lack one seed, so m
+// is pseudorandom to them. Signers add their parts of m to their signature shares with
+// [Seeds.Apply], and any three operators remove m from the sum with [Open].
+package mask
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// seedCount is the number of quorums that contain a given operator.
+const seedCount = 6
+
+// domain versions the derivation. A change makes stored seals impossible to open.
+const domain = "cuvane/mask/v1"
+
+// Seeds holds one operator's six seeds. It is immutable and safe for concurrent use.
+type Seeds struct {
+	operator cluster.Operator
+	seeds    [seedCount][32]byte
+	// weights holds (a − i)(b − i) for each seed, indexed by group.
+	weights [group.Secp256k1 + 1][seedCount]group.FieldElement
+}
+
+// NewSeeds returns the seeds of operator. The key of each entry of seeds is the set of the three
+// operators that hold it. The map must have exactly the six sets that contain operator.
+func NewSeeds(operator cluster.Operator, seeds map[cluster.OperatorSet][32]byte) (*Seeds, error) {
+	if !operator.IsValid() {
+		return nil, fmt.Errorf("mask: operator %d is not in the range 1 to %d", operator, cluster.OperatorCount)
+	}
+	if len(seeds) != seedCount {
+		return nil, fmt.Errorf("mask: got %d seeds, expected %d", len(seeds), seedCount)
+	}
+	s := &Seeds{operator: operator}
+	index := 0
+	for holders := range cluster.AllOperators + 1 {
+		if !holders.IsQuorum() || !holders.Contains(operator) {
+			continue
+		}
+		if s.seeds[index] = seeds[holders]; s.seeds[index] == [32]byte{} {
+			return nil, fmt.Errorf("mask: the seed of operator set %05b is missing or zero", holders)
+		}
+		weight := 1
+		for excluded := range (cluster.AllOperators &^ holders).All() {
+			weight *= int(excluded) - int(operator)
+		}
+		for _, g := range []group.ID{group.Ed25519, group.Secp256k1} {
+			s.weights[g][index] = g.ConvertInteger(weight)
+		}
+		index++
+	}
+	return s, nil
+}
+
+// Format implements fmt.Formatter and prints a placeholder for every verb.
+func (Seeds) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[redacted]") }
+
+// LogValue implements slog.LogValuer and returns a placeholder.
+func (Seeds) LogValue() slog.Value { return slog.StringValue("[redacted]") }
+
+// DeriveShare returns this operator's share m_i of the mask for the round with the given approval
+// digest and encoded nonce point r. Release it only after applying the seal of that round.
+func (s *Seeds) DeriveShare(g group.ID, digest [32]byte, r []byte) group.Scalar {
+	return s.deriveShare(g, digest, r).Encode()
+}
+
+// Apply returns z + λ_i·m_i, where λ_i is this operator's Lagrange coefficient among signers. The
+// sum of the three signers' results is their sum of z plus the mask.
+//
+// All arguments are results of the caller's own signing step, so Apply panics if z is not canonical
+// or signers is not a quorum that contains this operator.
+func (s *Seeds) Apply(g group.ID, digest [32]byte, r []byte, signers cluster.OperatorSet, z group.Scalar) group.Scalar {
+	if !signers.IsQuorum() || !signers.Contains(s.operator) {
+		panic(fmt.Sprintf("mask: signers %05b is not a quorum that contains operator %d", signers, s.operator))
+	}
+	share, err := g.DecodeScalar(z)
+	if err != nil {
+		panic("mask: signature share: " + err.Error())
+	}
+	coefficient := g.GetLagrangeCoefficient(signers, s.operator, 0)
+	return share.Add(coefficient.Multiply(s.deriveShare(g, digest, r))).Encode()
+}
+
+// deriveShare uses SHA-256(seed ‖ round hash) as the PRF. Its input has a fixed length, so length
+// extension does not apply.
+func (s *Seeds) deriveShare(g group.ID, digest [32]byte, r []byte) group.FieldElement {
+	round := append(make([]byte, 0, 96), domain...)
+	round = append(round, byte(g))
+	round = append(round, digest[:]...)
+	roundHash := sha256.Sum256(append(round, r...))
+
+	var input [64]byte
+	copy(input[32:], roundHash[:])
+	sum := g.Zero()
+	for i := range s.seeds {
+		copy(input[:32], s.seeds[i][:])
+		sum = sum.Add(g.MapToScalar(sha256.Sum256(input[:])).Multiply(s.weights[g][i]))
+	}
+	return sum
+}
+
+// Open returns masked − m, where m is interpolated from the mask shares of exactly three openers.
+// Operator i's share is shares[i-1]. A wrong share gives a wrong result and no error, so the caller
+// must verify the signature.
+func Open(g group.ID, masked group.Scalar, openers cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar) (group.Scalar, error) {
+	if !openers.IsQuorum() {
+		return group.Scalar{}, fmt.Errorf("mask: openers %05b is not a set of %d operators", openers, cluster.Threshold)
+	}
+	value, err := g.DecodeScalar(masked)
+	if err != nil {
+		return group.Scalar{}, fmt.Errorf("mask: masked value: %w", err)
+	}
+	mask, err := interpolateShares(g, openers, shares, 0)
+	if err != nil {
+		return group.Scalar{}, err
+	}
+	return value.Subtract(mask).Encode(), nil
+}
+
+// AreConsistent reports whether holders has four or five members whose shares are canonical and lie
+// on one polynomial of degree 2. It returns false for fewer, since any three shares do.
+func AreConsistent(g group.ID, holders cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar) bool {
+	if holders&^cluster.AllOperators != 0 || holders.Len() <= cluster.Threshold {
+		return false
+	}
+	var basis cluster.OperatorSet
+	for holder := range holders.All() {
+		if !basis.IsQuorum() {
+			basis = basis.With(holder)
+			continue
+		}
+		expected, err := interpolateShares(g, basis, shares, holder)
+		if err != nil || expected.Encode() != shares[holder-1] {
+			return false
+		}
+	}
+	return true
+}
+
+func interpolateShares(g group.ID, quorum cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar, x cluster.Operator) (group.FieldElement, error) {
+	sum := g.Zero()
+	for member := range quorum.All() {
+		share, err := g.DecodeScalar(shares[member-1])
+		if err != nil {
+			return sum, fmt.Errorf("mask: share of operator %d: %w", member, err)
+		}
+		sum = sum.Add(share.Multiply(g.GetLagrangeCoefficient(quorum, member, x)))
+	}
+	return sum, nil
+}
