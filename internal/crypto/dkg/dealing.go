@@ -1,0 +1,177 @@
+package dkg
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// A dealing has a fixed layout, so it cannot hold a polynomial of another degree:
+//
+//	version      1 byte
+//	commitments  KeyCount × 3 × 64 bytes: the coefficients of each polynomial, lowest first
+//	ciphertexts  5 × (48 + KeyCount × 32) bytes: the shares of operators 1 to 5
+//	proof        64 + 32 bytes: the nonce commitment and the response
+const proofSize = group.CommitmentSize + group.ScalarSize
+
+// polynomial holds the coefficients of one key's sharing polynomial, lowest first.
+type polynomial [cluster.Threshold]group.FieldElement
+
+func (p *polynomial) evaluateAt(x group.FieldElement) group.FieldElement {
+	return p[2].Multiply(x).Add(p[1]).Multiply(x).Add(p[0])
+}
+
+func getCommitmentOffset(keyIndex, degree int) int {
+	return 1 + (keyIndex*cluster.Threshold+degree)*group.CommitmentSize
+}
+
+func (b *Batch) getCiphertextOffset(recipient cluster.Operator) int {
+	return getCommitmentOffset(b.KeyCount, 0) + int(recipient-1)*b.getCiphertextSize()
+}
+
+// GetDealingSize returns the length in bytes of every dealing of the batch.
+func (b *Batch) GetDealingSize() int {
+	return b.getCiphertextOffset(cluster.OperatorCount+1) + proofSize
+}
+
+// Deal returns dealer's contribution to the keys of batch. The caller authenticates it.
+//
+// The polynomials and the proof nonce come from random. crypto/hpke draws its ephemeral keys from
+// crypto/rand; a test fixes those with testing/cryptotest.SetGlobalRandom.
+func Deal(random io.Reader, batch Batch, dealer cluster.Operator) ([]byte, error) {
+	if err := batch.validate(dealer); err != nil {
+		return nil, err
+	}
+	polynomials := make([]polynomial, batch.KeyCount)
+	defer clear(polynomials)
+	data := append(make([]byte, 0, batch.GetDealingSize()), formatVersion)
+	for keyIndex := range polynomials {
+		for degree := range cluster.Threshold {
+			coefficient, err := batch.Group.GenerateScalar(random)
+			if err != nil {
+				return nil, fmt.Errorf("dkg: %w", err)
+			}
+			polynomials[keyIndex][degree] = coefficient
+			commitment := coefficient.Commit()
+			data = append(data, commitment[:]...)
+		}
+	}
+
+	shares := make([]group.FieldElement, batch.KeyCount)
+	defer clear(shares)
+	for recipient := range cluster.AllOperators.All() {
+		x := batch.Group.ConvertInteger(int(recipient))
+		for keyIndex := range shares {
+			shares[keyIndex] = polynomials[keyIndex].evaluateAt(x)
+		}
+		ciphertext, err := batch.encryptScalars(recipient, batch.deriveShareLabel(dealer, recipient), shares)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, ciphertext...)
+	}
+	return batch.appendProof(random, dealer, data, polynomials)
+}
+
+func (b *Batch) deriveShareLabel(dealer, recipient cluster.Operator) []byte {
+	return b.deriveLabel("shares", []byte{byte(dealer), byte(recipient)})
+}
+
+// appendProof appends a batched Schnorr proof of knowledge of all the constant terms a_k: a nonce
+// commitment r·G and the response r + Σ c_k·a_k, with an independent 128-bit challenge for each key.
+func (b *Batch) appendProof(random io.Reader, dealer cluster.Operator, data []byte, polynomials []polynomial) ([]byte, error) {
+	response, err := b.Group.GenerateScalar(random)
+	if err != nil {
+		return nil, fmt.Errorf("dkg: %w", err)
+	}
+	nonceCommitment := response.Commit()
+	data = append(data, nonceCommitment[:]...)
+	for keyIndex, challenge := range b.deriveChallenges(dealer, data) {
+		response = response.Add(challenge.Multiply(polynomials[keyIndex][0]))
+	}
+	encoding := response.Encode()
+	return append(data, encoding[:]...), nil
+}
+
+// deriveChallenges binds the batch, the dealer and the whole dealing up to the response.
+func (b *Batch) deriveChallenges(dealer cluster.Operator, transcript []byte) []group.FieldElement {
+	input := append(b.deriveLabel("proof", []byte{byte(dealer)}, transcript), 0)
+	challenges := make([]group.FieldElement, b.KeyCount)
+	for keyIndex := range challenges {
+		input[len(input)-1] = byte(keyIndex)
+		hash := sha256.Sum256(input)
+		challenges[keyIndex] = b.Group.MapToShortScalar([16]byte(hash[:]))
+	}
+	return challenges
+}
+
+// VerifyDealing checks the layout, the commitments and the proof of a dealing. It is deterministic
+// and uses no secret. A fault in the dealing is a *DealerError.
+func VerifyDealing(batch Batch, dealer cluster.Operator, dealing []byte) error {
+	if err := batch.validate(dealer); err != nil {
+		return err
+	}
+	d := Dealing{Dealer: dealer, Data: dealing}
+	if err := batch.checkLayout(d); err != nil {
+		return err
+	}
+	constantTerms := make([]group.Point, batch.KeyCount)
+	for keyIndex := range constantTerms {
+		for degree := range cluster.Threshold {
+			point, err := batch.decodeCommitment(d, getCommitmentOffset(keyIndex, degree))
+			if err != nil {
+				return err
+			}
+			if degree == 0 {
+				constantTerms[keyIndex] = point
+			}
+		}
+	}
+	return batch.verifyProof(d, constantTerms)
+}
+
+func (b *Batch) verifyProof(d Dealing, constantTerms []group.Point) error {
+	nonceCommitment, err := b.decodeCommitment(d, len(d.Data)-proofSize)
+	if err != nil {
+		return err
+	}
+	responseOffset := len(d.Data) - group.ScalarSize
+	response, err := b.Group.DecodeScalar(group.Scalar(d.Data[responseOffset:]))
+	if err != nil {
+		return &DealerError{d.Dealer, fmt.Errorf("%w: proof response: %w", ErrMalformed, err)}
+	}
+	challenges := b.deriveChallenges(d.Dealer, d.Data[:responseOffset])
+	expected := b.Group.VarTimeMultiScalarMultiply(challenges, constantTerms).Add(nonceCommitment)
+	if !response.MultiplyGenerator().Equal(expected) {
+		return &DealerError{d.Dealer, ErrInvalidProof}
+	}
+	return nil
+}
+
+func (b *Batch) checkLayout(d Dealing) error {
+	if err := checkEncoding(d.Data, b.GetDealingSize()); err != nil {
+		return &DealerError{d.Dealer, err}
+	}
+	return nil
+}
+
+func checkEncoding(data []byte, expectedSize int) error {
+	if len(data) > 0 && data[0] != formatVersion {
+		return fmt.Errorf("%w: version is %d, expected %d", ErrMalformed, data[0], formatVersion)
+	}
+	if len(data) != expectedSize {
+		return fmt.Errorf("%w: length is %d bytes, expected %d", ErrMalformed, len(data), expectedSize)
+	}
+	return nil
+}
+
+func (b *Batch) decodeCommitment(d Dealing, offset int) (group.Point, error) {
+	point, err := b.Group.DecodeCommitment((*group.Commitment)(d.Data[offset:]))
+	if err != nil {
+		return point, &DealerError{d.Dealer, fmt.Errorf("%w: offset %d: %w", ErrMalformed, offset, err)}
+	}
+	return point, nil
+}

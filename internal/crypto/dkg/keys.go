@@ -1,0 +1,141 @@
+package dkg
+
+import (
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// DerivePublicKeys returns the standard encoding of each key of the batch: 32 bytes for Ed25519,
+// and 33 for secp256k1. Here and in the functions below, dealings must come from at least three
+// distinct dealers and must have passed VerifyDealing; their order does not matter.
+func DerivePublicKeys(batch Batch, dealings []Dealing) ([][]byte, error) {
+	if err := batch.validateDealings(dealings); err != nil {
+		return nil, err
+	}
+	publicKeys := make([][]byte, batch.KeyCount)
+	for keyIndex := range publicKeys {
+		publicKey, err := batch.sumCommitments(dealings, keyIndex, 0)
+		if err != nil {
+			return nil, err
+		}
+		if publicKey.IsIdentity() {
+			return nil, fmt.Errorf("dkg: public key %d is the identity", keyIndex)
+		}
+		publicKeys[keyIndex] = publicKey.Encode()
+	}
+	return publicKeys, nil
+}
+
+// DerivePublicShare returns the standard encoding of s·G, where s is operator's share of the key at
+// keyIndex.
+func DerivePublicShare(batch Batch, dealings []Dealing, keyIndex int, operator cluster.Operator) ([]byte, error) {
+	if err := batch.validateDealings(dealings, operator); err != nil {
+		return nil, err
+	}
+	if keyIndex < 0 || keyIndex >= batch.KeyCount {
+		return nil, fmt.Errorf("dkg: key index %d is not in the range 0 to %d", keyIndex, batch.KeyCount-1)
+	}
+	publicShare, err := batch.evaluateCommitments(dealings, keyIndex, operator)
+	if err != nil {
+		return nil, err
+	}
+	return publicShare.Encode(), nil
+}
+
+// OpenShares returns recipient's share of each key, verified against the commitments. If a dealer
+// sent this recipient a wrong share, the error is a *DealerError.
+func OpenShares(batch Batch, dealings []Dealing, recipient cluster.Operator, decryptionKey [32]byte) ([]group.Scalar, error) {
+	if err := batch.validateDealings(dealings, recipient); err != nil {
+		return nil, err
+	}
+	key, err := batch.parseDecryptionKey(recipient, decryptionKey)
+	if err != nil {
+		return nil, err
+	}
+	summands := make([][]group.FieldElement, len(dealings))
+	for i, d := range dealings {
+		ciphertext := d.Data[batch.getCiphertextOffset(recipient):][:batch.getCiphertextSize()]
+		summands[i], err = batch.decryptScalars(key, batch.deriveShareLabel(d.Dealer, recipient), ciphertext)
+		if err != nil {
+			return nil, &DealerError{d.Dealer, err}
+		}
+		defer clear(summands[i])
+	}
+	shares, sumErr := batch.sumAndVerifyShares(dealings, recipient, summands)
+	if sumErr == nil {
+		return shares, nil
+	}
+	for i, d := range dealings {
+		if _, err := batch.sumAndVerifyShares(dealings[i:i+1], recipient, summands[i:i+1]); err != nil {
+			return nil, &DealerError{d.Dealer, err}
+		}
+	}
+	return nil, sumErr
+}
+
+// sumAndVerifyShares adds the summands of each key and compares the sum with operator's public share.
+func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator, summands [][]group.FieldElement) ([]group.Scalar, error) {
+	shares := make([]group.Scalar, b.KeyCount)
+	for keyIndex := range shares {
+		share := b.Group.Zero()
+		for _, summand := range summands {
+			share = share.Add(summand[keyIndex])
+		}
+		expected, err := b.evaluateCommitments(dealings, keyIndex, operator)
+		if err != nil {
+			return nil, err
+		}
+		if !share.MultiplyGenerator().Equal(expected) {
+			return nil, fmt.Errorf("key %d: %w", keyIndex, ErrInvalidShare)
+		}
+		shares[keyIndex] = share.Encode()
+	}
+	return shares, nil
+}
+
+// evaluateCommitments evaluates the sum of the committed polynomials at operator, by Horner's rule.
+func (b *Batch) evaluateCommitments(dealings []Dealing, keyIndex int, operator cluster.Operator) (group.Point, error) {
+	value := b.Group.Identity()
+	for degree := cluster.Threshold - 1; degree >= 0; degree-- {
+		coefficient, err := b.sumCommitments(dealings, keyIndex, degree)
+		if err != nil {
+			return value, err
+		}
+		value = value.VarTimeMultiplySmall(uint8(operator)).Add(coefficient)
+	}
+	return value, nil
+}
+
+func (b *Batch) sumCommitments(dealings []Dealing, keyIndex, degree int) (group.Point, error) {
+	sum := b.Group.Identity()
+	for _, d := range dealings {
+		point, err := b.decodeCommitment(d, getCommitmentOffset(keyIndex, degree))
+		if err != nil {
+			return sum, err
+		}
+		sum = sum.Add(point)
+	}
+	return sum, nil
+}
+
+func (b *Batch) validateDealings(dealings []Dealing, operators ...cluster.Operator) error {
+	if err := b.validate(operators...); err != nil {
+		return err
+	}
+	if len(dealings) < cluster.Threshold {
+		return fmt.Errorf("dkg: got %d dealings, expected at least %d", len(dealings), cluster.Threshold)
+	}
+	var dealers cluster.OperatorSet
+	for _, d := range dealings {
+		if !d.Dealer.IsValid() || dealers.Contains(d.Dealer) {
+			return fmt.Errorf("dkg: dealer %d is out of range or repeated", d.Dealer)
+		}
+		dealers = dealers.With(d.Dealer)
+		if err := b.checkLayout(d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
