@@ -1,0 +1,71 @@
+package curve
+
+import (
+	"crypto/sha512"
+
+	"filippo.io/edwards25519"
+)
+
+// portableBackend loops over the library. It is also the reference for the vector backend's tests.
+type portableBackend struct{}
+
+var identity = *edwards25519.NewIdentityPoint()
+
+func (portableBackend) varTimeDecode(points []Point, valid []bool, encodings [][32]byte) {
+	for i := range encodings {
+		_, err := points[i].SetBytes(encodings[i][:])
+		if valid[i] = err == nil; !valid[i] {
+			points[i] = identity
+		}
+	}
+}
+
+func (portableBackend) encode(encodings [][32]byte, points []Point) {
+	for i := range points {
+		encodings[i] = [32]byte(points[i].Bytes())
+	}
+}
+
+func (portableBackend) add(sums, addends []Point) {
+	for i := range sums {
+		sums[i].Add(&sums[i], &addends[i])
+	}
+}
+
+func (portableBackend) multiplyByCofactor(points []Point) {
+	for i := range points {
+		points[i].MultByCofactor(&points[i])
+	}
+}
+
+func (portableBackend) multiplyBase(products []Point, scalars []Scalar) {
+	for i := range scalars {
+		products[i].ScalarBaseMult(&scalars[i])
+	}
+}
+
+func (portableBackend) varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point) {
+	termCount := len(points) / len(results)
+	if termCount == 1 && baseScalars != nil {
+		for i := range results {
+			results[i].VarTimeDoubleScalarBaseMult(&scalars[i], &points[i], &baseScalars[i])
+		}
+		return
+	}
+	termScalars, termPoints := make([]*Scalar, termCount), make([]*Point, termCount)
+	for i := range results {
+		for term := range termCount {
+			termScalars[term], termPoints[term] = &scalars[i*termCount+term], &points[i*termCount+term]
+		}
+		results[i].VarTimeMultiScalarMult(termScalars, termPoints)
+		if baseScalars != nil {
+			results[i].Add(&results[i], new(Point).ScalarBaseMult(&baseScalars[i]))
+		}
+	}
+}
+
+func (portableBackend) hash(digests [][64]byte, messages []paddedMessage) {
+	for i, message := range messages {
+		digests[i] = sha512.Sum512(message.blocks[:message.length])
+	}
+}

@@ -1,0 +1,141 @@
+package frost
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve"
+)
+
+var (
+	identityEncoding           = [32]byte{1}
+	errIdentityGroupCommitment = errors.New("group commitment is the identity")
+)
+
+func newCommitmentError(owner *participant, commitment *Commitment) error {
+	return fmt.Errorf("%w from signer %d: %x holds a point that is non-canonical, of small order or not on the curve",
+		ErrInvalidCommitment, owner.number, *commitment)
+}
+
+// decodeWirePoints decodes the wire forms in encodings, multiplies them by 8 into points, and
+// replaces encodings with those of the products. isValid[i] is false if wire form i is not on the
+// curve or not canonical, or if its product is the identity.
+func (w *workspace) decodeWirePoints() {
+	points, isValid := resize(&w.points, len(w.encodings)), resize(&w.isValid, len(w.encodings))
+	curve.VarTimeDecode(points, isValid, w.encodings)
+	for i := range isValid {
+		isValid[i] = isValid[i] && curve.VarTimeIsStrictEncoding(&w.encodings[i])
+	}
+	curve.MultiplyByCofactor(points)
+	curve.Encode(w.encodings, points)
+}
+
+// countPeers returns the number of peers of one session and of all sessions together.
+func countPeers(sessions []session) (perSession, total int) {
+	perSession = len(sessions[0].participants) - 1
+	return perSession, perSession * len(sessions)
+}
+
+// getPeerIndex returns the index into participants of the session's peer with the given rank.
+func (s *session) getPeerIndex(rank int) int {
+	if rank < s.signerIndex {
+		return rank
+	}
+	return rank + 1
+}
+
+// decodePeerCommitments fills points and encodings, and fails sessions with an invalid commitment.
+func (w *workspace) decodePeerCommitments(sessions []session) {
+	peerCount, total := countPeers(sessions)
+	encodings := resize(&w.encodings, 2*total)
+	for peer := range total {
+		s := &sessions[peer/peerCount]
+		commitment := &s.commitments[s.getPeerIndex(peer%peerCount)]
+		encodings[peer], encodings[total+peer] = [32]byte(commitment[:32]), [32]byte(commitment[32:])
+	}
+	w.decodeWirePoints()
+	for peer := range total {
+		if !w.isValid[peer] || !w.isValid[total+peer] {
+			s := &sessions[peer/peerCount]
+			index := s.getPeerIndex(peer % peerCount)
+			s.err = newCommitmentError(&s.participants[index], &s.commitments[index])
+		}
+	}
+}
+
+// encodeCommitmentList implements section 4.3 for a session whose first peer is at index peer of
+// the total in encodings.
+func (w *workspace) encodeCommitmentList(s *session, peer, total int) []byte {
+	list := w.commitmentList[:0]
+	for index := range s.participants {
+		hiding, binding := &s.nonce.encodings[0], &s.nonce.encodings[1]
+		if index != s.signerIndex {
+			hiding, binding = &w.encodings[peer], &w.encodings[total+peer]
+			peer++
+		}
+		list = append(append(append(list, s.participants[index].identifier[:]...), hiding[:]...), binding[:]...)
+	}
+	w.commitmentList = list
+	return list
+}
+
+// computeBindingFactors implements section 4.4. It sets peerFactors and each bindingFactor.
+func (w *workspace) computeBindingFactors(sessions []session) {
+	peerCount, total := countPeers(sessions)
+	for i := range sessions {
+		w.hasher.Append(messageDomain, sessions[i].message)
+		w.hasher.Append(commitmentListDomain, w.encodeCommitmentList(&sessions[i], i*peerCount, total))
+	}
+	digests := resize(&w.digests, 2*len(sessions))
+	w.hasher.Sum(digests)
+
+	for i := range sessions {
+		s := &sessions[i]
+		for index := range s.participants {
+			w.hasher.Append(bindingFactorDomain, s.publicKey[:], digests[2*i][:], digests[2*i+1][:],
+				s.participants[index].identifier[:])
+		}
+	}
+	factors := resize(&w.bindingFactors, total+len(sessions))
+	w.hasher.SumScalars(factors)
+
+	w.peerFactors = w.peerFactors[:0]
+	for i := range sessions {
+		s := &sessions[i]
+		s.bindingFactor = factors[s.signerIndex]
+		w.peerFactors = append(append(w.peerFactors, factors[:s.signerIndex]...), factors[s.signerIndex+1:peerCount+1]...)
+		factors = factors[peerCount+1:]
+	}
+}
+
+// computeGroupCommitments implements section 4.5, given each signer's own term in
+// commitmentShares. It sets each groupCommitment.
+func (w *workspace) computeGroupCommitments(sessions []session) {
+	peerCount, total := countPeers(sessions)
+	sums, hidingPoints := resize(&w.groupCommitments, len(sessions)), resize(&w.peerPoints, len(sessions))
+	curve.VarTimeCombine(sums, nil, w.peerFactors, w.points[total:])
+	curve.Add(sums, w.commitmentShares)
+	for rank := range peerCount {
+		for i := range sessions {
+			hidingPoints[i] = w.points[i*peerCount+rank]
+		}
+		curve.Add(sums, hidingPoints)
+	}
+	encodings := resize(&w.encodings, len(sessions))
+	curve.Encode(encodings, sums)
+	for i := range sessions {
+		s := &sessions[i]
+		if s.groupCommitment = encodings[i]; s.err == nil && s.groupCommitment == identityEncoding {
+			s.err = errIdentityGroupCommitment
+		}
+	}
+}
+
+// computeChallenges implements section 4.6. It sets challenges.
+func (w *workspace) computeChallenges(sessions []session) {
+	for i := range sessions {
+		s := &sessions[i]
+		w.hasher.Append(s.groupCommitment[:], s.publicKey[:], s.message)
+	}
+	w.hasher.SumScalars(resize(&w.challenges, len(sessions)))
+}

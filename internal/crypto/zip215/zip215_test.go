@@ -1,0 +1,171 @@
+package zip215
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"filippo.io/edwards25519"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/crypto/curve/curvetest"
+)
+
+func computeChallenge(item *Item) *curve.Scalar {
+	digest := sha512.Sum512(append(append(item.Signature[:32:32], item.PublicKey[:]...), item.Message...))
+	challenge, _ := new(curve.Scalar).SetUniformBytes(digest[:])
+	return challenge
+}
+
+// verifyReference transcribes the package's rules with single library calls.
+func verifyReference(item Item) bool {
+	key, keyErr := new(curve.Point).SetBytes(item.PublicKey[:])
+	r, rErr := new(curve.Point).SetBytes(item.Signature[:32])
+	s, sErr := new(curve.Scalar).SetCanonicalBytes(item.Signature[32:])
+	if keyErr != nil || rErr != nil || sErr != nil || !curvetest.IsStrict(item.PublicKey) {
+		return false
+	}
+	left := new(curve.Point).ScalarBaseMult(s)
+	right := new(curve.Point).ScalarMult(computeChallenge(&item), key)
+	return left.MultByCofactor(left).Equal(right.MultByCofactor(right.Add(right, r))) == 1
+}
+
+// signWithEncodings signs with the discrete logarithms of the prime-order parts of key and r.
+func signWithEncodings(key, r [32]byte, secret, nonce *curve.Scalar, message []byte) Item {
+	item := Item{PublicKey: key, Message: message}
+	copy(item.Signature[:], r[:])
+	copy(item.Signature[32:], new(curve.Scalar).MultiplyAdd(computeChallenge(&item), secret, nonce).Bytes())
+	return item
+}
+
+func generateValidItem(random *rand.ChaCha8, messageLength int) Item {
+	key := ed25519.NewKeyFromSeed(curvetest.GenerateBytes(random, 32))
+	message := curvetest.GenerateBytes(random, messageLength)
+	return Item{PublicKey: [32]byte(key[32:]), Message: message, Signature: [64]byte(ed25519.Sign(key, message))}
+}
+
+func generateEdgeItems(random *rand.ChaCha8) []Item {
+	var items []Item
+	zero := edwards25519.NewScalar()
+	encode := func(scalar *curve.Scalar, torsion *curve.Point) [32]byte {
+		point := new(curve.Point).ScalarBaseMult(scalar)
+		return [32]byte(point.Add(point, torsion).Bytes())
+	}
+	for _, keyTorsion := range curvetest.ListTorsionPoints() {
+		secret, nonce := curvetest.GenerateScalar(random), curvetest.GenerateScalar(random)
+		key, message := encode(secret, &keyTorsion), curvetest.GenerateBytes(random, 40)
+		for _, rTorsion := range curvetest.ListTorsionPoints() {
+			items = append(items, signWithEncodings(key, encode(nonce, &rTorsion), secret, nonce, message))
+		}
+		for _, encoding := range curvetest.ListEdgeEncodings() {
+			items = append(items, signWithEncodings(key, encoding, secret, zero, message),
+				signWithEncodings(encoding, encode(nonce, &keyTorsion), zero, nonce, message))
+		}
+	}
+	for bit := range 512 {
+		item := generateValidItem(random, bit)
+		items = append(items, item)
+		item.Signature[bit/8] ^= 1 << (bit % 8)
+		items = append(items, item)
+	}
+	return items
+}
+
+func checkVerdicts(t *testing.T, items []Item) {
+	t.Helper()
+	cofactored, cofactorless := make([]bool, len(items)), make([]bool, len(items))
+	VerifyBatch(items, cofactored)
+	VerifyBatchCofactorless(items, cofactorless)
+	for i, item := range items {
+		expected := verifyReference(item)
+		if single := Verify(item.PublicKey, item.Message, item.Signature); cofactored[i] != expected || single != expected {
+			t.Fatalf("item %d of %d, %x: batch %t, single %t, expected %t", i, len(items), item, cofactored[i], single, expected)
+		}
+		if expected := ed25519.Verify(item.PublicKey[:], item.Message, item.Signature[:]); cofactorless[i] != expected {
+			t.Fatalf("item %d of %d, %x: cofactorless %t, expected %t", i, len(items), item, cofactorless[i], expected)
+		}
+	}
+}
+
+func TestVerdictsMatchReferences(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	items := generateEdgeItems(random)
+	rand.New(random).Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	verdictPairs := map[[2]bool]bool{}
+	for _, item := range items {
+		verdictPairs[[2]bool{verifyReference(item), ed25519.Verify(item.PublicKey[:], item.Message, item.Signature[:])}] = true
+	}
+	if len(verdictPairs) != 4 {
+		t.Fatalf("the items cover the verdict pairs %v, expected all four", verdictPairs)
+	}
+	checkVerdicts(t, items)
+	for size := 0; size <= len(items); size++ {
+		checkVerdicts(t, items[:size])
+		items = items[size:]
+	}
+}
+
+func TestRejectsUnreducedResponse(t *testing.T) {
+	item := generateValidItem(rand.NewChaCha8([32]byte{2}), 10)
+	one, _ := new(curve.Scalar).SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
+	carry := 1 // s + (order − 1) + 1
+	for i, digit := range one.Negate(one).Bytes() {
+		carry += int(item.Signature[32+i]) + int(digit)
+		item.Signature[32+i], carry = byte(carry), carry>>8
+	}
+	if Verify(item.PublicKey, item.Message, item.Signature) {
+		t.Fatal("Verify accepted s + order")
+	}
+	checkVerdicts(t, []Item{item})
+}
+
+func TestCheckPublicKey(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{3})
+	keys := curvetest.ListEdgeEncodings()
+	for range 100 {
+		keys = append(keys, [32]byte(curvetest.GenerateBytes(random, 32)))
+	}
+	for _, key := range keys {
+		if err := CheckPublicKey(key); (err == nil) != curvetest.IsStrict(key) {
+			t.Errorf("CheckPublicKey(%x) = %v, expected acceptance: %t", key, err, curvetest.IsStrict(key))
+		}
+	}
+}
+
+func FuzzVerify(f *testing.F) {
+	for _, item := range generateEdgeItems(rand.NewChaCha8([32]byte{4}))[:30] {
+		f.Add(item.PublicKey[:], item.Signature[:], item.Message)
+	}
+	f.Fuzz(func(t *testing.T, publicKey, signature, message []byte) {
+		item := Item{Message: message}
+		copy(item.PublicKey[:], publicKey)
+		copy(item.Signature[:], signature)
+		checkVerdicts(t, []Item{item})
+	})
+}
+
+func BenchmarkVerifyBatch(b *testing.B) {
+	random := rand.NewChaCha8([32]byte{5})
+	for _, size := range curvetest.BenchmarkSizes {
+		items, valid := make([]Item, size), make([]bool, size)
+		for i := range items {
+			items[i] = generateValidItem(random, 200)
+		}
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				VerifyBatch(items, valid)
+			}
+			curvetest.ReportTimePerItem(b, size)
+		})
+	}
+}
+
+func BenchmarkStandardLibraryVerify(b *testing.B) {
+	item := generateValidItem(rand.NewChaCha8([32]byte{5}), 200)
+	for b.Loop() {
+		ed25519.Verify(item.PublicKey[:], item.Message, item.Signature[:])
+	}
+	curvetest.ReportTimePerItem(b, 1)
+}
