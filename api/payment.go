@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // AssetUSDC is the only supported asset.
 const AssetUSDC = "USDC"
@@ -13,10 +16,30 @@ type Intent struct {
 	Description string  `json:"description,omitzero"`
 }
 
-// PaymentRequest is the body of PUT .../payments/{request_id} and of POST .../check.
+// Validate returns an error that names the first field that breaks the rules for an intent.
+func (i *Intent) Validate() error {
+	switch {
+	case i.Asset != AssetUSDC:
+		return fmt.Errorf("asset %.80q must be %q", i.Asset, AssetUSDC)
+	case i.Amount == 0:
+		return fmt.Errorf("amount %q must be greater than zero", i.Amount)
+	case len(i.Description) > MaxDescriptionSize:
+		return fmt.Errorf("description %.40q has %d bytes, and the maximum is %d",
+			i.Description, len(i.Description), MaxDescriptionSize)
+	}
+	return nil
+}
+
+// PaymentRequest is the body of PUT .../payments/{request_id}.
 type PaymentRequest struct {
 	Intent Intent `json:"intent"`
-	// Transaction is the bytes to sign. A check may omit it.
+	// Transaction is the bytes to sign.
+	Transaction []byte `json:"transaction"`
+}
+
+// CheckRequest is the body of POST .../check: a [PaymentRequest] that may omit its transaction.
+type CheckRequest struct {
+	Intent      Intent `json:"intent"`
 	Transaction []byte `json:"transaction,omitzero"`
 }
 
@@ -111,6 +134,14 @@ const (
 type DecisionRequest struct {
 	Decision Decision `json:"decision"`
 	Intent   Intent   `json:"intent"`
+}
+
+// Validate returns an error unless the decision is DecisionApprove or DecisionReject.
+func (r *DecisionRequest) Validate() error {
+	if r.Decision != DecisionApprove && r.Decision != DecisionReject {
+		return fmt.Errorf("decision %.80q must be %q or %q", r.Decision, DecisionApprove, DecisionReject)
+	}
+	return nil
 }
 
 // CheckResult is what the policy would say to a payment now. Nothing is reserved.

@@ -7,12 +7,12 @@ type BusinessPolicy struct {
 	Version uint64 `json:"version"`
 	Admins  []Key  `json:"admins"`
 	// AdminQuorum is the number of admins that must send a change. Zero stands for the default, 1.
-	AdminQuorum int     `json:"admin_quorum,omitzero"`
+	AdminQuorum int     `json:"admin_quorum,omitzero" decode:"positive"`
 	Approvers   []Key   `json:"approvers,omitempty"`
 	DailyCap    *Amount `json:"daily_cap,omitzero"`
 	// PayeeLists are named lists that wallet policies can refer to.
 	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
-	Frozen     bool                 `json:"frozen"`
+	Frozen     bool                 `json:"frozen" decode:"optional"`
 }
 
 // WalletPolicy governs one wallet. A nil cap means no cap, and any other nil field its default.
@@ -23,7 +23,7 @@ type WalletPolicy struct {
 	PerPaymentLimit Amount         `json:"per_payment_limit"`
 	DailyCap        Amount         `json:"daily_cap"`
 	Approvals       []ApprovalTier `json:"approvals,omitempty"`
-	Frozen          bool           `json:"frozen"`
+	Frozen          bool           `json:"frozen" decode:"optional"`
 
 	// PayeeLists names lists of the business policy whose members are allowed beside Payees.
 	PayeeLists        []string `json:"payee_lists,omitempty"`

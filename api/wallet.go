@@ -1,5 +1,7 @@
 package api
 
+import "fmt"
+
 // NewWallet describes a wallet to create.
 type NewWallet struct {
 	ID     string       `json:"id"`
@@ -10,6 +12,24 @@ type NewWallet struct {
 // CreateWalletsRequest is the body of POST /v1/businesses/{business}/wallets.
 type CreateWalletsRequest struct {
 	Wallets []NewWallet `json:"wallets"`
+}
+
+// Validate checks the number of wallets, and that their IDs are valid and distinct.
+func (r *CreateWalletsRequest) Validate() error {
+	if len(r.Wallets) < 1 || len(r.Wallets) > MaxWalletsPerRequest {
+		return fmt.Errorf("wallets has %d items, and must have 1 to %d", len(r.Wallets), MaxWalletsPerRequest)
+	}
+	seen := make(map[string]bool, len(r.Wallets))
+	for i, wallet := range r.Wallets {
+		if err := CheckID("id", wallet.ID); err != nil {
+			return fmt.Errorf("wallets[%d]: %w", i, err)
+		}
+		if seen[wallet.ID] {
+			return fmt.Errorf("wallets[%d]: id %q appears twice", i, wallet.ID)
+		}
+		seen[wallet.ID] = true
+	}
+	return nil
 }
 
 // CreateWalletsResponse lists the wallets in the order of the request.
