@@ -1,0 +1,93 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// idleShardLoad is the load, in requests per second, that leading a shard counts for by itself.
+	// It spreads the leaders of an idle cluster, and keeps noise in a light load from moving them.
+	idleShardLoad = 50
+	// maxShardLoad bounds a reported load, so that sums cannot overflow.
+	maxShardLoad = 1 << 32
+	// distanceMargin is added to 1.5 times a node's quorum round trip to tell when another is distant.
+	distanceMargin = 15 * time.Millisecond
+)
+
+// Transfer is a proposed change of leader.
+type Transfer struct {
+	Shard cluster.Shard
+	To    cluster.NodeID
+}
+
+// PlanTransfers returns the shards that self should stop leading. A draining or distant node gives
+// up all. Any other gives up at most one: that which best evens out the load between two nodes.
+func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
+	own := v.GetPeer(self)
+	if own == nil {
+		return nil
+	}
+	loads := make(map[cluster.NodeID]int64, len(v.Peers))
+	for _, peer := range v.Peers {
+		for _, status := range peer.Status.Shards {
+			if status.Leader == peer.ID {
+				loads[peer.ID] += computeWeight(status)
+			}
+		}
+	}
+	var required, optional []Transfer
+	var bestGain int64
+	for _, status := range own.Status.Shards {
+		target := v.chooseTarget(own, status, loads)
+		if target == nil {
+			continue
+		}
+		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status)
+		if own.Status.IsDraining || isDistant(own, target) {
+			required = append(required, transfer)
+			loads[target.ID] += weight
+			continue
+		}
+		// gain is the fall in the larger of the two loads. The margin keeps a shard from moving back.
+		difference := loads[self] - loads[target.ID]
+		if gain := min(weight, difference-weight); gain > bestGain && difference > loads[self]/4 {
+			bestGain, optional = gain, []Transfer{transfer}
+		}
+	}
+	if len(required) > 0 {
+		return required
+	}
+	return optional
+}
+
+func computeWeight(status wire.ShardStatus) int64 {
+	return int64(min(status.Load, maxShardLoad)) + idleShardLoad
+}
+
+func isDistant(peer, reference *Peer) bool {
+	return peer.Status.QuorumRoundTrip > reference.Status.QuorumRoundTrip*3/2+distanceMargin
+}
+
+// chooseTarget returns the least loaded peer that could lead a shard that own leads, or nil.
+func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.NodeID]int64) *Peer {
+	if led.Leader != own.ID {
+		return nil
+	}
+	var best *Peer
+	for i := range v.Peers {
+		peer := &v.Peers[i]
+		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining &&
+			(own.Status.IsDraining || !isDistant(peer, own)) &&
+			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
+				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID
+			})
+		if isEligible && (best == nil || isDistant(best, peer) || !isDistant(peer, best) && loads[peer.ID] < loads[best.ID]) {
+			best = peer
+		}
+	}
+	return best
+}

@@ -1,0 +1,72 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+// NodeStatus is what each node regularly tells every other. It steers routing, leader placement and
+// log time, and never decides a payment.
+type NodeStatus struct {
+	// WallTime is the sender's own clock, in Unix milliseconds.
+	WallTime int64
+	// SentAt is the sender's monotonic clock. Echo is the recipient's latest SentAt plus the time
+	// since it arrived, or zero; the recipient subtracts it from its clock to get the round trip.
+	SentAt, Echo time.Duration
+	// QuorumRoundTrip is the sender's round trip to the second-nearest other operator.
+	QuorumRoundTrip time.Duration
+	// IsDraining says that the sender is about to stop and must not be made a leader.
+	IsDraining bool
+	Shards     []ShardStatus
+}
+
+// ShardStatus describes one replica that the sender holds.
+type ShardStatus struct {
+	Shard      cluster.Shard
+	Term       uint64
+	Leader     cluster.NodeID
+	IsCaughtUp bool
+	// Load is the number of requests per second that the sender coordinates in the shard.
+	Load uint64
+}
+
+func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
+
+func (m *NodeStatus) appendTo(data []byte) []byte {
+	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip)} {
+		data = binary.AppendVarint(data, value)
+	}
+	data = binary.AppendUvarint(AppendBool(data, m.IsDraining), uint64(len(m.Shards)))
+	for _, shard := range m.Shards {
+		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load} {
+			data = binary.AppendUvarint(data, value)
+		}
+		data = AppendBool(data, shard.IsCaughtUp)
+	}
+	return data
+}
+
+func (m *NodeStatus) readFrom(decoder *Decoder) {
+	const minShardStatusSize = 5
+	m.WallTime = decoder.ReadVarint()
+	m.SentAt = time.Duration(decoder.ReadVarint())
+	m.Echo = time.Duration(decoder.ReadVarint())
+	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
+	m.IsDraining = decoder.ReadBool()
+	count := decoder.ReadCount(minShardStatusSize)
+	if count > cluster.MaxShardCount {
+		decoder.Fail("too many shards")
+		return
+	}
+	m.Shards = make([]ShardStatus, count)
+	for i := range m.Shards {
+		shard := &m.Shards[i]
+		shard.Shard = readUint16[cluster.Shard](decoder)
+		shard.Term = decoder.ReadUvarint()
+		shard.Leader = readUint16[cluster.NodeID](decoder)
+		shard.Load = decoder.ReadUvarint()
+		shard.IsCaughtUp = decoder.ReadBool()
+	}
+}
