@@ -9,7 +9,6 @@
 package frost
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +16,6 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/cluster"
-	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -141,17 +139,8 @@ func (s *session) prepareSigning(task *Task) error {
 	if own := s.commitments[s.signerIndex]; own != s.nonce.commitment {
 		return fmt.Errorf("%w: %x does not belong to the nonce of signer %d", ErrInvalidCommitment, own, task.Signer)
 	}
-	if !setCanonicalSecret(&s.keyShare, &task.KeyShare) {
+	if _, err := s.keyShare.SetCanonicalBytes(task.KeyShare[:]); err != nil {
 		return errors.New("key share is not a canonical scalar")
 	}
 	return nil
-}
-
-// setCanonicalSecret is Scalar.SetCanonicalBytes in constant time: the library's range check exits
-// at the first byte that differs from the group order.
-func setCanonicalSecret(scalar *curve.Scalar, encoding *[32]byte) bool {
-	var wide [64]byte
-	copy(wide[:], encoding[:])
-	_, _ = scalar.SetUniformBytes(wide[:]) // fails only if the length is not 64
-	return subtle.ConstantTimeCompare(scalar.Bytes(), encoding[:]) == 1
 }
