@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/ecdh"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -11,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 	MaxShardCount = 4096
 	// MaxPlatformKeys bounds the length of Manifest.PlatformKeys.
 	MaxPlatformKeys = 64
+	// MaxNodeNumber bounds the number in a NodeID, and so the number of nodes of one operator.
+	MaxNodeNumber = 64
 
 	maxNameLength   = 128
 	maxManifestSize = 64 << 10
@@ -82,6 +87,12 @@ func (m *Manifest) LocateShard(businessID string) Shard {
 	return Shard(binary.BigEndian.Uint64(digest[:]) % uint64(m.ShardCount))
 }
 
+// VerifyStatement reports whether signature is the operator's signature of statement. A statement
+// starts with a domain string of its own and the cluster ID.
+func (m *Manifest) VerifyStatement(operator Operator, statement []byte, signature [64]byte) bool {
+	return operator.IsValid() && zip215.Verify(m.Operators[operator-1].IdentityKey, statement, signature)
+}
+
 // FindOperator returns the operator that has the given identity key.
 func (m *Manifest) FindOperator(identityKey [32]byte) (Operator, bool) {
 	for i := range m.Operators {
@@ -114,6 +125,9 @@ func (m *Manifest) Validate() error {
 		return fmt.Errorf("platform_keys has %d keys: expected 1 to %d", len(m.PlatformKeys), MaxPlatformKeys)
 	}
 	for i, key := range m.PlatformKeys {
+		if err := zip215.CheckPublicKey(key); err != nil {
+			return fmt.Errorf("platform_keys[%d] = %x: %w", i, key, err)
+		}
 		if slices.Contains(m.PlatformKeys[:i], key) {
 			return fmt.Errorf("platform_keys contains %x twice", key)
 		}
@@ -123,7 +137,28 @@ func (m *Manifest) Validate() error {
 
 // Validate returns an error that names the first invalid field.
 func (k OperatorKeys) Validate() error {
+	if err := zip215.CheckPublicKey(k.IdentityKey); err != nil {
+		return fmt.Errorf("identity_key = %x: %w", k.IdentityKey, err)
+	}
+	if err := checkEncryptionKey(k.EncryptionKey); err != nil {
+		return fmt.Errorf("encryption_key = %x: %w", k.EncryptionKey, err)
+	}
 	return validateName("name", k.Name)
+}
+
+// checkEncryptionKey rejects a point of small order, to which no dealer could encrypt a share. A
+// key exchange with such a point fails for every private key.
+func checkEncryptionKey(key [32]byte) error {
+	publicKey, err := ecdh.X25519().NewPublicKey(key[:])
+	if err != nil {
+		return err
+	}
+	privateKey, err := ecdh.X25519().NewPrivateKey(make([]byte, 32))
+	if err != nil {
+		return err
+	}
+	_, err = privateKey.ECDH(publicKey)
+	return err
 }
 
 func (s BaseSettings) validate() error {

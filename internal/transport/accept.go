@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+var errTooManyHandshakes = errors.New("too many concurrent handshakes")
+
+func (t *Transport) acceptConnections() {
+	limiter := handshakeLimiter{countByHost: make(map[string]int)}
+	for t.ctx.Err() == nil {
+		tcp, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			// The process may be out of file descriptors for a moment.
+			t.problems.report(0, "accept failed", err)
+			time.Sleep(fastDialInterval)
+			continue
+		}
+		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
+		if !limiter.acquire(host) {
+			t.problems.report(0, "peer connection rejected", errTooManyHandshakes, "host", host)
+			tcp.Close()
+			continue
+		}
+		t.waitGroup.Go(func() {
+			c, request, err := t.answerPeer(tcp)
+			limiter.release(host)
+			if err == nil {
+				err = t.serveConnection(c, request)
+			}
+			// A dialer abandons its redundant connections, which is no problem.
+			if err != nil && !isDisconnect(err) && t.ctx.Err() == nil {
+				t.problems.report(0, "peer connection rejected", err, "host", host)
+			}
+		})
+	}
+}
+
+func (t *Transport) serveConnection(c connection, request hello) error {
+	defer c.socket.Close()
+	peer := request.From.Node
+	switch {
+	case request.Purpose == purposeLink && isDialer(peer, t.config.Self.ID):
+		t.runLink(c, peer, request.Lane)
+	case request.Purpose == purposeIntroduction:
+		t.getPeer(peer).wakeDialers()
+	case request.Purpose == purposeStream && t.config.HandleStream != nil:
+		return t.serveStream(c, peer)
+	default:
+		return fmt.Errorf("node %s may not open a connection for %.20q", peer, request.Purpose)
+	}
+	return nil
+}
+
+func (t *Transport) serveStream(c connection, peer cluster.NodeID) error {
+	streams := &t.getQuotas(peer).streams
+	if !streams.reserve(1) {
+		return fmt.Errorf("operator %d already has %d open streams", peer.Operator(), maxOperatorStreams)
+	}
+	defer streams.release(1)
+	defer context.AfterFunc(t.ctx, func() { c.socket.Close() })()
+	t.config.HandleStream(peer, c.tls)
+	c.tls.Close()
+	return nil
+}
+
+// handshakeLimiter bounds the connections that are not yet authenticated. The bound for each host
+// keeps one host from locking out the others.
+type handshakeLimiter struct {
+	mutex       sync.Mutex
+	count       int
+	countByHost map[string]int
+}
+
+func (l *handshakeLimiter) acquire(host string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count == maxHandshakes || l.countByHost[host] == maxHandshakesPerHost {
+		return false
+	}
+	l.count++
+	l.countByHost[host]++
+	return true
+}
+
+func (l *handshakeLimiter) release(host string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.count--
+	if l.countByHost[host]--; l.countByHost[host] == 0 {
+		delete(l.countByHost, host)
+	}
+}
