@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cuvane/cuvane/internal/disk"
+)
+
+// stagedChange is a committed membership change whose metadata is being written. Applying waits
+// for that write: otherwise the host's state could pass the entry, and a restart would skip it.
+type stagedChange struct {
+	result    metadata
+	isDurable bool
+}
+
+func (r *Replica) applyCommitted() {
+	for len(r.applyQueue) != 0 {
+		batch := r.applyQueue[0]
+		for _, entry := range batch.Entries {
+			if entry.GetIndex() > r.applied && !r.applyEntry(entry) {
+				return
+			}
+		}
+		r.applyQueue = slices.Delete(r.applyQueue, 0, 1)
+		// A storage response cannot be refused.
+		_ = r.node.Step(batch.Responses[0])
+	}
+}
+
+// applyEntry returns false if the entry must wait for a write, or if the host has failed.
+func (r *Replica) applyEntry(entry *raftpb.Entry) bool {
+	var data []byte
+	if entry.GetType() != raftpb.EntryNormal {
+		if !r.applyMembershipEntry(entry) {
+			return false
+		}
+		r.isChangePending = false
+	} else if len(entry.Data) != 0 {
+		data = entry.Data
+	}
+	r.applied, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	if err := r.host.Apply(r.applied, data); err != nil {
+		r.failure = fmt.Errorf("apply index %d of shard %d: %w", r.applied, r.config.Shard, err)
+	}
+	return r.failure == nil
+}
+
+func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
+	if entry.GetIndex() <= r.membership.changedAt.index {
+		return true // Replayed after a restart.
+	}
+	if r.stagedChange == nil {
+		next, err := r.membership.applyChange(r.getScope(), position{entry.GetTerm(), entry.GetIndex()}, entry.Data)
+		if err != nil {
+			r.logger.Warn("ignoring a membership entry", "index", entry.GetIndex(), "error", err)
+			return true
+		}
+		r.stageChange(next)
+	}
+	if !r.stagedChange.isDurable {
+		return false
+	}
+	result := r.stagedChange.result
+	r.stagedChange = nil
+	r.reconfigureLibrary(&r.membership, &result.membership)
+	r.membership = result.membership
+	r.isRemoved = r.isRemoved || result.isRemoved
+	r.needsNewID = r.needsNewID || result.id == 0
+	r.refreshRole()
+	r.refreshFollowers()
+	r.logger.Info("membership changed", "index", entry.GetIndex(), "voters", r.membership.voters, "incoming", r.membership.incoming)
+	return true
+}
+
+func (r *Replica) stageChange(next membership) {
+	result := metadata{id: r.id, isRemoved: r.isRemoved, membership: next}
+	if r.membership.hasVoter(r.id) && !next.hasVoter(r.id) {
+		if result.isRemoved = r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isRemoved {
+			result.id = 0
+		}
+	}
+	r.stagedChange = &stagedChange{result: result}
+	r.persist(disk.LogWrite{Metadata: result.encode()})
+	r.writes[len(r.writes)-1].change = r.stagedChange
+}
+
+// isOnOtherNode reports whether the voter that replaced this replica runs on another node. If it
+// does not, this node's data went back to an ID that it had given up, and it must join again.
+func (r *Replica) isOnOtherNode(successor ID) bool {
+	return successor != 0 && successor.Node() != r.config.Self
+}
+
+// reconfigureLibrary derives the library's changes from two valid memberships. The library panics
+// on an invalid change, so it never sees the content of an entry.
+func (r *Replica) reconfigureLibrary(previous, next *membership) {
+	if previous.isJoint() {
+		r.node.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	current := previous.getNextVoters()
+	var additions, removals []*raftpb.ConfChangeSingle
+	for slot, voter := range next.getNextVoters() {
+		if voter != current[slot] {
+			// The library ignores a change for ID zero.
+			additions = append(additions, newLibraryChange(raftpb.ConfChangeAddNode, voter))
+			removals = append(removals, newLibraryChange(raftpb.ConfChangeRemoveNode, current[slot]))
+		}
+	}
+	changes := slices.Concat(additions, removals)
+	if next.isJoint() {
+		r.node.ApplyConfChange(&raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes})
+		return
+	}
+	for _, change := range changes {
+		r.applySimpleChange(change)
+	}
+}
+
+func newLibraryChange(changeType raftpb.ConfChangeType, id ID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(uint64(id))}
+}
+
+// applySimpleChange must not be called in a joint configuration.
+func (r *Replica) applySimpleChange(change *raftpb.ConfChangeSingle) {
+	r.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+}

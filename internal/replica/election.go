@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+// electionState replaces the library's election timer, and holds a candidate's votes back from the
+// library until they form a quorum under the stricter rule of hasQuorum.
+type electionState struct {
+	// idleTicks counts from the last leader message, granted vote or campaign.
+	idleTicks, timeoutTicks int
+	// campaignTicks, if positive, counts down to a campaign ahead of the timeout.
+	campaignTicks int
+	// leaderlessTicks counts from the last leader message.
+	leaderlessTicks int
+	grants          []message
+	askedAt         time.Duration
+}
+
+func (r *Replica) resetElectionTimer() {
+	r.idleTicks, r.campaignTicks = 0, 0
+	r.timeoutTicks = electionTicks + r.random.IntN(electionTicks)
+}
+
+// refreshRole updates the mirror of the library's term, role and leader.
+func (r *Replica) refreshRole() {
+	status := r.node.BasicStatus()
+	term, role, leader := status.GetTerm(), status.RaftState, ID(status.Lead)
+	isNewRole, isNewLeader := term != r.term || role != r.role, leader != 0 && (leader != r.leader || term != r.term)
+	r.term, r.role, r.leader = term, role, leader
+	if isNewRole {
+		r.grants, r.askedAt = r.grants[:0], r.now
+		r.leaderState = leaderState{}
+		r.refreshFollowers()
+	}
+	if isNewLeader || isNewRole && role == raft.StateCandidate {
+		r.resetElectionTimer()
+	}
+	if isNewLeader {
+		r.logger.Debug("following a leader", "leader", leader, "term", term)
+		r.leaderlessTicks = 0
+		if r.hasAdoptedTerm {
+			r.nextPollAt = r.now
+		}
+	}
+}
+
+func (r *Replica) tickElection() {
+	if !r.hasAdoptedTerm {
+		r.adoptReportedTerm()
+		return
+	}
+	r.idleTicks++
+	r.leaderlessTicks++
+	// The lease ends one tick early, because the ticks of different nodes are not in phase.
+	if r.idleTicks >= electionTicks-1 {
+		r.forgetLeader()
+	}
+	isEarlyCampaign := r.campaignTicks == 1
+	r.campaignTicks = max(0, r.campaignTicks-1)
+	if isEarlyCampaign || r.idleTicks >= r.timeoutTicks {
+		r.campaign()
+	}
+}
+
+// forgetLeader ends the lease during which the library ignores vote requests.
+func (r *Replica) forgetLeader() {
+	if r.leader != 0 && r.role == raft.StateFollower {
+		_ = r.node.ForgetLeader() // It cannot fail on a follower.
+		r.leader = 0
+	}
+}
+
+func (r *Replica) canCampaign() bool {
+	return r.membership.hasMember(r.id) && !r.isDiskStalled() && r.supportsCandidate(r.log.getLastPosition())
+}
+
+func (r *Replica) campaign() {
+	r.resetElectionTimer()
+	// In a new cluster the other replicas may not be listening yet.
+	if r.term == 1 && r.getCampaignRank() == 0 {
+		r.campaignTicks = heartbeatTicks
+	}
+	if r.canCampaign() {
+		r.grants = r.grants[:0]
+		_ = r.node.Campaign() // It cannot fail.
+		r.refreshRole()
+	}
+}
+
+// getCampaignRank returns this replica's position in an order of the operators that starts at the
+// shard number modulo five and skips the current leader.
+func (r *Replica) getCampaignRank() int {
+	getDistance := func(id ID) int {
+		return (id.getSlot() + cluster.OperatorCount - int(r.config.Shard%cluster.OperatorCount)) % cluster.OperatorCount
+	}
+	if r.leader != 0 && getDistance(r.leader) < getDistance(r.id) {
+		return getDistance(r.id) - 1
+	}
+	return getDistance(r.id)
+}
+
+// HandleDisconnect reports that the link to node has closed. A leader stops streaming to it. If it
+// is the leader's node, the followers campaign in turn without waiting for the election timeout;
+// that is harmless if the leader is alive, because those who still hear it refuse the pre-vote.
+func (r *Replica) HandleDisconnect(node cluster.NodeID) {
+	defer r.recoverPanic()
+	if !r.isActive() {
+		return
+	}
+	for i := range r.followers {
+		if follower := &r.followers[i]; follower.id.Node() == node {
+			follower.idleTicks = max(follower.idleTicks, electionTicks)
+			r.node.ReportUnreachable(uint64(follower.id))
+		}
+	}
+	if r.role == raft.StateFollower && r.leader != 0 && r.leader.Node() == node {
+		r.campaignTicks = 1 + staggerTicks*r.getCampaignRank()
+		r.forgetLeader()
+	}
+}
+
+func (r *Replica) handleVoteRequest(m *message) {
+	// The library rejects a request of an earlier term, which tells the candidate the current one.
+	if m.term < r.term || m.term > r.spentTerm && r.supportsCandidate(position{m.logTerm, m.index}) {
+		r.stepLibrary(m)
+	}
+}
+
+func (r *Replica) handleVoteResponse(m *message) {
+	if m.hasFlag(flagReject) {
+		r.stepLibrary(m)
+		return
+	}
+	isPreVote := r.role == raft.StatePreCandidate && m.kind == kindPreVoteResponse && m.term == r.term+1
+	isVote := r.role == raft.StateCandidate && m.kind == kindVoteResponse && m.term == r.term && r.now-r.askedAt <= voteLifetime
+	if !isPreVote && !isVote || !r.membership.hasMember(m.from) || r.hasGrant(m.from) {
+		return
+	}
+	r.grants = append(r.grants, *m)
+	// The candidate's own vote proves that its term is durable, so it cannot lead that term twice.
+	if r.hasGrant(r.id) && r.hasQuorum(r.membership.voters) && r.hasQuorum(r.membership.getNextVoters()) && r.canCampaign() {
+		grants := r.grants
+		r.grants = nil
+		for i := range grants {
+			r.stepLibrary(&grants[i])
+		}
+	}
+}
+
+func (r *Replica) hasGrant(voter ID) bool {
+	return slices.ContainsFunc(r.grants, func(grant message) bool { return grant.from == voter })
+}
+
+// hasQuorum requires a majority of unmarked votes, or one more than a majority of any kind: of
+// five voters, three unmarked or any four. A marked voter may have forgotten a vote or an entry,
+// so it must not be the only voter that this quorum shares with an earlier one.
+func (r *Replica) hasQuorum(voters voterSet) bool {
+	var total, unmarked int
+	for i := range r.grants {
+		if grant := &r.grants[i]; voters.contains(grant.from) {
+			total++
+			if !grant.hasFlag(flagMarked) {
+				unmarked++
+			}
+		}
+	}
+	majority := getMajority(voters.count())
+	return unmarked >= majority || total > majority || total == voters.count()
+}

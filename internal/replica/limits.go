@@ -1,0 +1,62 @@
+package replica
+
+import "time"
+
+// TickInterval is the period at which the host calls Tick.
+const TickInterval = 20 * time.Millisecond
+
+// Timeouts in ticks, which do not elapse while the process is paused.
+const (
+	heartbeatTicks = 2
+	// electionTicks is the minimum election timeout. The actual one is below twice as much.
+	electionTicks = 10
+	// staggerTicks separates the campaigns of followers whose link to the leader has closed.
+	staggerTicks = 3
+	// diskStallTicks is the age, 250 ms rounded up, at which a write counts as stalled.
+	diskStallTicks = 13
+	// learnerIdleTicks is the time without a response after which a leader drops a learner.
+	learnerIdleTicks = 50
+	// trustAnchorTicks is the time without a leader after which a replica whose disk is proven
+	// votes by Raft's rules alone.
+	trustAnchorTicks = 50
+)
+
+// Timeouts on the monotonic clock, which safety depends on.
+const (
+	pollInterval   = 50 * time.Millisecond
+	reportLifetime = 300 * time.Millisecond
+	// voteLifetime is how long after asking a candidate accepts votes.
+	voteLifetime = 400 * time.Millisecond
+	// catchUpLifetime is how far behind the leader a replica may be when it counts as caught up.
+	catchUpLifetime = time.Second
+)
+
+// MaxEntryBytes is the size limit of one entry.
+const MaxEntryBytes = 8 << 20
+
+const (
+	maxAppendBytes = 256 << 10
+	// maxAppendEntries exceeds what fits maxAppendBytes, where an empty entry takes four bytes.
+	maxAppendEntries = maxAppendBytes / 2
+	// minBulkBytes is the size from which an append of committed entries is catch-up traffic.
+	minBulkBytes = 32 << 10
+	// maxInflightAppends and maxInflightBytes bound what one follower has not acknowledged.
+	maxInflightAppends  = 4096
+	maxInflightBytes    = 1 << 20
+	maxUncommittedBytes = 16 << 20
+	maxApplyBytes       = 256 << 10
+	// maxQueuedBytes bounds the entries and responses that wait for the disk. Beyond it, peers'
+	// requests are dropped.
+	maxQueuedBytes = 32 << 20
+	// objectOverheadBytes approximates the memory of an entry or a message without its data.
+	objectOverheadBytes = 192
+	// The entry cache keeps appliedCacheBytes for followers that lag, and grows to maxCacheBytes
+	// while its entries are not applied.
+	appliedCacheBytes = 256 << 10
+	maxCacheBytes     = 4 << 20
+	maxTermRuns       = 64
+	// maxTermStep bounds how far one message raises the term, so no peer can exhaust the terms.
+	maxTermStep = 1 << 24
+	// maxCounter bounds the terms and indexes in a message, so arithmetic on them cannot overflow.
+	maxCounter = 1 << 62
+)
