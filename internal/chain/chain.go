@@ -1,0 +1,44 @@
+// Package chain defines what the ledger and the signer need to know about a blockchain.
+package chain
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// Transfer is the one USDC transfer that a transaction is meant to make.
+type Transfer struct {
+	Wallet, Payee api.Address
+	Amount        api.Amount
+}
+
+// Limits bounds what a transaction may cost its wallet besides the amount.
+type Limits struct {
+	MaxFeeLamports, MaxFeeWei uint64
+	// MaxValidity bounds how long after Now a signed authorization may stay valid.
+	MaxValidity time.Duration
+	// Now is log time in Unix milliseconds.
+	Now int64
+}
+
+// Chain decodes the transactions of one blockchain. Every method is a pure function of its
+// arguments and is safe for concurrent use.
+type Chain interface {
+	// Group returns the group of the chain's keys.
+	Group() group.ID
+	// DeriveAddress returns the address of a public key in its standard encoding.
+	DeriveAddress(publicKey []byte) (api.Address, error)
+	// Check accepts a transaction that makes transfer, does nothing else and stays within limits.
+	// It returns what the key signs, which may alias transaction, or a reason with the code
+	// transaction_invalid, transaction_mismatch or fee_limit_exceeded.
+	Check(transaction []byte, transfer Transfer, limits Limits) (payload []byte, reason *api.Reason)
+	// DerivePayload returns what the key signs for a transaction that Check accepted.
+	DerivePayload(transaction []byte) ([]byte, error)
+	// Compact appends a lossless short form of any byte string to destination, leaving out what
+	// transfer and requestID determine. The result is a stored format.
+	Compact(destination, transaction []byte, transfer Transfer, requestID string) []byte
+	// Expand inverts Compact. The size of its result is bounded for any input.
+	Expand(compact []byte, transfer Transfer, requestID string) ([]byte, error)
+}

@@ -1,0 +1,85 @@
+// Package solana decides whether a Solana message is exactly one intended USDC transfer, and builds
+// such messages. It accepts a closed list of instructions and needs no chain state. It bounds what
+// the wallet can lose; it does not promise that the transaction succeeds.
+package solana
+
+import (
+	"fmt"
+
+	"github.com/mr-tron/base58"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+const (
+	keySize       = 32
+	signatureSize = 64
+	usdcDecimals  = 6
+)
+
+// A key is the address of an account or of a program.
+type key [keySize]byte
+
+func (k key) String() string { return base58.Encode(k[:]) }
+
+func mustParseKey(text string) key {
+	address, err := api.ParseAddress(text)
+	if err != nil {
+		panic(err)
+	}
+	return address.Bytes
+}
+
+var (
+	usdcMint               = mustParseKey("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v")
+	tokenProgram           = mustParseKey("TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA")
+	associatedTokenProgram = mustParseKey("ATokenGPvbdGVxr1b2hvZbsiqW5xWH25efTNsLJA8knL")
+	systemProgram          = mustParseKey("11111111111111111111111111111111")
+	rentSysvar             = mustParseKey("SysvarRent111111111111111111111111111111111")
+	computeBudgetProgram   = mustParseKey("ComputeBudget111111111111111111111111111111")
+	memoProgram            = mustParseKey("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr")
+	memoProgramV4          = mustParseKey("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH")
+	memoProgramV1          = mustParseKey("Memo1UhkJRfHyvLMcVucJwxXeuD728EqVDDwQDxFMNo")
+)
+
+// The first data byte of the accepted instructions.
+const (
+	tagTransfer        = 3
+	tagTransferChecked = 12
+
+	tagCreateIdempotent = 1
+
+	tagHeapSize        = 1
+	tagComputeLimit    = 2
+	tagComputePrice    = 3
+	tagLoadedDataLimit = 4
+)
+
+// Chain implements chain.Chain for USDC on Solana. A transaction is a message without signatures.
+type Chain struct{}
+
+// New returns the Solana chain.
+func New() *Chain { return &Chain{} }
+
+// Group returns group.Ed25519.
+func (*Chain) Group() group.ID { return group.Ed25519 }
+
+// DeriveAddress returns publicKey as an address.
+func (*Chain) DeriveAddress(publicKey []byte) (api.Address, error) {
+	if len(publicKey) != keySize {
+		return api.Address{}, fmt.Errorf("public key has %d bytes, expected %d", len(publicKey), keySize)
+	}
+	return api.Address{Chain: api.ChainSolana, Bytes: key(publicKey)}, nil
+}
+
+// DerivePayload returns transaction, because a Solana key signs the message itself.
+func (*Chain) DerivePayload(transaction []byte) ([]byte, error) { return transaction, nil }
+
+func newInvalidReason(format string, arguments ...any) *api.Reason {
+	return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newMismatchReason(format string, arguments ...any) *api.Reason {
+	return &api.Reason{Code: api.ReasonTransactionMismatch, Message: fmt.Sprintf(format, arguments...)}
+}
