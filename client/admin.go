@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
+)
+
+const (
+	businessPath = "{business}"
+	walletPath   = businessPath + "/wallets/{wallet}"
+	paymentPath  = walletPath + "/payments/{request_id}"
+	// keyGenerationTime is how long a healthy node may take to create wallets.
+	keyGenerationTime = 10 * time.Second
+)
+
+// PutBusiness creates a business, with version 1 and a platform key, or replaces its policy.
+// A nil error acknowledges the change: no later payment is signed under an older version.
+func (c *Client) PutBusiness(ctx context.Context, business string, policy api.BusinessPolicy) (*api.BusinessPolicy, error) {
+	request := c.newCall(http.MethodPut, businessPath, business).withBody(policy, api.MaxBodySize)
+	return fetch[api.BusinessPolicy](ctx, c, request, nil)
+}
+
+// GetBusiness returns a business's policy.
+func (c *Client) GetBusiness(ctx context.Context, business string) (*api.BusinessPolicy, error) {
+	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodGet, businessPath, business), nil)
+}
+
+// FreezeBusiness stops all of a business's payments. One admin suffices; lifting the freeze is a
+// PutBusiness by the admin quorum.
+func (c *Client) FreezeBusiness(ctx context.Context, business string) (*api.BusinessPolicy, error) {
+	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodPost, businessPath+"/freeze", business), nil)
+}
+
+// GetBusinessBudget returns today's use of the business's daily cap.
+func (c *Client) GetBusinessBudget(ctx context.Context, business string) (*api.Budget, error) {
+	return fetch[api.Budget](ctx, c, c.newCall(http.MethodGet, businessPath+"/budget", business), nil)
+}
+
+// CreateWallets creates up to api.MaxWalletsPerRequest wallets, all or none, and returns them in
+// order with confirmed addresses. Repeating the call returns the same wallets.
+func (c *Client) CreateWallets(ctx context.Context, business string, wallets []api.NewWallet) ([]api.Wallet, error) {
+	request := c.newCall(http.MethodPost, businessPath+"/wallets", business).
+		withBody(api.CreateWalletsRequest{Wallets: wallets}, api.MaxBodySize)
+	request.hold = keyGenerationTime
+	created, err := fetch(ctx, c, request, func(created *api.CreateWalletsResponse) error {
+		if len(created.Wallets) != len(wallets) {
+			return fmt.Errorf("the answer has %d wallets, expected %d", len(created.Wallets), len(wallets))
+		}
+		for i, wallet := range created.Wallets {
+			if wallet.ID != wallets[i].ID || wallet.Chain != wallets[i].Chain {
+				return fmt.Errorf("wallets[%d] is %q on %s, expected %q on %s", i, wallet.ID, wallet.Chain, wallets[i].ID, wallets[i].Chain)
+			}
+		}
+		return c.confirmAddresses(business, created.Wallets...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return created.Wallets, nil
+}
+
+// GetWallet returns a wallet with its policy, its budget and its confirmed address.
+func (c *Client) GetWallet(ctx context.Context, business, wallet string) (*api.Wallet, error) {
+	return fetch(ctx, c, c.newCall(http.MethodGet, walletPath, business, wallet), func(actual *api.Wallet) error {
+		if actual.ID != wallet {
+			return fmt.Errorf("the answer is wallet %q, expected %q", actual.ID, wallet)
+		}
+		return c.confirmAddresses(business, *actual)
+	})
+}
+
+// PutWalletPolicy replaces a wallet's policy. policy.Version must be the current version plus one.
+// A nil error acknowledges the change: no later payment is signed under an older version.
+func (c *Client) PutWalletPolicy(ctx context.Context, business, wallet string, policy api.WalletPolicy) (*api.WalletPolicy, error) {
+	request := c.newCall(http.MethodPut, walletPath+"/policy", business, wallet).withBody(policy, api.MaxBodySize)
+	return fetch[api.WalletPolicy](ctx, c, request, nil)
+}
+
+// FreezeWallet stops a wallet's payments. One admin suffices; lifting the freeze is a
+// PutWalletPolicy by the admin quorum.
+func (c *Client) FreezeWallet(ctx context.Context, business, wallet string) (*api.WalletPolicy, error) {
+	return fetch[api.WalletPolicy](ctx, c, c.newCall(http.MethodPost, walletPath+"/freeze", business, wallet), nil)
+}
+
+// confirmAddresses checks that three operators signed each wallet's address, so that no two of them
+// can have a business fund an address of their own.
+func (c *Client) confirmAddresses(business string, wallets ...api.Wallet) error {
+	confirmedRoots := make(map[api.Hash]bool) // Wallets that were created together share a root.
+	for _, wallet := range wallets {
+		if wallet.Chain != wallet.Address.Chain {
+			return fmt.Errorf("address %s of wallet %q is not on chain %s", wallet.Address, wallet.ID, wallet.Chain)
+		}
+		root := wallet.Proof.ComputeRoot(api.HashWalletLeaf(business, wallet.ID, wallet.Address))
+		if confirmedRoots[root] {
+			continue
+		}
+		if count := c.countConfirmations(root, wallet.Proof.Signatures); count < cluster.Threshold {
+			return fmt.Errorf("address %s of wallet %q has valid signatures of %d operators, expected %d",
+				wallet.Address, wallet.ID, count, cluster.Threshold)
+		}
+		confirmedRoots[root] = true
+	}
+	return nil
+}
+
+func (c *Client) countConfirmations(root api.Hash, signatures []api.OperatorSignature) int {
+	statement := api.AppendWalletsStatement(nil, c.clusterID, root)
+	var confirmed cluster.OperatorSet
+	for _, signed := range signatures[:min(len(signatures), cluster.OperatorCount)] {
+		if signed.Operator >= 1 && signed.Operator <= cluster.OperatorCount && len(signed.Signature) == 64 &&
+			zip215.Verify(c.manifest.Operators[signed.Operator-1].IdentityKey, statement, [64]byte(signed.Signature)) {
+			confirmed = confirmed.With(cluster.Operator(signed.Operator))
+		}
+	}
+	return confirmed.Len()
+}

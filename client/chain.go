@@ -1,0 +1,20 @@
+package client
+
+import (
+	"crypto/ed25519"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+// A signatureVerifier reports whether the chain would accept signature for transaction from address.
+type signatureVerifier func(manifest *cluster.Manifest, address api.Address, transaction, signature []byte) bool
+
+// signatureVerifiers and a [TransactionBuilder] are all that the SDK needs to know about a chain.
+var signatureVerifiers = map[api.Chain]signatureVerifier{
+	api.ChainSolana: verifySolanaSignature,
+}
+
+func verifySolanaSignature(_ *cluster.Manifest, address api.Address, message, signature []byte) bool {
+	return ed25519.Verify(address.Bytes[:], message, signature)
+}

@@ -1,0 +1,192 @@
+// Package client is the Go SDK for a Cuvane cluster.
+//
+// A [Client] signs each request, sends it to the node that leads the business's shard, and retries
+// and hedges it on other nodes. It accepts a wallet's address only with three operators'
+// signatures, and a [Wallet] accepts a payment's signature only if it verifies under that address.
+//
+// An error from a call that changes state is one of these:
+//
+//   - [ErrOutcomeUnknown]: the call may have taken effect. Repeat it with the same arguments.
+//   - [*RefusedError] or [*FailedError]: the payment is final and has no signature.
+//   - [*PendingChangeError]: an admin change waits for more admins.
+//   - [*api.Problem]: the cluster rejected the call, and nothing changed.
+//   - Any other error: the arguments are invalid, and nothing was sent.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+const (
+	defaultHedgeDelay = 400 * time.Millisecond
+	defaultTimeout    = 30 * time.Second
+	// idleTimeout is below the server's, so the client does not send on a connection that is closing.
+	idleTimeout               = 90 * time.Second
+	maxIdleConnectionsPerNode = 1024
+)
+
+// Config describes a cluster and the caller.
+type Config struct {
+	// URLs lists at least one node, as https://host:port. The client learns the others from it.
+	URLs []string
+	// ClusterID pins the cluster. It is the hash of the manifest, which holds the operators' keys.
+	ClusterID api.Hash
+	// RootCAs verifies the nodes' TLS certificates; nil selects the system's roots.
+	RootCAs *x509.CertPool
+	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
+	Key PrivateKey
+	// HedgeDelay is how long a call waits for one node before it also asks another; 400 ms by default.
+	HedgeDelay time.Duration
+	// Timeout bounds one call with all its retries; 30 s by default. A long poll adds its wait.
+	Timeout time.Duration
+}
+
+// Client calls one cluster with one key. It is safe for concurrent use.
+type Client struct {
+	*session
+	publicKey api.Key
+	// sign is a closure, so formatting a Client cannot print the private key.
+	sign func(text []byte) []byte
+}
+
+// session is the state that clients with different keys share.
+type session struct {
+	clusterID           api.Hash
+	manifest            *cluster.Manifest
+	httpClient          *http.Client
+	router              *router
+	hedgeDelay, timeout time.Duration
+}
+
+// Connect fetches the manifest from the first node that answers, and checks it against
+// config.ClusterID.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.ClusterID == (api.Hash{}) {
+		return nil, errors.New("config.ClusterID is zero: get the cluster's ID from its operators")
+	}
+	if config.HedgeDelay < 0 || config.Timeout < 0 {
+		return nil, fmt.Errorf("config.HedgeDelay %v and config.Timeout %v must not be negative", config.HedgeDelay, config.Timeout)
+	}
+	c, err := newClient(config)
+	if err != nil {
+		return nil, err
+	}
+	if _, c.manifest, err = c.fetchCluster(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// FetchClusterID asks a node for its cluster's ID. It trusts that node, so compare the result with
+// the ID that the operators publish before pinning it.
+func FetchClusterID(ctx context.Context, nodeURL string, rootCAs *x509.CertPool) (api.Hash, error) {
+	c, err := newClient(Config{URLs: []string{nodeURL}, RootCAs: rootCAs})
+	if err != nil {
+		return api.Hash{}, err
+	}
+	defer c.Close()
+	description, err := fetch[api.Cluster](ctx, c, &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}, nil)
+	if err != nil {
+		return api.Hash{}, err
+	}
+	return description.ClusterID, nil
+}
+
+func newClient(config Config) (*Client, error) {
+	nodes, err := newRouter(config.URLs)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		TLSHandshakeTimeout: attemptTimeout,
+		IdleConnTimeout:     idleTimeout,
+		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
+		DisableCompression:  true,
+	}
+	keepResponse := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	c := &Client{session: &session{
+		clusterID:  config.ClusterID,
+		httpClient: &http.Client{Transport: transport, CheckRedirect: keepResponse},
+		router:     nodes,
+		hedgeDelay: cmp.Or(config.HedgeDelay, defaultHedgeDelay),
+		timeout:    cmp.Or(config.Timeout, defaultTimeout),
+	}}
+	return c.WithKey(config.Key), nil
+}
+
+// WithKey returns a client that signs with key and shares c's connections.
+func (c *Client) WithKey(key PrivateKey) *Client {
+	if len(key) != ed25519.PrivateKeySize {
+		return &Client{session: c.session}
+	}
+	sign := func(text []byte) []byte { return ed25519.Sign(ed25519.PrivateKey(key), text) }
+	return &Client{session: c.session, publicKey: key.Public(), sign: sign}
+}
+
+// PublicKey returns the key that identifies the caller in policies.
+func (c *Client) PublicKey() api.Key { return c.publicKey }
+
+// Close closes the idle connections of c and of all clients that share them.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetCluster returns the cluster's nodes and leaders, and routes later calls by them.
+func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
+	description, _, err := c.fetchCluster(ctx)
+	return description, err
+}
+
+func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, manifest *cluster.Manifest, err error) {
+	request := &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}
+	description, err = fetch(ctx, c, request, func(description *api.Cluster) (err error) {
+		if manifest, err = cluster.ParseManifest(description.Manifest); err != nil {
+			return err
+		}
+		if actual := api.Hash(manifest.ID()); actual != c.clusterID {
+			return fmt.Errorf("the node's manifest has cluster ID %s, expected %s", actual, c.clusterID)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	c.router.update(description)
+	return description, manifest, nil
+}
+
+// GetStatus decodes the JSON health report of the node at nodeURL into status.
+func (c *Client) GetStatus(ctx context.Context, nodeURL string, status any) error {
+	request := &call{method: http.MethodGet, target: "/v1/status", isPublic: true}
+	response, err := c.send(ctx, nodeURL, request, nil)
+	if err != nil {
+		return err
+	}
+	return response.decode(status)
+}
+
+// LoadRootCAs reads PEM certificates for [Config.RootCAs].
+func LoadRootCAs(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("CA file %q holds no PEM certificate", path)
+	}
+	return pool, nil
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// ErrOutcomeUnknown matches, through errors.Is, the error of a call that may have taken effect.
+// It is not a failure: repeat the call with the same request ID, never with a new one.
+var ErrOutcomeUnknown = errors.New("outcome unknown")
+
+// newUnknownOutcomeError wraps cause, unless that is a problem: a caller that tests for
+// *api.Problem first must not mistake an unknown outcome for a rejection.
+func newUnknownOutcomeError(cause error) error {
+	if _, isProblem := errors.AsType[*api.Problem](cause); isProblem {
+		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+}
+
+// RefusedError reports a payment that is refused for good. No signature exists or ever will.
+type RefusedError struct {
+	api.Reason
+	Payment *api.Payment
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("payment %q refused: %s: %s", e.Payment.RequestID, e.Code, e.Message)
+}
+
+// FailedError reports a payment for which a signer sent a bad share. The amount stays counted, and
+// that operator may hold a valid signature: check the chain before paying again.
+type FailedError struct {
+	api.Reason
+	Payment *api.Payment
+}
+
+func (e *FailedError) Error() string {
+	return fmt.Sprintf("payment %q failed and may still reach the chain: %s", e.Payment.RequestID, e.Message)
+}
+
+// PendingChangeError reports an admin change that is recorded but not in effect, because the
+// business's admin quorum requires more admins to send the same change.
+type PendingChangeError struct {
+	Change *api.Change
+}
+
+func (e *PendingChangeError) Error() string {
+	return fmt.Sprintf("change %s is pending: %d of %d admins have sent it", e.Change.ID, len(e.Change.SentBy), e.Change.Required)
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// List is a query whose results arrive in pages. Making one sends nothing.
+type List[T any] struct {
+	client  *Client
+	request *call
+	query   url.Values
+	verify  func(*api.Page[T]) error
+}
+
+// GetPage returns up to limit items from cursor on. An empty cursor selects the first page, and a
+// zero limit selects api.DefaultPageSize.
+func (l *List[T]) GetPage(ctx context.Context, cursor string, limit int) (*api.Page[T], error) {
+	query := url.Values{"cursor": {cursor}}
+	maps.Copy(query, l.query)
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
+	request := *l.request
+	if len(query) > 0 {
+		request.target += "?" + query.Encode()
+	}
+	return fetch(ctx, l.client, &request, l.verify)
+}
+
+// All yields every item, and fetches each page when it is needed. An error ends the sequence.
+func (l *List[T]) All(ctx context.Context) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for cursor, limit := "", api.DefaultPageSize; ; limit = api.MaxPageSize {
+			page, err := l.GetPage(ctx, cursor, limit)
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if cursor = page.NextCursor; cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// ListWallets lists the wallets whose IDs start with prefix, by ID, with confirmed addresses.
+func (c *Client) ListWallets(business, prefix string) *List[api.Wallet] {
+	return &List[api.Wallet]{
+		client: c, request: c.newCall(http.MethodGet, businessPath+"/wallets", business), query: url.Values{"prefix": {prefix}},
+		verify: func(page *api.Page[api.Wallet]) error { return c.confirmAddresses(business, page.Items...) },
+	}
+}
+
+// ListPayments lists payments, newest first. An agent must set filter.Wallet to its wallet. The
+// status pending_approval selects the approvers' inbox.
+func (c *Client) ListPayments(business string, filter api.PaymentFilter) *List[api.Payment] {
+	list := &List[api.Payment]{
+		client: c, request: c.newCall(http.MethodGet, businessPath+"/payments", business),
+		query: url.Values{"status": {string(filter.Status)}},
+	}
+	if filter.Wallet != "" {
+		list.request = c.newCall(http.MethodGet, walletPath+"/payments", business, filter.Wallet)
+	}
+	if filter.Payee != (api.Address{}) {
+		list.query.Set("payee", filter.Payee.String())
+	}
+	for name, bound := range map[string]time.Time{"since": filter.Since, "until": filter.Until} {
+		if !bound.IsZero() {
+			list.query.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return list
+}
+
+// ListChanges lists the admin changes that wait for more admins.
+func (c *Client) ListChanges(business string) *List[api.Change] {
+	return &List[api.Change]{client: c, request: c.newCall(http.MethodGet, businessPath+"/changes", business)}
+}
+
+// ListHistory lists the admin changes that took effect, newest first. A wallet that is not empty
+// selects that wallet's changes.
+func (c *Client) ListHistory(business, wallet string) *List[api.Change] {
+	request := c.newCall(http.MethodGet, businessPath+"/history", business)
+	return &List[api.Change]{client: c, request: request, query: url.Values{"wallet": {wallet}}}
+}
+
+// GetEvents returns the next events whose sequence numbers follow after. A positive wait, at most
+// api.MaxWait, holds the call until there is one.
+func (c *Client) GetEvents(ctx context.Context, business string, after uint64, wait time.Duration) ([]api.Event, error) {
+	return c.fetchEvents(ctx, c.newCall(http.MethodGet, businessPath+"/events", business), after, wait)
+}
+
+func (c *Client) fetchEvents(ctx context.Context, base *call, after uint64, wait time.Duration) ([]api.Event, error) {
+	request := *base
+	request.hold = max(wait, 0)
+	request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, request.hold.Milliseconds())
+	page, err := fetch(ctx, c, &request, func(page *api.Page[api.Event]) error {
+		for i, event := range page.Items {
+			if expected := after + 1 + uint64(i); event.Sequence != expected {
+				return fmt.Errorf("the answer has event %d, expected %d", event.Sequence, expected)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page.Items, nil
+}
+
+// StreamEvents yields each of a business's events once and in order, starting after the given
+// sequence number; 0 starts at the first. It resumes by itself after an outage, and ends with an
+// error only when ctx ends or the cluster rejects the call. To resume in another process, pass the
+// Sequence of the last event that was handled.
+func (c *Client) StreamEvents(ctx context.Context, business string, after uint64) iter.Seq2[api.Event, error] {
+	request := c.newCall(http.MethodGet, businessPath+"/events", business)
+	return func(yield func(api.Event, error) bool) {
+		for last := after; ; {
+			events, err := c.fetchEvents(ctx, request, last, pollWait)
+			if err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
+				yield(api.Event{}, err)
+				return
+			}
+			for _, event := range events {
+				if !yield(event, nil) {
+					return
+				}
+				last = event.Sequence
+			}
+		}
+	}
+}

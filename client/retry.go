@@ -1,0 +1,197 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	// maxConcurrentAttempts lets a call pass two nodes that hang.
+	maxConcurrentAttempts = 3
+	minBackoff            = 50 * time.Millisecond
+	maxBackoff            = 2 * time.Second
+	// resignInterval keeps the timestamp of a long series of retries within api.MaxClockSkew.
+	resignInterval = time.Minute
+)
+
+type attempt struct {
+	node      *node
+	startedAt time.Time
+	response  *response
+	err       error
+}
+
+// execution is the state of one call. The call proceeds in rounds: a round asks each node at most
+// once, and the next begins after a backoff.
+type execution struct {
+	client  *Client
+	request *call
+	accept  func(*response) error
+
+	header   http.Header
+	signedAt time.Time
+	timer    *time.Timer // starts the next attempt
+	finished chan *attempt
+	running  []*attempt
+	tried    []*node // in this round
+	backoff  time.Duration
+	// retryAt is the latest Retry-After. It holds back the next round, and after a 429 every attempt.
+	retryAt      time.Time
+	isOverloaded bool
+
+	mayHaveApplied bool
+	rejection      *api.Problem
+	lastErr        error
+}
+
+// execute sends request until accept takes an answer, the cluster rejects it, or time runs out.
+// accept runs on the caller's goroutine.
+func (c *Client) execute(ctx context.Context, request *call, accept func(*response) error) error {
+	if request.err != nil {
+		return request.err
+	}
+	e := &execution{
+		client: c, request: request, accept: accept, backoff: minBackoff,
+		timer: time.NewTimer(0), finished: make(chan *attempt, maxConcurrentAttempts),
+	}
+	defer e.timer.Stop()
+	deadline := time.After(c.timeout + request.hold)
+	for {
+		select {
+		case <-ctx.Done():
+			return e.abandon(ctx.Err())
+		case <-deadline:
+			return e.abandon(context.DeadlineExceeded)
+		case <-e.timer.C:
+			if !e.startAttempt(ctx) {
+				return e.lastErr
+			}
+		case finished := <-e.finished:
+			if e.finishAttempt(finished) {
+				return nil
+			}
+			// An attempt that is still running may take effect despite the rejection of another.
+			if e.rejection != nil && (len(e.running) == 0 || !e.isRejectionAmbiguous()) {
+				return e.reportRejection()
+			}
+		}
+	}
+}
+
+// startAttempt asks the next node or schedules the next round. It returns false when a public call
+// has failed on every node.
+func (e *execution) startAttempt(ctx context.Context) bool {
+	c := e.client
+	for _, slow := range e.running {
+		c.router.recordFailure(slow.node, slow.startedAt)
+	}
+	if len(e.running) == maxConcurrentAttempts {
+		return true
+	}
+	target := c.router.chooseNode(e.request.shard, e.tried)
+	if target == nil && e.request.isPublic {
+		return len(e.running) > 0
+	}
+	if target == nil || e.isOverloaded {
+		e.scheduleRound()
+		return true
+	}
+	next := &attempt{node: target, startedAt: time.Now()}
+	if !e.request.isPublic && next.startedAt.Sub(e.signedAt) > resignInterval {
+		e.header, e.signedAt = c.signCall(e.request, next.startedAt), next.startedAt
+	}
+	e.running, e.tried = append(e.running, next), append(e.tried, target)
+	e.timer.Reset(c.hedgeDelay + e.request.hold)
+	// An attempt that loses to a hedge runs to its end, because canceling it closes the connection.
+	go func(header http.Header) {
+		next.response, next.err = c.send(ctx, target.url, e.request, header)
+		e.finished <- next
+	}(e.header)
+	return true
+}
+
+func (e *execution) scheduleRound() {
+	e.tried, e.isOverloaded = e.tried[:0], false
+	for _, running := range e.running {
+		e.tried = append(e.tried, running.node)
+	}
+	e.timer.Reset(max(time.Until(e.retryAt), 0) + e.backoff/2 + rand.N(e.backoff/2))
+	e.backoff = min(2*e.backoff, maxBackoff)
+}
+
+// finishAttempt reports whether the attempt's answer ends the call successfully.
+func (e *execution) finishAttempt(finished *attempt) bool {
+	e.running = slices.DeleteFunc(e.running, func(running *attempt) bool { return running == finished })
+	router, answer, err := e.client.router, finished.response, finished.err
+	if err == nil {
+		if err = e.accept(answer); err == nil {
+			router.recordAnswer(finished.node)
+			if !e.request.isPublic {
+				router.recordLeader(e.request.shard, cmp.Or(answer.leaderURL, finished.node.url))
+			}
+			return true
+		}
+		if retryAt := time.Now().Add(answer.retryAfter); retryAt.After(e.retryAt) {
+			e.retryAt = retryAt
+		}
+		err = fmt.Errorf("%s: %w", finished.node.url, err)
+	}
+	problem, _ := errors.AsType[*api.Problem](err)
+	switch {
+	case problem == nil || problem.Status >= http.StatusInternalServerError:
+		if !errors.Is(err, context.Canceled) {
+			router.recordFailure(finished.node, time.Now())
+		}
+	case problem.Status == http.StatusTooManyRequests:
+		router.recordAnswer(finished.node)
+		e.isOverloaded = true
+	default:
+		router.recordAnswer(finished.node)
+		e.rejection = problem
+		e.timer.Stop()
+		return false
+	}
+	dialError, _ := errors.AsType[*net.OpError](err)
+	e.mayHaveApplied = e.mayHaveApplied || dialError == nil || dialError.Op != "dial"
+	e.lastErr = err
+	if e.rejection == nil {
+		e.timer.Reset(0)
+	}
+	return false
+}
+
+// isRejectionAmbiguous reports whether another attempt of the same call could have succeeded before
+// the rejection, for example before a key was revoked or the policy moved on.
+func (e *execution) isRejectionAmbiguous() bool {
+	switch e.rejection.Code {
+	case api.ProblemUnauthenticated, api.ProblemForbidden, api.ProblemNotFound, api.ProblemVersionConflict:
+		return e.request.isMutation
+	}
+	return false
+}
+
+func (e *execution) reportRejection() error {
+	if e.mayHaveApplied && e.isRejectionAmbiguous() {
+		return newUnknownOutcomeError(fmt.Errorf("one attempt ended with %s, and another with %w", e.lastErr.Error(), e.rejection))
+	}
+	return e.rejection
+}
+
+func (e *execution) abandon(cause error) error {
+	if e.lastErr != nil {
+		cause = fmt.Errorf("%w (last error: %s)", cause, e.lastErr.Error())
+	}
+	if e.request.isMutation {
+		return newUnknownOutcomeError(cause)
+	}
+	return cause
+}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+const (
+	// maxNodeCount bounds the nodes that responses can add to the router.
+	maxNodeCount = 2048
+	// avoidDuration is how long a node that failed is tried only after all others.
+	avoidDuration = 5 * time.Second
+)
+
+// router chooses the node for each attempt. Its knowledge is only a hint, since every node forwards.
+type router struct {
+	mutex   sync.Mutex
+	nodes   []*node
+	leaders map[cluster.Shard]*node
+}
+
+// node's times are guarded by router.mutex.
+type node struct {
+	url                    string
+	answeredAt, avoidUntil time.Time
+}
+
+func newRouter(urls []string) (*router, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("config.URLs is empty: it must list at least one node")
+	}
+	r := &router{leaders: make(map[cluster.Shard]*node)}
+	for _, nodeURL := range urls {
+		if r.addNodeLocked(nodeURL) == nil {
+			return nil, fmt.Errorf("node URL %q must have the form https://host:port", nodeURL)
+		}
+	}
+	return r, nil
+}
+
+// addNodeLocked returns the node with the given URL, or nil if the URL is invalid.
+func (r *router) addNodeLocked(nodeURL string) *node {
+	nodeURL = strings.TrimSuffix(nodeURL, "/")
+	if index := slices.IndexFunc(r.nodes, func(n *node) bool { return n.url == nodeURL }); index >= 0 {
+		return r.nodes[index]
+	}
+	parsed, err := url.Parse(nodeURL)
+	if err != nil || parsed.Host == "" || nodeURL != "https://"+parsed.Host || len(r.nodes) == maxNodeCount {
+		return nil
+	}
+	r.nodes = append(r.nodes, &node{url: nodeURL})
+	return r.nodes[len(r.nodes)-1]
+}
+
+// update adds the described nodes and replaces the leaders. It removes no node, so one node's
+// answer cannot cut the client off from the others.
+func (r *router) update(description *api.Cluster) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	nodes := make([]*node, min(len(description.Nodes), maxNodeCount))
+	for i := range nodes {
+		nodes[i] = r.addNodeLocked(description.Nodes[i].URL)
+	}
+	for shard, index := range description.Leaders[:min(len(description.Leaders), cluster.MaxShardCount)] {
+		if index >= 0 && index < len(nodes) {
+			r.leaders[cluster.Shard(shard)] = nodes[index]
+		}
+	}
+}
+
+// chooseNode returns the shard's leader, or else a random healthy node, or else an avoided one.
+// It returns nil if all nodes are excluded.
+func (r *router) chooseNode(shard cluster.Shard, excluded []*node) *node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	if leader := r.leaders[shard]; leader != nil && !now.Before(leader.avoidUntil) && !slices.Contains(excluded, leader) {
+		return leader
+	}
+	var avoided *node
+	offset := rand.IntN(len(r.nodes))
+	for i := range r.nodes {
+		candidate := r.nodes[(offset+i)%len(r.nodes)]
+		if slices.Contains(excluded, candidate) {
+			continue
+		}
+		if !now.Before(candidate.avoidUntil) {
+			return candidate
+		}
+		avoided = candidate
+	}
+	return avoided
+}
+
+func (r *router) recordLeader(shard cluster.Shard, leaderURL string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if leader := r.leaders[shard]; leader == nil || leader.url != leaderURL {
+		r.leaders[shard] = r.addNodeLocked(leaderURL)
+	}
+}
+
+func (r *router) recordAnswer(n *node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	n.answeredAt, n.avoidUntil = time.Now(), time.Time{}
+}
+
+// recordFailure avoids n unless it has answered any call since the given time.
+func (r *router) recordFailure(n *node, since time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !n.answeredAt.After(since) {
+		n.avoidUntil = time.Now().Add(avoidDuration)
+	}
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// pollWait is the wait of the SDK's own long polls. It bounds how long a hung node delays one.
+const pollWait = 10 * time.Second
+
+// Wallet is an agent's handle on a wallet whose address three operators confirmed. Every signature
+// that it returns is valid for that address. It is safe for concurrent use.
+type Wallet struct {
+	client       *Client
+	business, id string
+	address      api.Address
+}
+
+// TransactionBuilder makes the bytes that carry out an intent on one chain.
+type TransactionBuilder interface {
+	// BuildTransaction returns different bytes for each requestID, and fresh bytes on each call.
+	BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error)
+}
+
+// OpenWallet fetches a wallet and confirms its address.
+func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wallet, error) {
+	confirmed, err := c.GetWallet(ctx, business, wallet)
+	if err != nil {
+		return nil, err
+	}
+	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address}, nil
+}
+
+// Address returns the wallet's confirmed address.
+func (w *Wallet) Address() api.Address { return w.address }
+
+// Pay builds a transaction and returns the signed payment, with that transaction and its signature.
+// If the payment needs approval, Pay waits for the decision until ctx ends, and then has fresh
+// bytes signed.
+//
+// requestID identifies the purchase. Calling Pay again with the same requestID and intent, even
+// from another process, resumes that payment or returns its stored transaction and signature.
+func (w *Wallet) Pay(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	payment, err := w.StartPayment(ctx, requestID, intent, builder)
+	for err == nil && payment.Status != api.StatusSigned {
+		payment, err = w.GetPayment(ctx, requestID, pollWait)
+		if err == nil && payment.Status == api.StatusApproved {
+			payment, err = w.resubmitApproved(ctx, requestID, intent, builder)
+		}
+		if err != nil { // Whatever went wrong here, the payment exists and may still be signed.
+			return nil, newUnknownOutcomeError(err)
+		}
+		if payment.Intent != intent {
+			return nil, newUnknownOutcomeError(fmt.Errorf("a node returned intent %+v, expected %+v", payment.Intent, intent))
+		}
+		payment, err = reportVerdict(payment, nil)
+	}
+	return payment, err
+}
+
+// resubmitApproved first lets time pass, because the cluster evaluates an approved payment again
+// only for a request with a later timestamp.
+func (w *Wallet) resubmitApproved(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	if err := sleep(ctx, minBackoff); err != nil {
+		return nil, err
+	}
+	return w.buildAndSubmit(ctx, requestID, intent, builder)
+}
+
+// StartPayment is like [Wallet.Pay], but does not wait for approvers: with a nil error, the payment
+// is either signed or still open.
+func (w *Wallet) StartPayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	return reportVerdict(w.buildAndSubmit(ctx, requestID, intent, builder))
+}
+
+func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
+		return nil, err
+	}
+	transaction, err := builder.BuildTransaction(ctx, w.address, requestID, intent)
+	if err != nil {
+		return nil, fmt.Errorf("build the transaction of payment %q: %w", requestID, err)
+	}
+	payment, err := w.submit(ctx, requestID, api.PaymentRequest{Intent: intent, Transaction: transaction})
+	conflict, _ := errors.AsType[*api.Problem](err)
+	if conflict == nil || conflict.Code != api.ProblemRequestIDConflict {
+		return payment, err
+	}
+	// An earlier call sent other bytes under this ID. With the same intent, it is this payment.
+	payment, err = w.GetPayment(ctx, requestID, 0)
+	if err == nil && payment.Status == api.StatusSigning {
+		payment, err = w.GetPayment(ctx, requestID, pollWait)
+	}
+	if err != nil {
+		return nil, newUnknownOutcomeError(err)
+	}
+	if payment.Intent != intent {
+		return nil, conflict
+	}
+	return payment, nil
+}
+
+// SubmitPayment has the caller's own transaction signed. With a nil error, the payment is either
+// signed or waits for approval. A retry must send the same bytes, unless the payment is approved.
+func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request api.PaymentRequest) (*api.Payment, error) {
+	return reportVerdict(w.submit(ctx, requestID, request))
+}
+
+func (w *Wallet) submit(ctx context.Context, requestID string, sent api.PaymentRequest) (*api.Payment, error) {
+	request := w.client.newCall(http.MethodPut, paymentPath, w.business, w.id, requestID).withBody(sent, api.MaxPaymentBodySize)
+	return fetch(ctx, w.client, request, func(payment *api.Payment) error {
+		if payment.Intent != sent.Intent {
+			return fmt.Errorf("the answer has intent %+v, expected %+v", payment.Intent, sent.Intent)
+		}
+		payment.Transaction = bytes.Clone(sent.Transaction)
+		return w.verifyPayment(requestID, payment)
+	})
+}
+
+// GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment.
+func (w *Wallet) GetPayment(ctx context.Context, requestID string, wait time.Duration) (*api.Payment, error) {
+	request := w.client.newGetPaymentCall(w.business, w.id, requestID, wait)
+	return fetch(ctx, w.client, request, func(payment *api.Payment) error { return w.verifyPayment(requestID, payment) })
+}
+
+func (w *Wallet) verifyPayment(requestID string, payment *api.Payment) error {
+	switch {
+	case payment.RequestID != requestID:
+		return fmt.Errorf("the answer is payment %q, expected %q", payment.RequestID, requestID)
+	case payment.Status == api.StatusSigned:
+		return w.client.VerifySignature(w.address, payment.Transaction, payment.Signature)
+	case payment.Status.IsFinal() && payment.Reason == nil:
+		return fmt.Errorf("payment %q has status %s and no reason", requestID, payment.Status)
+	}
+	return nil
+}
+
+// reportVerdict turns a refused or failed payment into its error.
+func reportVerdict(payment *api.Payment, err error) (*api.Payment, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case payment.Status == api.StatusRefused:
+		return nil, &RefusedError{Reason: *payment.Reason, Payment: payment}
+	case payment.Status == api.StatusFailed:
+		return nil, &FailedError{Reason: *payment.Reason, Payment: payment}
+	}
+	return payment, nil
+}
+
+// VerifySignature checks a signature of transaction by the wallet at address, as its chain would.
+func (c *Client) VerifySignature(address api.Address, transaction, signature []byte) error {
+	verify, isSupported := signatureVerifiers[address.Chain]
+	if !isSupported {
+		return fmt.Errorf("this SDK cannot verify signatures on chain %s", address.Chain)
+	}
+	if !verify(c.manifest, address, transaction, signature) {
+		return fmt.Errorf("signature %.80x is not valid for address %s", signature, address)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
