@@ -1,0 +1,177 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	signingTimeout         = 30 * time.Second
+	defaultApprovalTimeout = 24 * time.Hour
+)
+
+// checkVerdict checks one payment against the rules that do not depend on other payments. It returns
+// false if the answer names a policy version that does not exist, which later checks could not look up.
+func (c *checker) checkVerdict(r *record) bool {
+	if r.wasPending && !c.mayNeedApproval(r) {
+		c.report(P5, r, "waited for approvals, which no policy version requires")
+	}
+	if !r.state.IsFinal() {
+		return true
+	}
+	w := &c.wallets[r.wallet]
+	owner := &c.businesses[w.business]
+	// A seal follows every call that still found the payment waiting.
+	firstWallet, lastWallet := w.policies.findVersions(r.awaitingAt, r.finalizedBy)
+	firstBusiness, lastBusiness := owner.policies.findVersions(r.awaitingAt, r.finalizedBy)
+	if r.walletVersion == 0 || r.walletVersion > lastWallet || r.businessVersion == 0 || r.businessVersion > lastBusiness {
+		c.report(P1, r, "is %s under policy version %d/%d, but the last one sent was %d/%d",
+			r.state, r.businessVersion, r.walletVersion, lastBusiness, lastWallet)
+		return false
+	}
+	rules := rules{owner.policies.get(r.businessVersion), w.policies.get(r.walletVersion)}
+	isSuperseded := r.walletVersion < firstWallet || r.businessVersion < firstBusiness
+
+	if r.state != StateSigned {
+		if !c.isReasonJustified(r, rules, isSuperseded) {
+			c.reportWrongRefusal(r, "is %s with %q under policy version %d/%d (acknowledged: %d/%d), which nothing justifies",
+				r.state, c.getReason(r.reason), r.businessVersion, r.walletVersion, firstBusiness, firstWallet)
+		}
+		return true
+	}
+	if isSuperseded {
+		c.report(P4, r, "was signed after %s under policy version %d/%d, but version %d/%d had been acknowledged",
+			r.awaitingAt, r.businessVersion, r.walletVersion, firstBusiness, firstWallet)
+	}
+	for _, reason := range requestReasons {
+		if c.breaksRule(r, rules, reason, r.createdAt) {
+			c.report(P1, r, "was signed, but policy version %d/%d calls for %s", r.businessVersion, r.walletVersion, reason)
+		}
+	}
+	if r.defect != 0 {
+		c.report(P1, r, "was signed, but its transaction calls for %s", c.getReason(r.defect))
+	}
+	if required, given := rules.countRequiredApprovals(r.amount), len(c.listDeciders(r, kindApprove)); given < required {
+		c.report(P1, r, "was signed with %d of %d required approvals", given, required)
+	}
+	return true
+}
+
+// rules is the pair of policies that an answer names.
+type rules struct {
+	business *api.BusinessPolicy
+	wallet   *api.WalletPolicy
+}
+
+// requestReasons are the rules that depend only on the request and the policies.
+var requestReasons = []api.ReasonCode{
+	api.ReasonBusinessFrozen, api.ReasonWalletFrozen, api.ReasonAgentRevoked,
+	api.ReasonPayeeNotAllowed, api.ReasonPerPaymentLimitExceeded,
+}
+
+// breaksRule reports whether one of requestReasons applies at a log time.
+func (c *checker) breaksRule(r *record, rules rules, reason api.ReasonCode, logTime Time) bool {
+	switch reason {
+	case api.ReasonBusinessFrozen:
+		return rules.business.Frozen
+	case api.ReasonWalletFrozen:
+		return rules.wallet.Frozen
+	case api.ReasonAgentRevoked:
+		return !isAgent(rules.wallet, c.agents.get(r.agent), logTime)
+	case api.ReasonPayeeNotAllowed:
+		payee := c.payees.get(r.payee)
+		return payee == c.wallets[r.wallet].address || !rules.allowsPayee(payee)
+	case api.ReasonPerPaymentLimitExceeded:
+		return r.amount > rules.wallet.PerPaymentLimit
+	}
+	return false
+}
+
+func isAgent(policy *api.WalletPolicy, key api.Key, logTime Time) bool {
+	expiry, expires := policy.AgentExpiry[key]
+	return slices.Contains(policy.Agents, key) && (!expires || logTime.toUTC().Before(expiry))
+}
+
+func (r rules) allowsPayee(payee api.Address) bool {
+	return slices.Contains(r.wallet.Payees, payee) || slices.ContainsFunc(r.wallet.PayeeLists, func(name string) bool {
+		return slices.Contains(r.business.PayeeLists[name], payee)
+	})
+}
+
+func (r rules) countRequiredApprovals(amount api.Amount) (required int) {
+	for _, tier := range r.wallet.Approvals {
+		if amount > tier.Above {
+			required = max(required, tier.Required)
+		}
+	}
+	return required
+}
+
+// isReasonJustified reports whether a refused or failed payment can have ended for its reason. The
+// amounts behind a cap's refusal are left to checkLimit.
+func (c *checker) isReasonJustified(r *record, rules rules, isSuperseded bool) bool {
+	reason := c.getReason(r.reason)
+	switch {
+	case r.reason == 0 || (r.state == StateFailed) != (reason == api.ReasonBadShare):
+		return false
+	case r.reason == r.defect || r.reason == r.toleratedReason:
+		return true
+	case reason == api.ReasonApprovalRejected:
+		return len(c.listDeciders(r, kindReject)) > 0
+	case reason == api.ReasonCanceled:
+		return slices.ContainsFunc(c.decisions[r.id], func(d decision) bool { return d.Kind == kindCancel && d.Sent <= r.finalizedBy })
+	case reason == api.ReasonExpired:
+		return c.canHaveExpired(r)
+	}
+	return !isSuperseded && (isLimitReason(reason) || c.breaksRule(r, rules, reason, r.decidedAt))
+}
+
+func (c *checker) canHaveExpired(r *record) bool {
+	age := r.decidedAt.Sub(r.createdAt)
+	if age >= signingTimeout && c.overlapsOutage(r.sent, r.finalizedBy) {
+		return true
+	}
+	return c.mayNeedApproval(r) && c.wallets[r.wallet].policies.containsFunc(r.sent, r.finalizedBy, func(policy *api.WalletPolicy) bool {
+		if seconds := policy.ApprovalTimeoutSeconds; seconds != nil {
+			return age >= time.Duration(*seconds)*time.Second
+		}
+		return age >= defaultApprovalTimeout
+	})
+}
+
+func (c *checker) mayNeedApproval(r *record) bool {
+	return c.wallets[r.wallet].policies.containsFunc(r.sent, r.finalizedBy, func(policy *api.WalletPolicy) bool {
+		return rules{wallet: policy}.countRequiredApprovals(r.amount) > 0
+	})
+}
+
+// listDeciders returns the distinct approvers whose decision of a kind can have counted.
+func (c *checker) listDeciders(r *record, kind decisionKind) (deciders []api.Key) {
+	policies := c.businesses[c.wallets[r.wallet].business].policies
+	for _, d := range c.decisions[r.id] {
+		if d.Kind != kind || d.Sent > r.finalizedBy || slices.Contains(deciders, d.Approver) {
+			continue
+		}
+		isApprover := func(policy *api.BusinessPolicy) bool { return slices.Contains(policy.Approvers, d.Approver) }
+		if d.Approver != c.agents.get(r.agent) && policies.containsFunc(d.Sent, r.finalizedBy, isApprover) {
+			deciders = append(deciders, d.Approver)
+		}
+	}
+	return deciders
+}
+
+// checkProblems checks the error responses to PUTs. Clients send only well-formed, authenticated
+// requests, so the one justified error is a 403 for a key that may not have been an agent.
+func (c *checker) checkProblems() {
+	for _, p := range c.problems {
+		r := c.payments.get(p.payment)
+		mayLackRole := c.wallets[r.wallet].policies.containsFunc(p.call.Start, p.call.End, func(policy *api.WalletPolicy) bool {
+			return !isAgent(policy, c.agents.get(r.agent), p.call.End.Add(c.options.ClockError))
+		})
+		if p.Code != api.ProblemForbidden || !mayLackRole {
+			c.reportWrongRefusal(r, "got error %d %s at %s: %s", p.Status, p.Code, p.call.End, p.Detail)
+		}
+	}
+}

@@ -1,0 +1,209 @@
+// Package workload reads workload files, and expands one into a population of wallets and a schedule
+// of arrivals. Both depend only on the file, so several machines can each run a part of it.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// MaxFileSize is the greatest size of a workload file in bytes.
+const MaxFileSize = 1 << 20
+
+// Workload is the content of a workload file; docs/benchmarking.md describes each key.
+type Workload struct {
+	Name             string    `json:"name"`
+	Seed             int64     `json:"seed"`
+	Chain            api.Chain `json:"chain"`
+	NodesPerOperator int       `json:"nodes_per_operator"`
+
+	Businesses       int     `json:"businesses"`
+	Wallets          int     `json:"wallets"`
+	BusinessSizeZipf float64 `json:"business_size_zipf"`
+	WalletZipf       float64 `json:"wallet_zipf"`
+
+	PayeesPerWallet int         `json:"payees_per_wallet"`
+	DailyCap        api.Amount  `json:"daily_cap"`
+	PerPaymentLimit api.Amount  `json:"per_payment_limit"`
+	Rules           Rules       `json:"rules"`
+	Amount          AmountRange `json:"amount"`
+	HotWallets      []HotWallet `json:"hot_wallets"`
+
+	Mix                  Mix        `json:"mix"`
+	ApprovalDelaySeconds Seconds    `json:"approval_delay_seconds"`
+	PolicyEditsPerSecond float64    `json:"policy_edits_per_second"`
+	EditKinds            []EditKind `json:"edit_kinds"`
+
+	Phases []Phase `json:"phases"`
+	Faults []Fault `json:"faults"`
+}
+
+// Seconds is a duration in seconds.
+type Seconds float64
+
+// ToDuration converts s, which Validate keeps in range.
+func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// AmountRange bounds log-uniform amounts, inclusively.
+type AmountRange struct {
+	Min api.Amount `json:"min"`
+	Max api.Amount `json:"max"`
+}
+
+// Rules are the optional rules of every policy. A nil field leaves its rule out.
+type Rules struct {
+	BusinessDailyCap  *api.Amount `json:"business_daily_cap"`
+	PayeeDailyCap     *api.Amount `json:"payee_daily_cap"`
+	MonthlyCap        *api.Amount `json:"monthly_cap"`
+	Rolling24HourCap  *api.Amount `json:"rolling_24h_cap"`
+	PaymentsPerMinute *uint32     `json:"payments_per_minute"`
+	// SharedPayees is the size of a payee list that each business shares with its wallets.
+	SharedPayees int `json:"shared_payees"`
+}
+
+// HotWallet is an extra wallet, in a business of its own, with the same rate in every phase.
+// DailyCap and Amount default to the workload's.
+type HotWallet struct {
+	Rate                 float64      `json:"rate"`
+	DailyCap             *api.Amount  `json:"daily_cap"`
+	Amount               *AmountRange `json:"amount"`
+	PolicyEditsPerSecond float64      `json:"policy_edits_per_second"`
+}
+
+// Mix holds the fractions of requests of each Kind but KindStandard.
+type Mix struct {
+	Retry               float64 `json:"retry"`
+	ConcurrentDuplicate float64 `json:"concurrent_duplicate"`
+	Conflict            float64 `json:"conflict"`
+	ForgedPayee         float64 `json:"forged_payee"`
+	UnlistedPayee       float64 `json:"unlisted_payee"`
+	OverLimit           float64 `json:"over_limit"`
+	NeedsApproval       float64 `json:"needs_approval"`
+}
+
+// Phase is a period with a constant rate of background payments per second.
+type Phase struct {
+	Seconds Seconds `json:"seconds"`
+	Rate    float64 `json:"rate"`
+}
+
+// EditKind says what a policy edit changes. The next edit of the same policy restores it.
+type EditKind string
+
+// The kinds of policy edit.
+const (
+	EditPayee           EditKind = "payee"
+	EditPerPaymentLimit EditKind = "per_payment_limit"
+	EditDailyCap        EditKind = "daily_cap"
+	EditFreeze          EditKind = "freeze"
+	EditAgentExpiry     EditKind = "agent_expiry"
+	EditPayeeList       EditKind = "payee_list"
+	EditBusinessCap     EditKind = "business_cap"
+	EditBusinessFreeze  EditKind = "business_freeze"
+)
+
+// ChangesBusiness reports whether the edit applies to the policy of the wallet's business.
+func (k EditKind) ChangesBusiness() bool {
+	return k == EditPayeeList || k == EditBusinessCap || k == EditBusinessFreeze
+}
+
+// Fault is an action on some nodes, which count from 1.
+type Fault struct {
+	AtSeconds Seconds  `json:"at_seconds"`
+	Action    Action   `json:"action"`
+	Nodes     []int    `json:"nodes"`
+	ValueMS   *float64 `json:"value_ms"`
+}
+
+// GetValue returns ValueMS as a duration, or 0 if the action has none.
+func (f Fault) GetValue() time.Duration {
+	if f.ValueMS == nil {
+		return 0
+	}
+	return Seconds(*f.ValueMS / 1000).ToDuration()
+}
+
+// Action names what a Fault does.
+type Action string
+
+// The fault actions.
+const (
+	ActionKill         Action = "kill"
+	ActionStop         Action = "stop"
+	ActionRestart      Action = "restart"
+	ActionWaitReady    Action = "wait_ready"
+	ActionPause        Action = "pause"
+	ActionResume       Action = "resume"
+	ActionPartition    Action = "partition"
+	ActionHeal         Action = "heal"
+	ActionWipe         Action = "wipe"
+	ActionSnapshotDisk Action = "snapshot_disk"
+	ActionRestoreDisk  Action = "restore_disk"
+	ActionSkewClock    Action = "skew_clock"
+	ActionDelay        Action = "delay"
+)
+
+// GetDuration returns the total length of the phases.
+func (w *Workload) GetDuration() (total time.Duration) {
+	for _, phase := range w.Phases {
+		total += phase.Seconds.ToDuration()
+	}
+	return total
+}
+
+// Read reads and validates a workload file in UTF-8, or in UTF-16 with a byte order mark.
+func Read(reader io.Reader) (*Workload, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("the file exceeds %d bytes", MaxFileSize)
+	}
+	w := &Workload{
+		Chain:                api.ChainSolana,
+		NodesPerOperator:     1,
+		PayeesPerWallet:      8,
+		DailyCap:             10_000 * api.Dollar,
+		PerPaymentLimit:      500 * api.Dollar,
+		Amount:               AmountRange{Min: api.Dollar / 1000, Max: api.Dollar},
+		ApprovalDelaySeconds: 1,
+		EditKinds:            []EditKind{EditPayee, EditPerPaymentLimit, EditDailyCap},
+	}
+	if err := json.Unmarshal(data, w, json.RejectUnknownMembers(true)); err != nil {
+		return nil, describeJSONError(err)
+	}
+	var keys map[string]jsontext.Value
+	if err := json.Unmarshal(data, &keys); err != nil {
+		return nil, err
+	}
+	for _, key := range []string{"name", "seed", "businesses", "wallets", "phases"} {
+		if value := keys[key]; value == nil || value.Kind() == 'n' {
+			return nil, fmt.Errorf("key %q is required", key)
+		}
+	}
+	return w, w.Validate()
+}
+
+// describeJSONError replaces the library's wording, which names Go types, with the key and value.
+func describeJSONError(err error) error {
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return fmt.Errorf("invalid JSON: %w", err)
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("unknown key %q", semantic.JSONPointer)
+	case semantic.Err != nil:
+		return fmt.Errorf("key %q has the invalid value %.80s: %w", semantic.JSONPointer, semantic.JSONValue, semantic.Err)
+	}
+	return fmt.Errorf("key %q cannot hold a JSON %s; amounts are strings, and counts and rates are numbers", semantic.JSONPointer, semantic.JSONKind)
+}
