@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/keyfile"
+)
+
+func init() { operatorCommand.AddCommand(newOperatorKeygenCommand()) }
+
+type operatorKeygenOptions struct {
+	operator                                  uint8
+	name, keyFile, publicFile, passphraseFile string
+}
+
+func newOperatorKeygenCommand() *cobra.Command {
+	var options operatorKeygenOptions
+	command := &cobra.Command{
+		Use:     "keygen",
+		Short:   "Create an operator's key file and its public part",
+		Example: `  cuvane operator keygen --operator 2 --name "Example Ltd" --key-file operator.key`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return generateOperatorKeys(command.OutOrStdout(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.Uint8Var(&options.operator, "operator", 0, "the operator's `number`, from 1 to 5")
+	flags.StringVar(&options.name, "name", "", "the operator's `name` in the manifest")
+	flags.StringVar(&options.keyFile, "key-file", "operator.key", "the secret key `file` to create")
+	flags.StringVar(&options.publicFile, "public-file", "", "the `file` for the public part (default \"operator-N.json\")")
+	flags.StringVar(&options.passphraseFile, "passphrase-file", "", "encrypt the key file with the passphrase in this `file`")
+	requireFlags(command, "operator", "name")
+	return command
+}
+
+func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error {
+	passphrase, err := keyfile.ReadPassphrase(options.passphraseFile)
+	if err != nil {
+		return err
+	}
+	keys, err := keyfile.Generate(rand.Reader, cluster.Operator(options.operator))
+	if err != nil {
+		return err
+	}
+	part := keyfile.PublicPart{Operator: keys.Operator, Keys: keys.DerivePublicKeys(options.name)}
+	encoded, err := part.Encode()
+	if err != nil {
+		return err
+	}
+	if err := keyfile.Create(options.keyFile, passphrase, keys); err != nil {
+		return err
+	}
+	publicFile := cmp.Or(options.publicFile, fmt.Sprintf("operator-%d.json", keys.Operator))
+	if err := writeNewPublicFile(publicFile, encoded); err != nil {
+		// Nobody knows the new keys yet, and keeping them would block a second attempt.
+		return errors.Join(err, os.Remove(options.keyFile))
+	}
+	fmt.Fprintf(output, "Wrote %s. Keep it secret.\nWrote %s. Send it to the other operators.\nIdentity key: %x\n",
+		options.keyFile, publicFile, part.Keys.IdentityKey)
+	return nil
+}
+
+// writeNewPublicFile never replaces a file, because a mistyped path could name a key file.
+func writeNewPublicFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists: remove it or choose another path", path)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
