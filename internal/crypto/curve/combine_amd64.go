@@ -1,0 +1,85 @@
+//go:build !purego
+
+package curve
+
+import "math/bits"
+
+// Linear combinations use Straus's method with signed digits from −16 to 15. Every lane adds in
+// every window, because a sparse form such as NAF would put the lanes' additions at different bits.
+const (
+	windowBits  = 5
+	windowCount = 51
+	maxDigit    = 1 << (windowBits - 1)
+	// maxTermCount is the number of terms that share doublings. Their tables fill the L1 cache.
+	maxTermCount = 2
+)
+
+// digitOffset has maxDigit in every window. A scalar plus digitOffset is below 2^255.
+var digitOffset = func() (words [4]uint64) {
+	for window := range windowCount {
+		bit := window*windowBits + windowBits - 1
+		words[bit/64] |= 1 << (bit % 64)
+	}
+	return words
+}()
+
+// accumulator holds one partial sum for each of up to eight results.
+type accumulator interface {
+	// buildTable tabulates the multiples of points[i·stride] for result i. It overwrites the sums.
+	buildTable(term int, points []Point, stride int)
+	reset()
+	double(count int)
+	varTimeAddMultiples(term int, digits *digitVector)
+	store(results []Point)
+}
+
+func (vectorBackend) varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point) {
+	w := acquireWorkspace()
+	defer w.release()
+	termCount := len(points) / len(results)
+	for start := 0; start < len(results); start += laneCount {
+		chunk := getChunk(results, start, laneCount)
+		chunkScalars := getChunk(scalars, start*termCount, laneCount*termCount)
+		chunkPoints := getChunk(points, start*termCount, laneCount*termCount)
+		w.combineTerms(chunk, chunkScalars, chunkPoints, termCount, min(termCount, maxTermCount))
+		for term := maxTermCount; term < termCount; term += maxTermCount {
+			partialSums := w.partialSums[:len(chunk)]
+			w.combineTerms(partialSums, chunkScalars[term:], chunkPoints[term:], termCount, min(termCount-term, maxTermCount))
+			w.wide.addPoints(chunk, partialSums)
+		}
+		if baseScalars != nil {
+			loadPoints(&w.wide.sum, chunk)
+			w.wide.addBaseMultiples(getChunk(baseScalars, start, laneCount))
+			storePoints(chunk, &w.wide.sum)
+		}
+	}
+}
+
+// combineTerms sets results[i] to the sum of termCount terms, starting at index i·stride.
+func (w *workspace) combineTerms(results []Point, scalars []Scalar, points []Point, stride, termCount int) {
+	var sums accumulator = &w.wide
+	if len(results) <= maxNarrowCount {
+		w.narrow.streamCount = (len(results) + 1) / 2
+		sums = &w.narrow
+	}
+	for term := range termCount {
+		for lane := range results {
+			value, carry := loadWords((*[32]byte)(scalars[lane*stride+term].Bytes())), uint64(0)
+			for i := range value {
+				value[i], carry = bits.Add64(value[i], digitOffset[i], carry)
+			}
+			setDigits(w.digits[term][:], lane, windowBits, value)
+		}
+		sums.buildTable(term, points[term:], stride)
+	}
+	sums.reset()
+	for window := windowCount - 1; window >= 0; window-- {
+		for term := range termCount {
+			sums.varTimeAddMultiples(term, &w.digits[term][window])
+		}
+		if window > 0 {
+			sums.double(windowBits)
+		}
+	}
+	sums.store(results)
+}

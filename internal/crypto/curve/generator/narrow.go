@@ -1,0 +1,140 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+)
+
+// The narrow layout holds two points in one element: (X, Y, Z, T) in lanes 0 to 3, and in lanes 4
+// to 7. A doubling or an addition then takes two multiplications in sequence. An addend is
+// (Y − X, Y + X, 2Z, 2d·T). A kernel with two streams interleaves two elements, so four points.
+
+func generateNarrowKernels() {
+	generateNarrowDouble(1, forLatency)
+	generateNarrowDouble(2, forThroughput)
+	generateNarrowAdd(1, forLatency)
+	generateNarrowAdd(2, forThroughput)
+	generateNarrowConversion()
+}
+
+// laneTerm describes one term of a linear map on four lanes: lane i of the result receives
+// coefficients[i] times lane sources[i].
+type laneTerm struct {
+	sources      [4]uint8
+	coefficients [4]int64
+}
+
+var (
+	unpermuted = [4]uint8{0, 1, 2, 3}
+	unscaled   = [4]int64{1, 1, 1, 1}
+)
+
+func permuteLimb(limb operand.Op, sources [4]uint8) operand.Op {
+	if sources == unpermuted {
+		return limb
+	}
+	return emitBinary(build.VPERMQ, operand.U8(sources[0]|sources[1]<<2|sources[2]<<4|sources[3]<<6), limb)
+}
+
+func scaleLimb(limb operand.Op, c [4]int64) operand.Op {
+	if c == unscaled {
+		return limb
+	}
+	return emitBinary(build.VPMULLQ, defineVector(uint64(c[0]), uint64(c[1]), uint64(c[2]), uint64(c[3])), limb)
+}
+
+// combineLanes returns the carried sum of terms. List first the terms that take the fewest cycles.
+func combineLanes(a element, terms ...laneTerm) element {
+	var positiveBound, negativeBound uint64
+	for lane := range 4 {
+		var positive, negative uint64
+		for _, term := range terms {
+			positive += uint64(max(term.coefficients[lane], 0))
+			negative += uint64(max(-term.coefficients[lane], 0))
+		}
+		positiveBound = max(positiveBound, multiplyBounds(positive, a.bound))
+		negativeBound = max(negativeBound, multiplyBounds(negative, a.bound))
+	}
+	a, bias := a.load(), computeBias(negativeBound)
+	return carry(newElement(addBounds(positiveBound, bias[limbCount-1]), func(i int) operand.Op {
+		var values []operand.Op
+		for index, term := range terms {
+			values = append(values, scaleLimb(permuteLimb(a.limbs[i], term.sources), term.coefficients))
+			if index == 0 && negativeBound > 0 {
+				values = append(values, defineVector(bias[i]))
+			}
+		}
+		return sumVectors(values[0], values[1:]...)
+	}))
+}
+
+// multiplyEFGH maps (E, G, F, H) to the point (E·F, G·H, F·G, H·E).
+func multiplyEFGH(s schedule, a element) element {
+	return s.multiply(a, newElement(a.bound, func(i int) operand.Op { return permuteLimb(a.limbs[i], [4]uint8{2, 3, 1, 0}) }))
+}
+
+// computeDifferenceAndSum maps (X, Y, Z, T) to (Y − X, Y + X, Z, T).
+func computeDifferenceAndSum(p element) element {
+	return combineLanes(p, laneTerm{[4]uint8{1, 0, 2, 3}, unscaled}, laneTerm{unpermuted, [4]int64{-1, 1, 0, 0}})
+}
+
+// maxProductLimb bounds the limbs of an uncarried product.
+const maxProductLimb = 1 << 60
+
+func generateNarrowDouble(streamCount int, s schedule) {
+	beginFunction(fmt.Sprint("doubleNarrow", streamCount), "points "+elementType+", count int")
+	points := loadPointer("points")
+	streams, squares := make([]element, streamCount), make([]element, streamCount)
+	for i := range streams {
+		streams[i] = addressElement(points, i).load()
+		streams[i].bound = maxProductLimb
+	}
+	repeat(func() {
+		for i, p := range streams { // ((X + Y)², X², Z², Y²)
+			squares[i] = s.square(combineLanes(p,
+				laneTerm{[4]uint8{1, 0, 2, 1}, unscaled}, laneTerm{unpermuted, [4]int64{1, 0, 0, 0}}))
+		}
+		for i, p := range streams { // E = H − (X + Y)², G = X² − Y², F = G + 2Z², H = X² + Y²
+			p.assign(multiplyEFGH(s, combineLanes(squares[i],
+				laneTerm{unpermuted, [4]int64{-1, 0, 2, 0}},
+				laneTerm{[4]uint8{1, 1, 1, 1}, unscaled},
+				laneTerm{[4]uint8{3, 3, 3, 3}, [4]int64{1, -1, -1, 1}})))
+		}
+	})
+	for i, p := range streams {
+		addressElement(points, i).assign(carry(p))
+	}
+	endFunction()
+}
+
+func generateNarrowAdd(streamCount int, s schedule) {
+	beginFunction(fmt.Sprint("addNarrow", streamCount), "points "+elementType+", addends *[4]"+elementType)
+	points, addends, upperHalf := loadPointer("points"), loadPointer("addends"), newMask(0xf0)
+	loadAddend := func(slot int) element {
+		pointer := build.GP64()
+		build.MOVQ(addends.Offset(8*slot), pointer)
+		return addressElement(operand.Mem{Base: pointer}, 0)
+	}
+	products := make([]element, streamCount)
+	for i := range products { // (A, B, D, C)
+		addend := blend(upperHalf, loadAddend(2*i+1), loadAddend(2*i))
+		products[i] = s.multiply(computeDifferenceAndSum(addressElement(points, i)), addend)
+	}
+	for i, product := range products { // E = B − A, G = D + C, F = D − C, H = B + A
+		addressElement(points, i).assign(carry(multiplyEFGH(s, combineLanes(product,
+			laneTerm{[4]uint8{1, 2, 2, 1}, unscaled}, laneTerm{[4]uint8{0, 3, 3, 0}, [4]int64{-1, 1, -1, 1}}))))
+	}
+	endFunction()
+}
+
+func generateNarrowConversion() {
+	beginFunction("convertNarrow", "addend, negatedAddend, points, factors "+elementType)
+	addend := carry(forLatency.multiply(
+		computeDifferenceAndSum(addressElement(loadPointer("points"), 0)), addressElement(loadPointer("factors"), 0)))
+	addressElement(loadPointer("addend"), 0).assign(addend)
+	negated := combineLanes(addend, laneTerm{[4]uint8{1, 0, 2, 3}, [4]int64{1, 1, 1, -1}})
+	addressElement(loadPointer("negatedAddend"), 0).assign(negated)
+	endFunction()
+}

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+)
+
+// The wide layout holds eight points, one in each lane. The formulas are those of Hisil, Wong,
+// Carter and Dawson, "Twisted Edwards Curves Revisited", for a = −1, and the letters are theirs.
+
+func generateWideKernels() {
+	generateWideDouble()
+	generateWideAdd("addWide", false)
+	generateWideAdd("addWideAffine", true)
+	generateWideLookup()
+	generateBaseLookup()
+}
+
+type widePoint struct{ x, y, z, t element }
+
+func addressWidePoint(base operand.Mem) widePoint {
+	return widePoint{addressElement(base, 0), addressElement(base, 1), addressElement(base, 2), addressElement(base, 3)}
+}
+
+// wideAddend is (Y − X, Y + X, 2Z, 2d·T).
+type wideAddend struct{ yMinusX, yPlusX, z2, t2d element }
+
+func addressWideAddend(base operand.Mem) wideAddend {
+	p := addressWidePoint(base)
+	return wideAddend{p.x, p.y, p.z, p.t}
+}
+
+func assignProduct(destination, a, b element) {
+	destination.assign(carry(forThroughput.multiply(a, b)))
+}
+
+// generateWideDouble negates all of E, F, G and H, which leaves their products unchanged. Doubling
+// does not read T, so only the last iteration's is computed.
+func generateWideDouble() {
+	beginFunction("doubleWide", "point "+pointType+", count int")
+	p, stack := addressWidePoint(loadPointer("point")), newSpillArea(5)
+	var e, h element
+	repeat(func() {
+		a, b := forThroughput.square(p.x), forThroughput.square(p.y)
+		sum, difference := stack.spill(add(a, b)), subtract(a, b)
+		sumSquared := forThroughput.square(carry(add(p.x, p.y)))
+		zz := forThroughput.square(p.z)
+		g := stack.spill(carry(difference))
+		h = stack.spill(carry(sum))
+		e = stack.spill(carry(subtract(sum, sumSquared)))
+		f := stack.spill(carry(add(add(zz, zz), difference)))
+		assignProduct(p.y, g, h)
+		assignProduct(p.x, e, f)
+		assignProduct(p.z, f, g)
+	})
+	assignProduct(p.t, e, h)
+	endFunction()
+}
+
+func generateWideAdd(name string, isAffine bool) {
+	beginFunction(name, "point, addend "+pointType)
+	p, q, stack := addressWidePoint(loadPointer("point")), addressWideAddend(loadPointer("addend")), newSpillArea(4)
+	a := forThroughput.multiply(carry(subtract(p.y, p.x)), q.yMinusX)
+	b := forThroughput.multiply(carry(add(p.y, p.x)), q.yPlusX)
+	c := forThroughput.multiply(p.t, q.t2d)
+	e, h := stack.spill(carry(subtract(b, a))), stack.spill(carry(add(b, a)))
+	var d element
+	if isAffine {
+		d = add(p.z, p.z)
+	} else {
+		d = forThroughput.multiply(p.z, q.z2)
+	}
+	f, g := stack.spill(carry(subtract(d, c))), stack.spill(carry(add(d, c)))
+	assignProduct(p.t, e, h)
+	assignProduct(p.x, e, f)
+	assignProduct(p.y, g, h)
+	assignProduct(p.z, f, g)
+	endFunction()
+}
+
+// assignSigned sets q to the given table entry, negated in the lanes of isNegative. Table entries
+// are results of carry or canonical, so the negation of t2d needs no carry.
+func (q wideAddend) assignSigned(isNegative operand.Op, yMinusX, yPlusX, t2d element) {
+	q.yMinusX.assign(blend(isNegative, yPlusX, yMinusX))
+	q.yPlusX.assign(blend(isNegative, yMinusX, yPlusX))
+	q.t2d.assign(blend(isNegative, negate(t2d), t2d))
+}
+
+// generateWideLookup merges one masked load for each lane, in place of a gather instruction.
+func generateWideLookup() {
+	beginFunction("varTimeLookUpWide", "addend, table "+pointType+", digits *[8]int8")
+	table, digits := loadPointer("table"), loadPointer("digits")
+	var entries [laneCount]operand.Mem
+	for lane := range entries {
+		digit, entry := build.GP64(), build.GP64()
+		build.MOVBQSX(digits.Offset(lane), digit)
+		build.MOVQ(digit, entry)
+		build.NEGQ(entry)
+		build.CMOVQLT(digit, entry)
+		build.IMUL3Q(operand.U32(pointSize), entry, entry)
+		build.ADDQ(table.Base, entry)
+		entries[lane] = operand.Mem{Base: entry}
+	}
+	var masks [laneCount]operand.Op
+	for lane := 1; lane < laneCount; lane++ {
+		masks[lane] = newMask(1 << lane)
+	}
+	selectElement := func(index int) element {
+		return newElement(maxCarriedLimb, func(i int) operand.Op {
+			offset := index*elementSize + i*vectorSize
+			limb := copyVector(entries[0].Offset(offset))
+			for lane := 1; lane < laneCount; lane++ {
+				build.VMOVDQU64(entries[lane].Offset(offset), masks[lane], limb)
+			}
+			return limb
+		})
+	}
+	yMinusX, yPlusX, z2, t2d := selectElement(0), selectElement(1), selectElement(2), selectElement(3)
+	signs, isNegative := build.ZMM(), build.K()
+	build.VPMOVSXBQ(digits, signs)
+	build.VPMOVQ2M(signs, isNegative)
+	q := addressWideAddend(loadPointer("addend"))
+	q.z2.assign(z2)
+	q.assignSigned(isNegative, yMinusX, yPlusX, t2d)
+	endFunction()
+}
+
+func newMask(lanes uint8) operand.Op {
+	value, mask := build.GP32(), build.K()
+	build.MOVL(operand.U32(lanes), value)
+	build.KMOVB(value, mask)
+	return mask
+}
+
+// generateBaseLookup reads all 32 entries of every limb and selects by permutation, so neither
+// addresses nor timing depend on the digits.
+func generateBaseLookup() {
+	const entryCount = 32
+	beginFunction("lookUpBase", "addend "+pointType+", table *[3][5][32]uint64, digits *[8]int8")
+	table := loadPointer("table")
+	digits, isNegative, isUpperHalf := build.ZMM(), build.K(), build.K()
+	build.VPMOVSXBQ(loadPointer("digits"), digits)
+	build.VPMOVQ2M(digits, isNegative)
+	indexes := emitBinary(build.VPXORQ, emitBinary(build.VPSRAQ, operand.U8(63), digits), digits)
+	build.VPTESTMQ(defineVector(entryCount/2), indexes, isUpperHalf)
+	selectHalf := func(index, firstVector int) element {
+		return newElement(maxCarriedLimb, func(i int) operand.Op {
+			row := table.Offset((index*limbCount+i)*entryCount*8 + firstVector*vectorSize)
+			limb := copyVector(row)
+			build.VPERMT2Q(row.Offset(vectorSize), indexes, limb)
+			return limb
+		})
+	}
+	selectElement := func(index int) element { return blend(isUpperHalf, selectHalf(index, 2), selectHalf(index, 0)) }
+	addressWideAddend(loadPointer("addend")).assignSigned(isNegative, selectElement(0), selectElement(1), selectElement(2))
+	endFunction()
+}
