@@ -1,0 +1,106 @@
+package dkg
+
+import (
+	"crypto/ecdh"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+var groups = []group.ID{group.Ed25519, group.Secp256k1}
+
+// fixture is a batch with honest dealings from operators 1, 3 and 4.
+type fixture struct {
+	testing.TB
+	batch    Batch
+	dealings []Dealing
+}
+
+func getDecryptionKey(operator cluster.Operator) [32]byte { return [32]byte{1: byte(operator)} }
+
+// newDealerRandom returns dealer's randomness, from which a test can recompute its polynomials.
+func newDealerRandom(dealer cluster.Operator) io.Reader {
+	return rand.NewChaCha8([32]byte{byte(dealer)})
+}
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func getError(_ any, err error) error { return err }
+
+func newFixture(t testing.TB, g group.ID, keyCount int) *fixture {
+	f := &fixture{TB: t, batch: Batch{Group: g, Context: [32]byte{9}, KeyCount: keyCount}}
+	for operator := range cluster.AllOperators.All() {
+		f.batch.Recipients[operator-1] = [32]byte(parseTestKey(operator).PublicKey().Bytes())
+	}
+	for _, dealer := range []cluster.Operator{1, 3, 4} {
+		f.dealings = append(f.dealings, Dealing{dealer, requireValue(Deal(newDealerRandom(dealer), f.batch, dealer))})
+	}
+	return f
+}
+
+func parseTestKey(operator cluster.Operator) *ecdh.PrivateKey {
+	key := getDecryptionKey(operator)
+	return requireValue(ecdh.X25519().NewPrivateKey(key[:]))
+}
+
+func runForEachGroup(t *testing.T, test func(f *fixture)) {
+	for _, g := range groups {
+		t.Run(g.String(), func(t *testing.T) { test(newFixture(t, g, 3)) })
+	}
+}
+
+func listQuorums() (quorums []cluster.OperatorSet) {
+	for set := range cluster.AllOperators + 1 {
+		if set.IsQuorum() {
+			quorums = append(quorums, set)
+		}
+	}
+	return quorums
+}
+
+func (f *fixture) openShares(operator cluster.Operator) ([]group.Scalar, error) {
+	return OpenShares(f.batch, f.dealings, operator, getDecryptionKey(operator))
+}
+
+func (f *fixture) recomputePolynomials(dealer cluster.Operator) []polynomial {
+	random := newDealerRandom(dealer)
+	polynomials := make([]polynomial, f.batch.KeyCount)
+	for keyIndex := range polynomials {
+		for degree := range cluster.Threshold {
+			polynomials[keyIndex][degree] = requireValue(f.batch.Group.GenerateScalar(random))
+		}
+	}
+	return polynomials
+}
+
+// replaceProof proves an edited dealing again with the dealer's original secrets.
+func (f *fixture) replaceProof(d *Dealing) {
+	body := d.Data[:len(d.Data)-proofSize]
+	d.Data = requireValue(f.batch.appendProof(newDealerRandom(0), d.Dealer, body, f.recomputePolynomials(d.Dealer)))
+}
+
+// offsetShare adds offset to recipient's share of the last key and keeps the proof valid.
+func (f *fixture) offsetShare(d *Dealing, recipient cluster.Operator, offset int) {
+	label := f.batch.deriveShareLabel(d.Dealer, recipient)
+	ciphertext := d.Data[f.batch.getCiphertextOffset(recipient):][:f.batch.getCiphertextSize()]
+	shares := requireValue(f.batch.decryptScalars(parseTestKey(recipient), label, ciphertext))
+	shares[len(shares)-1] = shares[len(shares)-1].Add(f.batch.Group.ConvertInteger(offset))
+	copy(ciphertext, requireValue(f.batch.encryptScalars(recipient, label, shares)))
+	f.replaceProof(d)
+}
+
+func (f *fixture) assertDealerError(err error, dealer cluster.Operator, cause error) {
+	f.Helper()
+	if fault, ok := errors.AsType[*DealerError](err); !ok || fault.Dealer != dealer || !errors.Is(err, cause) {
+		f.Errorf("got %v, expected %q from dealer %d", err, cause, dealer)
+	}
+}
