@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/solana"
+)
+
+// SolanaTransfer is the [TransactionBuilder] for USDC on Solana. It builds a v0 message with the
+// request ID as its memo, so two payments of one amount under one blockhash have different bytes.
+type SolanaTransfer struct {
+	// GetBlockhash returns a recent blockhash. It is required.
+	GetBlockhash func(ctx context.Context) ([32]byte, error)
+	// FeePayer pays the fee and any rent, and must also sign. The zero value means the wallet.
+	FeePayer api.Address
+	// CreatePayeeAccount creates the payee's USDC account unless it exists. Its rent of 2,039,280
+	// lamports counts toward the policy's max_fee_lamports when the wallet pays it.
+	CreatePayeeAccount bool
+	// ComputeUnitLimit and ComputeUnitPrice, in micro-lamports, are set unless they are zero.
+	ComputeUnitLimit uint32
+	ComputeUnitPrice uint64
+}
+
+// BuildTransaction implements [TransactionBuilder].
+func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	if t.GetBlockhash == nil {
+		return nil, errors.New("SolanaTransfer.GetBlockhash is nil")
+	}
+	blockhash, err := t.GetBlockhash(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get a blockhash: %w", err)
+	}
+	return solana.BuildTransfer(chain.Transfer{Wallet: wallet, Payee: intent.Payee, Amount: intent.Amount}, solana.BuildOptions{
+		Blockhash:          blockhash,
+		Memo:               requestID,
+		FeePayer:           t.FeePayer,
+		CreatePayeeAccount: t.CreatePayeeAccount,
+		ComputeUnitLimit:   t.ComputeUnitLimit,
+		ComputeUnitPrice:   t.ComputeUnitPrice,
+	})
+}
