@@ -28,9 +28,15 @@ type pendingWrite struct {
 	change *stagedChange
 }
 
-func (r *Replica) isDiskStalled() bool {
-	return len(r.writes) != 0 && r.tickCount-r.writes[0].queuedAtTick >= diskStallTicks
+// getWriteAgeTicks returns the age of the oldest pending write, or zero.
+func (r *Replica) getWriteAgeTicks() uint64 {
+	if len(r.writes) == 0 {
+		return 0
+	}
+	return r.tickCount - r.writes[0].queuedAtTick
 }
+
+func (r *Replica) isDiskStalled() bool { return r.getWriteAgeTicks() >= diskStallTicks }
 
 // Advance passes the replica's output to the host and applies about 256 KiB of committed entries
 // at most. If more is true, the host calls it again. An error is final: the log or Host.Apply has

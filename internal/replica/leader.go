@@ -71,7 +71,10 @@ func (r *Replica) refreshFollowers() {
 }
 
 func (r *Replica) tickLeader() {
-	r.node.Tick()
+	r.resignOnDiskStall()
+	if r.role == raft.StateLeader {
+		r.node.Tick()
+	}
 	if r.refreshRole(); r.role != raft.StateLeader {
 		r.resetElectionTimer()
 		return
@@ -79,16 +82,27 @@ func (r *Replica) tickLeader() {
 	for i := range r.followers {
 		r.followers[i].idleTicks++
 	}
-	if r.isDiskStalled() {
-		// If no follower's disk is ahead, a transfer would only block proposals.
-		if successor := r.chooseSuccessor(); successor != nil && successor.match > r.durableIndex {
-			r.node.TransferLeader(uint64(successor.id))
-		}
-	}
 	if r.membership.isJoint() {
 		r.proposeChange(encodeChange(changeLeaveJoint, nil))
 	} else if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.idleTicks >= learnerIdleTicks }); i >= 0 {
 		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
+	}
+}
+
+// resignOnDiskStall gives up leadership while the disk is stalled. The library would keep it,
+// because followers can commit without the leader, but the leader applies only what it has synced.
+func (r *Replica) resignOnDiskStall() {
+	if !r.isDiskStalled() {
+		return
+	}
+	switch successor := r.chooseSuccessor(); {
+	case successor == nil || successor.match <= r.durableIndex:
+		// No disk is known to be faster, so a transfer would only block proposals.
+	case r.getWriteAgeTicks() < diskStallTicks+electionTicks:
+		r.node.TransferLeader(uint64(successor.id))
+	default:
+		// The successor did not take over. Stepping down starts an ordinary election.
+		r.adoptTerm(r.term + 1)
 	}
 }
 

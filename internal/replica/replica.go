@@ -157,7 +157,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		config:     config,
 		host:       config.Host,
 		logger:     config.Logger,
-		random:     rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
+		random:     rand.New(rand.NewChaCha8(seed)),
 		now:        now,
 		nextTickAt: now,
 	}

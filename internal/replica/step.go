@@ -158,6 +158,10 @@ func (r *Replica) stepLeaderMessage(m *message) {
 
 // send encodes a message from this replica and hands it to the host.
 func (r *Replica) send(m *message, bulk bool) {
+	// A joint configuration can still hold this node's previous replica.
+	if m.to.Node() == r.config.Self {
+		return
+	}
 	m.from = r.id
 	r.encodeBuffer = m.encode(r.encodeBuffer[:0])
 	r.host.Send(m.to.Node(), r.encodeBuffer, bulk)
