@@ -100,28 +100,21 @@ func (c *Client) ListHistory(business, wallet string) *List[api.Change] {
 	return &List[api.Change]{client: c, request: request, query: url.Values{"wallet": {wallet}}}
 }
 
-// GetEvents returns the next events whose sequence numbers follow after. A positive wait, at most
-// api.MaxWait, holds the call until there is one.
-func (c *Client) GetEvents(ctx context.Context, business string, after uint64, wait time.Duration) ([]api.Event, error) {
-	return c.fetchEvents(ctx, c.newCall(http.MethodGet, businessPath+"/events", business), after, wait)
-}
-
-func (c *Client) fetchEvents(ctx context.Context, base *call, after uint64, wait time.Duration) ([]api.Event, error) {
-	request := *base
+// GetEvents returns the next events whose sequence numbers are above after, and the after of the
+// next call. A positive wait, at most api.MaxWait, holds the call until there is an event. Admins
+// get all events, and approvers those of payments.
+func (c *Client) GetEvents(ctx context.Context, business string, after uint64, wait time.Duration) (events []api.Event, next uint64, err error) {
+	request := c.newCall(http.MethodGet, businessPath+"/events", business)
 	request.hold = max(wait, 0)
 	request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, request.hold.Milliseconds())
-	page, err := fetch(ctx, c, &request, func(page *api.Page[api.Event]) error {
-		for i, event := range page.Items {
-			if expected := after + 1 + uint64(i); event.Sequence != expected {
-				return fmt.Errorf("the answer has event %d, expected %d", event.Sequence, expected)
-			}
-		}
-		return nil
+	page, err := fetch(ctx, c, request, func(page *api.Page[api.Event]) (err error) {
+		next, err = strconv.ParseUint(page.NextCursor, 10, 64)
+		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, after, err
 	}
-	return page.Items, nil
+	return page.Items, next, nil
 }
 
 // StreamEvents yields each of a business's events once and in order, starting after the given
@@ -129,10 +122,9 @@ func (c *Client) fetchEvents(ctx context.Context, base *call, after uint64, wait
 // error only when ctx ends or the cluster rejects the call. To resume in another process, pass the
 // Sequence of the last event that was handled.
 func (c *Client) StreamEvents(ctx context.Context, business string, after uint64) iter.Seq2[api.Event, error] {
-	request := c.newCall(http.MethodGet, businessPath+"/events", business)
 	return func(yield func(api.Event, error) bool) {
 		for last := after; ; {
-			events, err := c.fetchEvents(ctx, request, last, pollWait)
+			events, next, err := c.GetEvents(ctx, business, last, pollWait)
 			if err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
 				yield(api.Event{}, err)
 				return
@@ -141,8 +133,8 @@ func (c *Client) StreamEvents(ctx context.Context, business string, after uint64
 				if !yield(event, nil) {
 					return
 				}
-				last = event.Sequence
 			}
+			last = next
 		}
 	}
 }

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"cmp"
+	"time"
+)
+
+// journal/overload.md gives the measurements behind these values.
+const (
+	intervalDuration = 100 * time.Millisecond
+	// slowLatency is the latency target, and the queueing delay that an overload is allowed to add.
+	slowLatency = 100 * time.Millisecond
+	// excessiveLatency is more than any healthy deployment takes, a wide-area one included.
+	excessiveLatency = 600 * time.Millisecond
+
+	// growthIntervals of a growing queue, or standingIntervals of a standing one, are an overload.
+	growthIntervals   = 4
+	standingIntervals = 10
+	// rateIntervals is the number of intervals over which rates are averaged.
+	rateIntervals = 5
+	// baseWindowIntervals is half the time for which the base latency is remembered.
+	baseWindowIntervals = 300
+
+	// A queue shorter than minOverloadQueue is never an overload, however slow the machine is.
+	minOverloadQueue = 512
+	minLimit         = 256
+	minMemberLimit   = 32
+	minBaseLatency   = 10 * time.Millisecond
+)
+
+// interval holds what happened during one intervalDuration. Arrivals include the calls shed.
+type interval struct {
+	arrivals, completions, slowCompletions int
+	latencySum                             time.Duration
+	// inFlight is the count at the interval's end, and maxMemberCount the most that one wallet held.
+	inFlight, maxMemberCount int
+}
+
+func (i *interval) getMeanLatency() time.Duration {
+	return i.latencySum / time.Duration(max(i.completions, 1))
+}
+
+// isCongested is false during a pause, in which nothing completes.
+func (i *interval) isCongested() bool { return 2*i.slowCompletions > i.completions }
+
+// controller detects an overload and sets the in-flight limits while it lasts.
+//
+// High latency alone is not an overload: a failover, a distant quorum and a slow machine cause it
+// too. An overload is a queue that does not shrink although calls complete. The rate of completions
+// is then the capacity, and by Little's law that rate times a latency target is the limit. The
+// overload ends when the arrivals fit into that capacity.
+type controller struct {
+	startedAt time.Time
+	current   interval
+	// history holds the finished intervals, newest first.
+	history [standingIntervals + 1]interval
+
+	// baseLatencies are the lowest mean latencies of an interval in this window and the previous one.
+	baseLatencies       [2]time.Duration
+	baseWindowRemaining int
+
+	isOverloaded bool
+	// capacity is the highest rate of completions, per second, during this overload.
+	capacity float64
+}
+
+func (c *controller) recordArrival(now time.Time, inFlight, memberCount int) {
+	c.advance(now, inFlight)
+	c.current.arrivals++
+	c.current.maxMemberCount = max(c.current.maxMemberCount, memberCount)
+}
+
+func (c *controller) recordCompletion(now time.Time, inFlight int, latency time.Duration) {
+	c.advance(now, inFlight)
+	c.current.completions++
+	c.current.latencySum += latency
+	if latency > slowLatency {
+		c.current.slowCompletions++
+	}
+}
+
+// advance finishes the intervals that ended before now.
+func (c *controller) advance(now time.Time, inFlight int) {
+	if oldest := now.Add(-time.Duration(len(c.history)) * intervalDuration); c.startedAt.Before(oldest) {
+		c.startedAt = oldest
+	}
+	for ; now.Sub(c.startedAt) >= intervalDuration; c.startedAt = c.startedAt.Add(intervalDuration) {
+		c.current.inFlight = inFlight
+		copy(c.history[1:], c.history[:])
+		c.history[0], c.current = c.current, interval{}
+		c.updateBaseLatency()
+		c.updateState()
+	}
+}
+
+// updateBaseLatency forgets nothing during an overload, when every sample includes a queue.
+func (c *controller) updateBaseLatency() {
+	if c.history[0].completions == 0 {
+		return
+	}
+	if !c.isOverloaded {
+		if c.baseWindowRemaining--; c.baseWindowRemaining < 0 {
+			c.baseLatencies, c.baseWindowRemaining = [2]time.Duration{0, c.baseLatencies[0]}, baseWindowIntervals
+		}
+	}
+	mean := max(c.history[0].getMeanLatency(), minBaseLatency)
+	c.baseLatencies[0] = min(cmp.Or(c.baseLatencies[0], mean), mean)
+}
+
+func (c *controller) getBaseLatency() time.Duration {
+	return min(c.baseLatencies[0], cmp.Or(c.baseLatencies[1], excessiveLatency), excessiveLatency)
+}
+
+func (c *controller) updateState() {
+	if !c.isOverloaded {
+		if c.history[0].inFlight >= minOverloadQueue && (c.isQueueGrowing() || c.isQueueStanding()) {
+			_, c.capacity = c.measureRates(growthIntervals)
+			c.isOverloaded = true
+		}
+		return
+	}
+	arrivalRate, completionRate := c.measureRates(rateIntervals)
+	c.capacity = max(c.capacity, completionRate)
+	c.isOverloaded = arrivalRate >= 0.95*c.capacity
+}
+
+func (c *controller) measureRates(intervalCount int) (arrivalRate, completionRate float64) {
+	seconds := (time.Duration(intervalCount) * intervalDuration).Seconds()
+	for _, past := range c.history[:intervalCount] {
+		arrivalRate += float64(past.arrivals) / seconds
+		completionRate += float64(past.completions) / seconds
+	}
+	return arrivalRate, completionRate
+}
+
+// isQueueGrowing detects a sudden overload. The few completions of a failover do not count as
+// working at capacity, so each interval must complete half as much as the oldest one in history.
+func (c *controller) isQueueGrowing() bool {
+	earlierCompletions := c.history[standingIntervals].completions
+	for _, past := range c.history[:growthIntervals] {
+		if !past.isCongested() || 4*past.arrivals <= 5*past.completions || 2*past.completions < earlierCompletions {
+			return false
+		}
+	}
+	return true
+}
+
+// isQueueStanding detects a mild overload, a loss of capacity, and a single wallet that keeps a long
+// queue filled from a fixed number of connections.
+func (c *controller) isQueueStanding() bool {
+	newest := &c.history[0]
+	for _, past := range c.history[:standingIntervals] {
+		if !past.isCongested() || 10*newest.inFlight < 9*past.inFlight {
+			return false
+		}
+	}
+	latency := newest.getMeanLatency()
+	return latency > excessiveLatency || newest.maxMemberCount >= minOverloadQueue && latency > 2*c.getBaseLatency()
+}
+
+// computeLimits allows all wallets a queue of slowLatency, which batching needs for the peak rate,
+// and one wallet only as much as doubles the base latency.
+func (c *controller) computeLimits() (limit, memberLimit int) {
+	base := c.getBaseLatency()
+	limit = int(c.capacity * (base + max(base, slowLatency)).Seconds())
+	memberLimit = int(c.capacity * (2 * base).Seconds())
+	return max(limit, minLimit), max(memberLimit, minMemberLimit)
+}

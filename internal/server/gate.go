@@ -1,0 +1,95 @@
+package server
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+)
+
+const (
+	// flowSlotCount is the number of in-flight counters for businesses, and for their members. Flows
+	// that hash to one slot share it, so memory does not depend on the IDs that callers send.
+	flowSlotCount = 1 << 14
+	// shareFactor is how many times the unused capacity one flow may hold.
+	shareFactor = 4
+)
+
+var flowSeed = maphash.MakeSeed()
+
+// flow names the counters of a business and of one wallet or key in it.
+type flow struct{ business, member uint16 }
+
+func newFlow[T comparable](business string, member T) flow {
+	businessHash := maphash.String(flowSeed, business)
+	return flow{uint16(businessHash % flowSlotCount), uint16((businessHash ^ maphash.Comparable(flowSeed, member)) % flowSlotCount)}
+}
+
+// gate bounds the calls in flight, and shares that bound fairly.
+//
+// A business may hold shareFactor times the capacity that is still unused, and a member of it
+// shareFactor times what its business may still take. So one flow alone can use three quarters of
+// the limit, heavy flows converge on equal shares, and a light flow finds room that they cannot take.
+type gate struct {
+	limit int
+	// controller lowers the limits during an overload. It is nil for a gate with a fixed limit.
+	controller *controller
+
+	mutex               sync.Mutex
+	inFlight            int
+	businesses, members [flowSlotCount]int32
+}
+
+// ticket is one admitted call.
+type ticket struct {
+	gate       *gate
+	flow       flow
+	admittedAt time.Time
+}
+
+func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	memberCount := int(g.members[f.member])
+	if g.controller != nil {
+		g.controller.recordArrival(now, g.inFlight, memberCount)
+	}
+	limit, memberLimit := g.getLimitsLocked()
+	businessRoom := shareFactor*(limit-g.inFlight) - int(g.businesses[f.business])
+	if memberCount >= min(shareFactor*businessRoom, memberLimit) {
+		return ticket{}, false
+	}
+	g.inFlight++
+	g.businesses[f.business]++
+	g.members[f.member]++
+	return ticket{g, f, now}, true
+}
+
+func (g *gate) getLimitsLocked() (limit, memberLimit int) {
+	if g.controller == nil || !g.controller.isOverloaded {
+		return g.limit, g.limit
+	}
+	limit, memberLimit = g.controller.computeLimits()
+	return min(limit, g.limit), memberLimit
+}
+
+// release ends the call. isCompleted is false for a timeout or a rejection, whose duration says
+// nothing about capacity.
+func (t ticket) release(isCompleted bool, now time.Time) {
+	g := t.gate
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.controller != nil && isCompleted {
+		g.controller.recordCompletion(now, g.inFlight, now.Sub(t.admittedAt))
+	}
+	g.inFlight--
+	g.businesses[t.flow.business]--
+	g.members[t.flow.member]--
+}
+
+func (g *gate) describe() (inFlight, limit int, isOverloaded bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.controller.advance(time.Now(), g.inFlight)
+	limit, _ = g.getLimitsLocked()
+	return g.inFlight, limit, g.controller.isOverloaded
+}

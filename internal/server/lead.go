@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+// lead admits and runs a call for a shard that this node leads.
+func (s *Server) lead(c *call) response {
+	admission, isAdmitted := s.admit(c)
+	if !isAdmitted {
+		return s.claim(overloadedResponse)
+	}
+	return s.runAdmitted(c, admission)
+}
+
+// admit costs one lock and two hashes: it neither parses the body nor verifies the signature.
+func (s *Server) admit(c *call) (ticket, bool) {
+	class := c.getRoute().class
+	if c.hold > 0 {
+		class = classHold
+	}
+	// Payments compete by wallet. Other calls compete by key, so an agent cannot crowd out its admin.
+	if class == classPayment {
+		return s.gates[class].admit(newFlow(c.business, c.wallet), time.Now())
+	}
+	return s.gates[class].admit(newFlow(c.business, c.key), time.Now())
+}
+
+func (s *Server) runAdmitted(c *call, admission ticket) response {
+	var answer response
+	if c.getRoute().prepareRead != nil {
+		answer = s.read(c)
+	} else {
+		answer = s.submit(c)
+	}
+	isCompleted := answer.status == http.StatusOK || answer.status == http.StatusAccepted || answer.status == http.StatusUnprocessableEntity
+	admission.release(isCompleted, time.Now())
+	return s.claim(answer)
+}
+
+// claim marks an answer as this node's own.
+func (s *Server) claim(answer response) response {
+	answer.leader, answer.via = s.config.Self, s.config.Self
+	return answer
+}
+
+func (s *Server) submit(c *call) response {
+	request, err := wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+	if err != nil {
+		return s.rejectUnverified(c, err)
+	}
+	if !request.IsCanonical() {
+		c.bodyBuffer = nil // The request retains the body.
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	defer cancel()
+	outcome, err := s.config.Backend.Submit(ctx, c.shard, request)
+	if err != nil {
+		return s.newErrorResponse(c, err)
+	}
+	return s.describeOutcome(c, &outcome)
+}
+
+func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
+	switch {
+	case outcome.Problem != nil:
+		return newProblemResponse(outcome.Problem)
+	case outcome.Payment != nil && c.routeIndex == paymentRoute:
+		return s.describeSubmittedPayment(c, *outcome.Payment)
+	case outcome.Payment != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.Payment)
+	case outcome.Pending != nil:
+		return s.newJSONResponse(http.StatusAccepted, outcome.Pending)
+	case outcome.BusinessPolicy != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.BusinessPolicy)
+	case outcome.WalletPolicy != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.WalletPolicy)
+	case outcome.Wallets != nil && !outcome.AwaitsKeys:
+		return s.newJSONResponse(http.StatusOK, api.CreateWalletsResponse{Wallets: outcome.Wallets})
+	}
+	return unavailableResponse
+}
+
+// describeSubmittedPayment omits the transaction, which the caller has just sent.
+func (s *Server) describeSubmittedPayment(c *call, payment api.Payment) response {
+	payment.Transaction = nil
+	switch payment.Status {
+	case api.StatusSigned:
+		if body, ok := appendSignedPayment(c.responseBuffer[:0], &payment); ok {
+			c.responseBuffer = body
+			return response{status: http.StatusOK, body: body}
+		}
+		return s.newJSONResponse(http.StatusOK, payment)
+	case api.StatusPendingApproval, api.StatusApproved:
+		return s.newJSONResponse(http.StatusAccepted, payment)
+	case api.StatusRefused, api.StatusFailed:
+		return s.newJSONResponse(http.StatusUnprocessableEntity, payment)
+	}
+	return unavailableResponse
+}

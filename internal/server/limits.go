@@ -1,0 +1,41 @@
+package server
+
+import "time"
+
+// The limits on connections and requests.
+const (
+	maxConnections = 32768
+	maxHeaderSize  = 8 << 10
+	// transferTimeout bounds a TLS handshake, the reading of a request and the writing of a response.
+	transferTimeout = 20 * time.Second
+	idleTimeout     = 2 * time.Minute
+	// maxLargeBodyBytes bounds the memory of all large bodies together. It is below the queue bound
+	// of a peer link, so forwarding them cannot overflow one.
+	maxLargeBodyBytes  = 48 << 20
+	maxConcurrentLists = 8
+)
+
+// The limits on a call's duration.
+const (
+	// callTimeout leaves a margin for the promise of an answer within 2 s.
+	callTimeout = 1800 * time.Millisecond
+	// keyGenerationTimeout replaces callTimeout for wallet creation while a leader works on it.
+	keyGenerationTimeout = 12 * time.Second
+	// maxHold bounds one hold of a long poll, and so what a leader keeps for a node that has died.
+	maxHold = 10 * time.Second
+	// rereadInterval keeps a long poll from reading at each event of a busy business.
+	rereadInterval = 25 * time.Millisecond
+)
+
+// A class of calls has its own in-flight limit on the leader, so that no class starves another.
+type class uint8
+
+const (
+	classPayment class = iota
+	classAdmin
+	classRead
+	classHold
+	classCount
+)
+
+var classLimits = [classCount]int{classPayment: 32768, classAdmin: 4096, classRead: 8192, classHold: 32768}

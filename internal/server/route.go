@@ -1,0 +1,98 @@
+package server
+
+import (
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	businessPath = "/v1/businesses/{business}"
+	walletPath   = businessPath + "/wallets/{wallet}"
+	paymentPath  = walletPath + "/payments/{request_id}"
+)
+
+// route is one operation of api/openapi.yaml. It is public if serve is set, a read if prepareRead
+// is set, and otherwise a command for the log.
+type route struct {
+	method, path string
+	class        class
+	maxBodySize  int
+	// timeout is how long the leader may take, if that is longer than callTimeout.
+	timeout time.Duration
+
+	serve       func(*Server) response
+	prepareRead func(*call, *query) (reader, error)
+}
+
+// paymentRoute is the index in routes of the call whose cost and latency matter most.
+const paymentRoute = 0
+
+var routes = [...]route{
+	paymentRoute: {method: "PUT", path: paymentPath, class: classPayment, maxBodySize: api.MaxPaymentBodySize},
+
+	{method: "POST", path: paymentPath + "/approvals", class: classAdmin, maxBodySize: api.MaxPaymentBodySize},
+	{method: "DELETE", path: paymentPath, class: classAdmin, maxBodySize: api.MaxPaymentBodySize},
+	{method: "PUT", path: businessPath, class: classAdmin, maxBodySize: api.MaxBodySize},
+	{method: "POST", path: businessPath + "/freeze", class: classAdmin, maxBodySize: api.MaxPaymentBodySize},
+	{method: "POST", path: businessPath + "/wallets", class: classAdmin, maxBodySize: api.MaxBodySize, timeout: keyGenerationTimeout},
+	{method: "PUT", path: walletPath + "/policy", class: classAdmin, maxBodySize: api.MaxBodySize},
+	{method: "POST", path: walletPath + "/freeze", class: classAdmin, maxBodySize: api.MaxPaymentBodySize},
+
+	{method: "GET", path: paymentPath, class: classRead, prepareRead: prepareGetPayment},
+	{method: "GET", path: walletPath, class: classRead, prepareRead: prepareGetWallet},
+	{method: "GET", path: walletPath + "/payments", class: classRead, prepareRead: prepareListPayments},
+	{method: "POST", path: walletPath + "/check", class: classRead, prepareRead: prepareCheckPayment, maxBodySize: api.MaxPaymentBodySize},
+	{method: "GET", path: businessPath, class: classRead, prepareRead: prepareGetBusiness},
+	{method: "GET", path: businessPath + "/budget", class: classRead, prepareRead: prepareGetBudget},
+	{method: "GET", path: businessPath + "/wallets", class: classRead, prepareRead: prepareListWallets},
+	{method: "GET", path: businessPath + "/payments", class: classRead, prepareRead: prepareListPayments},
+	{method: "GET", path: businessPath + "/changes", class: classRead, prepareRead: prepareListChanges},
+	{method: "GET", path: businessPath + "/history", class: classRead, prepareRead: prepareListHistory},
+	{method: "GET", path: businessPath + "/events", class: classRead, prepareRead: prepareListEvents},
+
+	{method: "GET", path: "/v1/cluster", serve: (*Server).serveCluster},
+	{method: "GET", path: "/v1/status", serve: (*Server).serveStatus},
+	{method: "GET", path: "/healthz", serve: (*Server).serveHealth},
+	{method: "GET", path: "/readyz", serve: (*Server).serveReadiness},
+}
+
+// unknownRoute is the route index of a call that matches no route.
+const unknownRoute = len(routes)
+
+// pathIDs holds the values of a path's parameters, in the order of idNames.
+type pathIDs [len(idNames)]string
+
+var idNames = [...]string{"business", "wallet", "request_id"}
+
+// matchRoute returns the route's index and its percent-decoded, unchecked IDs.
+func matchRoute(method, target string) (routeIndex int, ids pathIDs, idCount int) {
+	path, _, _ := strings.Cut(target, "?")
+	for i := range routes {
+		if routes[i].method != method {
+			continue
+		}
+		if idCount, matches := matchPath(routes[i].path, path, &ids); matches {
+			clear(ids[idCount:])
+			return i, ids, idCount
+		}
+	}
+	return unknownRoute, pathIDs{}, 0
+}
+
+func matchPath(pattern, path string, ids *pathIDs) (idCount int, matches bool) {
+	for ; ; idCount++ {
+		literal, parameter, hasParameter := strings.Cut(pattern, "{")
+		if path, matches = strings.CutPrefix(path, literal); !matches || !hasParameter {
+			return idCount, matches && path == ""
+		}
+		segment, _, _ := strings.Cut(path, "/")
+		ids[idCount], path = segment, path[len(segment):]
+		if decoded, err := url.PathUnescape(segment); err == nil {
+			ids[idCount] = decoded
+		}
+		_, pattern, _ = strings.Cut(parameter, "}")
+	}
+}
