@@ -158,6 +158,13 @@ func parse(data []byte, directory string) (*Node, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(node); err != nil {
 		return nil, describeDecodeError(err, data)
 	}
+	var document any
+	if err := toml.Unmarshal(data, &document); err != nil {
+		return nil, describeDecodeError(err, data)
+	}
+	if err := checkKeyCase("", document); err != nil {
+		return nil, err
+	}
 	for _, setting := range node.listPaths() {
 		if *setting.value != "" && !filepath.IsAbs(*setting.value) {
 			*setting.value = filepath.Join(directory, *setting.value)
@@ -177,6 +184,26 @@ func parse(data []byte, directory string) (*Node, error) {
 		return nil, err
 	}
 	return node, nil
+}
+
+// checkKeyCase rejects uppercase letters in keys. The TOML library ignores case when it fills a
+// struct, so a list of Payees would silently replace a list of payees.
+func checkKeyCase(prefix string, value any) error {
+	var problems []error
+	switch value := value.(type) {
+	case map[string]any:
+		for key, child := range value {
+			if key != strings.ToLower(key) {
+				return fmt.Errorf("unknown key %s%s: keys are lowercase", prefix, key)
+			}
+			problems = append(problems, checkKeyCase(prefix+key+".", child))
+		}
+	case []any:
+		for _, child := range value {
+			problems = append(problems, checkKeyCase(prefix, child))
+		}
+	}
+	return errors.Join(problems...)
 }
 
 func hasSpecificHost(address string) bool {

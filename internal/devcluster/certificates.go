@@ -46,7 +46,7 @@ func (ca *certificateAuthority) issueCertificate(host, certificateFile, keyFile 
 	}
 	template := newCertificateTemplate("Cuvane development node")
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-	for _, name := range slices.Compact([]string{host, loopbackHost, "localhost"}) {
+	for _, name := range slices.Compact([]string{host, "127.0.0.1", "localhost"}) {
 		if address := net.ParseIP(name); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {

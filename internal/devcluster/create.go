@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/devcluster/ports"
 )
 
 const (
@@ -37,12 +38,12 @@ type nodeAddresses struct{ api, peer, metrics string }
 type creation struct {
 	directory directory
 	options   Options
-	ports     *portReservations
+	ports     *ports.Reservations
 	layout    layout
 }
 
 // createCluster leaves nothing behind on failure.
-func createCluster(ctx context.Context, directory directory, options Options, ports *portReservations) (err error) {
+func createCluster(ctx context.Context, directory directory, options Options, reservations *ports.Reservations) (err error) {
 	paths := []string{directory.getPath(manifestName), directory.getPath(caName), directory.getPath(platformKeyName)}
 	for operator := range cluster.AllOperators.All() {
 		paths = append(paths, directory.getOperatorPath(operator, ""))
@@ -52,7 +53,7 @@ func createCluster(ctx context.Context, directory directory, options Options, po
 			return fmt.Errorf("%s exists, but %s holds no complete development cluster: choose an empty directory", path, directory)
 		}
 	}
-	c := creation{directory: directory, options: options, ports: ports}
+	c := creation{directory: directory, options: options, ports: reservations}
 	c.layout = layout{Version: layoutVersion, NodesPerOperator: options.getNodesPerOperator(), IsRemote: len(options.Hosts) > 0}
 	if err = c.run(ctx); err != nil {
 		for _, path := range paths {
@@ -142,7 +143,7 @@ func (c *creation) reserveLoopbackAddresses() ([]nodeAddresses, error) {
 	}
 	for _, target := range targets {
 		var err error
-		if *target, err = c.ports.reserveFreeAddress(); err != nil {
+		if *target, err = c.ports.ReserveFreeAddress(); err != nil {
 			return nil, err
 		}
 	}

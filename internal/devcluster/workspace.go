@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/devcluster/ports"
 )
 
 // workspace is exclusive access to a complete cluster's directory and ports.
@@ -17,7 +18,7 @@ type workspace struct {
 	directory directory
 	layout    layout
 	lock      *os.File
-	ports     portReservations
+	ports     ports.Reservations
 }
 
 // openWorkspace locks options.Directory and creates a cluster in it unless it holds one.
@@ -113,7 +114,7 @@ func (w *workspace) reservePorts() error {
 		}
 	}
 	for _, address := range addresses {
-		if err := w.ports.reserve(address); err != nil {
+		if err := w.ports.Reserve(address); err != nil {
 			return err
 		}
 	}
@@ -121,6 +122,6 @@ func (w *workspace) reservePorts() error {
 }
 
 func (w *workspace) close() {
-	w.ports.release()
+	w.ports.Release()
 	w.lock.Close()
 }

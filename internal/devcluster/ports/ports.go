@@ -1,4 +1,5 @@
-package devcluster
+// Package ports reserves loopback ports for servers that start later or restart.
+package ports
 
 import (
 	"fmt"
@@ -8,22 +9,21 @@ import (
 )
 
 const (
-	loopbackHost = "127.0.0.1"
 	// The ports lie below Linux's ephemeral range, so no outgoing connection takes the port of a
-	// node that is down.
+	// server that is down.
 	firstPort = 10000
 	portCount = 22000
 
 	maxPortAttempts = 1000
 )
 
-// portReservations keeps other development clusters away from this one's TCP ports, also while a
-// node is down. It binds the UDP port of the same number as a lock, which the kernel releases
+// Reservations keeps other users of this package away from a set of TCP ports, also while their
+// server is down. It binds the UDP port of the same number as a lock, which the kernel releases
 // when the process ends.
-type portReservations struct{ locks map[string]net.PacketConn }
+type Reservations struct{ locks map[string]net.PacketConn }
 
-// reserve is a no-op for an address that r already holds.
-func (r *portReservations) reserve(address string) error {
+// Reserve takes a given address. It is a no-op for an address that r already holds.
+func (r *Reservations) Reserve(address string) error {
 	if r.locks[address] != nil {
 		return nil
 	}
@@ -38,11 +38,11 @@ func (r *portReservations) reserve(address string) error {
 	return nil
 }
 
-// reserveFreeAddress returns a loopback address that nothing listens on.
-func (r *portReservations) reserveFreeAddress() (string, error) {
+// ReserveFreeAddress returns a loopback address that nothing listens on.
+func (r *Reservations) ReserveFreeAddress() (string, error) {
 	for range maxPortAttempts {
-		address := net.JoinHostPort(loopbackHost, strconv.Itoa(firstPort+rand.IntN(portCount)))
-		if r.locks[address] != nil || r.reserve(address) != nil {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+rand.IntN(portCount)))
+		if r.locks[address] != nil || r.Reserve(address) != nil {
 			continue
 		}
 		if listener, err := net.Listen("tcp", address); err == nil {
@@ -52,7 +52,8 @@ func (r *portReservations) reserveFreeAddress() (string, error) {
 	return "", fmt.Errorf("found no free port from %d to %d", firstPort, firstPort+portCount-1)
 }
 
-func (r *portReservations) release() {
+// Release gives up all addresses.
+func (r *Reservations) Release() {
 	for _, lock := range r.locks {
 		lock.Close()
 	}
