@@ -1,0 +1,34 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/node"
+)
+
+func init() {
+	register(newNodeCommand())
+	operatorCommand.AddCommand(newOperatorInitCommand(node.Bootstrap))
+}
+
+func newNodeCommand() *cobra.Command {
+	var configFile string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node until SIGTERM or SIGINT",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			nodeConfig, err := config.Load(configFile)
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), nodeConfig, node.Options{Now: time.Now})
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
+	requireFlags(command, "config")
+	return command
+}

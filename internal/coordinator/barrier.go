@@ -1,0 +1,103 @@
+package coordinator
+
+import "time"
+
+const (
+	// maxPendingBarriers bounds the read index requests in flight. Further reads join the next one.
+	maxPendingBarriers = 16
+	// readIndexTimeout is the time after which a read index request is repeated.
+	readIndexTimeout = 200 * time.Millisecond
+)
+
+// barrier is a group of reads that share one Raft read index.
+//
+// A signature is returned before the log records it, so a current ledger may still show a returned
+// payment as signing. A barrier therefore also waits for the records of all earlier seals.
+type barrier struct {
+	id    uint64
+	reads []func(error)
+	// deadline is when to request the read index, or to repeat that.
+	deadline time.Duration
+	// index is the read index once hasIndex is set.
+	index    uint64
+	hasIndex bool
+	// sealCount is the number of seals to wait for once isApplied is set.
+	sealCount uint64
+	isApplied bool
+}
+
+type barriers struct {
+	next    []func(error)
+	pending []*barrier
+	// sealed holds the sealed payments, in order, after the first settledCount.
+	sealed       []*payment
+	settledCount uint64
+}
+
+func (b *barriers) awaitsRecords() bool { return len(b.pending) > 0 && len(b.sealed) > 0 }
+
+// Read calls read on the shard's event loop, with nil once the ledger reflects every answer that
+// any client had received before this call, or with ErrNotLeader.
+func (c *Coordinator) Read(read func(error)) {
+	if len(c.barriers.next) >= maxWaitingSubmissions {
+		read(ErrNotLeader)
+		return
+	}
+	c.barriers.next = append(c.barriers.next, read)
+}
+
+func (c *Coordinator) requestBarriers() {
+	b := &c.barriers
+	if len(b.next) > 0 && len(b.pending) < maxPendingBarriers {
+		c.lastID++
+		b.pending, b.next = append(b.pending, &barrier{id: c.lastID, reads: b.next}), nil
+	}
+	if len(b.pending) == 0 {
+		return
+	}
+	if latest := b.pending[len(b.pending)-1]; !latest.hasIndex && c.now >= latest.deadline {
+		latest.deadline = c.now + readIndexTimeout
+		c.config.Replica.RequestReadIndex(latest.id)
+	}
+}
+
+// HandleReadIndex takes the replica's answer to a read index request. It also serves all earlier ones.
+func (c *Coordinator) HandleReadIndex(id, index uint64) {
+	pending := c.barriers.pending
+	if len(pending) == 0 || id > pending[len(pending)-1].id {
+		return
+	}
+	for _, barrier := range pending {
+		if barrier.id <= id && !barrier.hasIndex {
+			barrier.index, barrier.hasIndex = index, true
+		}
+	}
+}
+
+func (c *Coordinator) releaseBarriers() {
+	b := &c.barriers
+	for len(b.sealed) > 0 && (b.sealed[0].phase == phaseFinal || b.sealed[0].isOpeningStalled) {
+		b.sealed[0], b.sealed = nil, b.sealed[1:]
+		b.settledCount++
+	}
+	for _, barrier := range b.pending {
+		if barrier.hasIndex && !barrier.isApplied && barrier.index <= c.status.Applied {
+			barrier.isApplied, barrier.sealCount = true, b.settledCount+uint64(len(b.sealed))
+		}
+	}
+	for len(b.pending) > 0 && b.pending[0].isApplied && b.pending[0].sealCount <= b.settledCount {
+		for _, read := range b.pending[0].reads {
+			read(nil)
+		}
+		b.pending[0], b.pending = nil, b.pending[1:]
+	}
+}
+
+func (c *Coordinator) failBarriers() {
+	for _, barrier := range append(c.barriers.pending, &barrier{reads: c.barriers.next}) {
+		for _, read := range barrier.reads {
+			read(ErrNotLeader)
+		}
+	}
+	c.barriers = barriers{}
+}

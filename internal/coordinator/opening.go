@@ -1,0 +1,184 @@
+package coordinator
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+// opening is the job of removing a seal's mask and verifying the result. A worker owns it from
+// the push until it posts the job back to the coordinator.
+type opening struct {
+	coordinator *Coordinator
+	payment     *payment // only for the coordinator's own use
+	seal        *wire.Seal
+	keys        *ledger.KeyBatch
+	// sealedRound is the round that the seal came from, if this coordinator ran it.
+	sealedRound *round
+	shares      [cluster.OperatorCount]group.Scalar
+	holders     cluster.OperatorSet
+	// nextSubset is the lowest set of operators that has not been tried as the openers.
+	nextSubset cluster.OperatorSet
+	candidate  candidate
+	waiters    []*Submission
+	result     *api.Payment
+	// isRetry says that an earlier opening failed, and that keys holds its dealings.
+	isRetry bool
+
+	// isSealBad says that the seal opens to an invalid signature, because of the faulty signers.
+	isSealBad bool
+	faulty    cluster.OperatorSet
+}
+
+// HandleMaskShare takes an operator's mask share, which may arrive before this replica applies the seal.
+func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *wire.MaskShare) {
+	if p := c.payments[message.Payment]; p != nil && !p.maskHolders.Contains(from) {
+		p.maskShares[from-1], p.maskHolders = message.Share, p.maskHolders.With(from)
+		if p.phase == phaseSealed {
+			c.markChanged(p)
+		}
+	}
+}
+
+// advanceOpening queues an opening if there are untried mask shares, or asks for missing ones.
+func (c *Coordinator) advanceOpening(p *payment) {
+	if p.maskHolders.Len() >= cluster.Threshold && p.maskHolders != p.triedHolders && c.service.Openings.Push(c.newOpening(p)) {
+		p.triedHolders = p.maskHolders
+		c.setPhase(p, phaseOpening)
+		return
+	}
+	if c.now < p.deadline {
+		return
+	}
+	for operator := range (cluster.AllOperators &^ p.maskHolders).All() {
+		c.service.config.Network.Send(c.status.Voters[operator-1], c.config.Shard, &wire.OpenRequest{Payment: p.open.ID})
+	}
+	p.attemptCount++
+	p.deadline = c.now + c.computeTimeout(p)
+}
+
+func (c *Coordinator) newOpening(p *payment) *opening {
+	seal := p.open.Seal
+	job := &opening{
+		coordinator: c, payment: p, seal: seal, keys: p.keys, shares: p.maskShares, holders: p.maskHolders,
+		candidate: candidate{evaluation: p.evaluation, publicKey: p.keys.PublicKeys[p.evaluation.Key.Index], r: seal.R},
+		waiters:   append([]*Submission(nil), p.waiters...), result: p.open.Describe(), isRetry: p.isOpeningStalled,
+	}
+	if len(p.rounds) == 1 && p.rounds[0].requests[0].Signers == seal.Signers {
+		job.sealedRound = p.rounds[0]
+	}
+	return job
+}
+
+// openNextSubset opens the seal with the next three holders. It reports false when all have been tried.
+func (o *opening) openNextSubset() bool {
+	for ; o.nextSubset <= o.holders; o.nextSubset++ {
+		if o.nextSubset&^o.holders != 0 || !o.nextSubset.IsQuorum() {
+			continue
+		}
+		if opened, err := mask.Open(o.keys.Batch.Group, o.seal.Masked, o.nextSubset, &o.shares); err == nil {
+			o.candidate.opened = opened
+			o.nextSubset++
+			return true
+		}
+	}
+	return false
+}
+
+// openSeals runs on a worker. A wrong mask share gives an invalid signature, so it tries one set of
+// openers after another. It answers the waiting clients itself, a trip through the event loop sooner.
+func (s *Service) openSeals(jobs []*opening) {
+	for {
+		var candidates [group.Secp256k1 + 1][]*candidate
+		isFinished := true
+		for _, job := range jobs {
+			if job.candidate.signature == nil && job.openNextSubset() {
+				candidates[job.keys.Batch.Group] = append(candidates[job.keys.Batch.Group], &job.candidate)
+				isFinished = false
+			}
+		}
+		if isFinished {
+			break
+		}
+		for id, batch := range candidates {
+			if len(batch) > 0 {
+				s.schemes[group.ID(id)].assemble(batch)
+			}
+		}
+	}
+	for _, job := range jobs {
+		if job.candidate.signature != nil {
+			s.Counters.Signatures.Add(1)
+			job.result.Status, job.result.Signature = api.StatusSigned, job.candidate.signature
+			for _, waiter := range job.waiters {
+				waiter.finish(ledger.Outcome{Payment: job.result}, nil)
+			}
+		} else if job.isRetry {
+			s.diagnose(job)
+		}
+		job.coordinator.config.Post(job.finish)
+	}
+}
+
+// diagnose decides whether the seal itself is bad, which takes four mask shares that agree, and if
+// so finds the signers whose shares were wrong.
+func (s *Service) diagnose(job *opening) {
+	id := job.keys.Batch.Group
+	var agreeing cluster.OperatorSet
+	for excluded := range cluster.AllOperators.All() {
+		if subset := job.holders.Without(excluded); mask.AreConsistent(id, subset, &job.shares) {
+			agreeing, job.isSealBad = subset, true
+		}
+	}
+	sealed := job.sealedRound
+	if !job.isSealBad || sealed == nil || sealed.replies[0] == nil || !bytes.HasPrefix(job.seal.R, sealed.replies[0].R) {
+		return
+	}
+	openers := agreeing & (agreeing - 1) // all but the lowest
+	for rank, reply := range sealed.replies {
+		if reply == nil {
+			continue
+		}
+		operator := sealed.signers[rank].Operator()
+		share, err := mask.Remove(id, operator, job.seal.Signers, reply.Masked, openers, &job.shares)
+		if err == nil && s.schemes[id].isShareInvalid(sealed, rank, share, job.keys) {
+			job.faulty = job.faulty.With(operator)
+		}
+	}
+	for operator := range job.faulty.All() {
+		s.config.Bans.Add(operator)
+		s.config.Alarms.Raise(alarm.FaultySigner, job.coordinator.config.Shard, fmt.Sprintf("operator %d sent an invalid signature share", operator))
+	}
+}
+
+// finish runs on the event loop and appends the record of the opening.
+func (o *opening) finish() {
+	c, p := o.coordinator, o.payment
+	switch {
+	case p.phase != phaseOpening:
+	case o.candidate.signature != nil:
+		p.result = ledger.Outcome{Payment: o.result}
+		p.finishWaiters(p.result)
+		c.setPhase(p, phaseRecording)
+		c.proposer.addRecord(c.now, wire.NewRecord(o.seal, o.candidate.signature))
+	case o.isSealBad:
+		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard,
+			fmt.Sprintf("the seal of the payment evaluated at log index %d does not open to a valid signature", p.evaluation.Index))
+		c.setPhase(p, phaseRecording)
+		c.ProposeCommands(wire.AppendRecord(nil, wire.Record{Payment: o.seal.Payment, Faulty: o.faulty}))
+	default:
+		c.setPhase(p, phaseSealed)
+		p.isOpeningStalled, p.deadline = true, c.now
+		if !o.isRetry {
+			p.triedHolders = 0
+		}
+		c.markChanged(p)
+	}
+}

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"maps"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// entrySizeTarget is the size at which an entry takes no more commands.
+	entrySizeTarget = 128 << 10
+	// recordDelay is how long a record waits to share an entry with other commands.
+	recordDelay = 250 * time.Millisecond
+	// expiryInterval is the least time between entries whose only purpose is to advance log time.
+	expiryInterval = 250 * time.Millisecond
+	// dealingTimeout is the time after which the dealings proposed for a batch are forgotten.
+	dealingTimeout = time.Second
+	// maxBacklogEntries is the number of unproposed entries at which peers' proposals are dropped.
+	maxBacklogEntries = 64
+)
+
+// proposer collects commands into entries. Batches form from load: whatever one Process produces
+// becomes one entry, and nothing on a payment's critical path waits for more.
+type proposer struct {
+	// full holds entries' worth of commands that precede those in commands.
+	full     [][]byte
+	commands []byte
+	// isUrgent says that commands holds more than records, which may wait until recordDeadline.
+	isUrgent       bool
+	recordDeadline time.Duration
+	nextExpiry     time.Duration
+}
+
+// add takes the result of appending a command to p.commands.
+func (p *proposer) add(commands []byte) {
+	p.commands, p.isUrgent = commands, true
+	if len(commands) >= entrySizeTarget {
+		p.full, p.commands, p.isUrgent = append(p.full, commands), nil, false
+	}
+}
+
+func (p *proposer) addRecord(now time.Duration, record wire.Record) {
+	if len(p.commands) == 0 {
+		p.recordDeadline = now + recordDelay
+	}
+	p.commands = wire.AppendRecord(p.commands, record)
+}
+
+// propose appends the collected commands to the log. While the operators' clocks have no quorum
+// (I9), or leadership is being transferred, the commands stay for a later call.
+func (c *Coordinator) propose() {
+	p := &c.proposer
+	stamp, hasClockQuorum := c.service.config.Peers.GetClusterTime()
+	if !hasClockQuorum {
+		return
+	}
+	for ; len(p.full) > 0; p.full = p.full[1:] {
+		if c.config.Replica.Propose(wire.EncodeEntry(stamp, p.full[0])) != nil {
+			return
+		}
+		p.full[0] = nil
+	}
+	expiry := c.config.Ledger.GetNextExpiry()
+	isExpiryDue := expiry != 0 && stamp > expiry && c.now >= p.nextExpiry
+	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
+	if (p.isUrgent || isRecordDue || isExpiryDue) && c.config.Replica.Propose(wire.EncodeEntry(stamp, p.commands)) == nil {
+		p.commands, p.isUrgent, p.nextExpiry = p.commands[:0], false, c.now+expiryInterval
+	}
+}
+
+// ProposeCommands appends commands that no client waits for, such as a checkpoint.
+func (c *Coordinator) ProposeCommands(commands []byte) {
+	c.proposer.add(append(c.proposer.commands, commands...))
+}
+
+// dealerCount holds the operators whose dealings for one key batch were proposed lately.
+type dealerCount struct {
+	dealers  cluster.OperatorSet
+	deadline time.Duration
+}
+
+// HandleKeyProposal appends an operator's key message, unless it is a dealing that is not needed.
+// The operator repeats a message that has no effect.
+func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message wire.KeyMessage) {
+	if message.Operator != from || len(c.proposer.full) >= maxBacklogEntries {
+		return
+	}
+	if message.Kind == wire.KeyDealing {
+		count := c.dealers[message.Batch]
+		if count == nil {
+			count = &dealerCount{deadline: c.now + dealingTimeout}
+			c.dealers[message.Batch] = count
+		}
+		if count.dealers.Len() >= cluster.Threshold || count.dealers.Contains(from) {
+			return
+		}
+		count.dealers = count.dealers.With(from)
+	}
+	c.proposer.add(wire.AppendKeyMessage(c.proposer.commands, message))
+}
+
+func (c *Coordinator) expireDealers() {
+	maps.DeleteFunc(c.dealers, func(_ wire.KeyBatchID, count *dealerCount) bool { return c.now >= count.deadline })
+}

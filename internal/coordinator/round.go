@@ -1,0 +1,226 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/signer"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// maxLiveRounds bounds the rounds of one payment whose replies are still accepted.
+	maxLiveRounds = 4
+	// minRoundTimeout and maxRoundTimeout bound the wait before a round is hedged with another.
+	minRoundTimeout = 50 * time.Millisecond
+	maxRoundTimeout = 600 * time.Millisecond
+	// avoidDuration is how long an operator that abstained or timed out is chosen only as a last resort.
+	avoidDuration = 250 * time.Millisecond
+	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
+	immediateRetryLimit = 4
+)
+
+// round is one attempt to sign with three signers and fresh nonces. Its shares are masked, so a
+// round that is not sealed can never become a signature, and any number may run at once.
+type round struct {
+	evaluation *ledger.Evaluation
+	startedAt  time.Duration
+	// The arrays are in ascending order of operator.
+	signers  [cluster.Threshold]cluster.NodeID
+	requests [cluster.Threshold]wire.SignRequest
+	replies  [cluster.Threshold]*wire.SignReply
+}
+
+func (c *Coordinator) getScheme(p *payment) scheme {
+	return c.service.schemes[signer.GetGroup(p.evaluation.Chain)]
+}
+
+// computeTimeout returns how long to wait for the answers to a payment's current step.
+func (c *Coordinator) computeTimeout(p *payment) time.Duration {
+	timeout := minRoundTimeout + 3*c.roundLatency[signer.GetGroup(p.evaluation.Chain)]
+	if own := c.service.config.Peers.GetView().GetPeer(c.service.config.Self); own != nil {
+		timeout += own.Status.QuorumRoundTrip
+	}
+	return min(timeout*time.Duration(max(1, p.attemptCount)), maxRoundTimeout)
+}
+
+// startRound starts a payment's first round, or hedges its latest one.
+func (c *Coordinator) startRound(p *payment) {
+	if len(p.rounds) > 0 {
+		latest := p.rounds[len(p.rounds)-1]
+		for i, node := range latest.signers {
+			if latest.replies[i] == nil {
+				c.avoid(node)
+			}
+		}
+	}
+	next := &round{evaluation: p.evaluation, startedAt: c.now}
+	signers, isReady := c.prepareRound(p, next)
+	if !isReady {
+		return // the deadline has passed, so the next tick tries again
+	}
+	c.service.Counters.Rounds.Add(1)
+	if len(p.rounds) > 0 {
+		c.service.Counters.Hedges.Add(1)
+	}
+	p.rounds = append(p.rounds[max(0, len(p.rounds)-maxLiveRounds+1):], next)
+	p.attemptCount++
+	p.deadline = c.now + c.computeTimeout(p)
+	c.lastID++
+	for i, node := range next.signers {
+		request := &next.requests[i]
+		request.Payment, request.Index, request.Round, request.Signers = p.open.ID, p.evaluation.Index, c.lastID, signers
+		request.IsVerified = p.verified == p.evaluation.Request
+		c.service.config.Network.Send(node, c.config.Shard, request)
+	}
+}
+
+// prepareRound picks the best three signers that hold a key share and have precomputed material.
+func (c *Coordinator) prepareRound(p *payment, next *round) (signers cluster.OperatorSet, isReady bool) {
+	eligible := p.keys.Confirmed &^ c.service.config.Bans.Get()
+	for {
+		if signers = c.chooseSigners(eligible, p.evaluation.Index); !signers.IsQuorum() {
+			return 0, false
+		}
+		for operator := range signers.All() {
+			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
+		}
+		unready := c.getScheme(p).prepare(next)
+		if unready == 0 {
+			return signers, true
+		}
+		eligible &^= unready
+	}
+}
+
+// chooseSigners returns up to three of the eligible operators. It prefers this node, and then those
+// that have already acknowledged the entry at index: they can sign at once, and having been first
+// they are the nearest and least loaded. Ties are broken at random.
+func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64) cluster.OperatorSet {
+	const (
+		penaltyRemote uint32 = 1 << (iota + 8)
+		penaltyBehind
+		penaltyAvoided
+		penaltySilent
+	)
+	view, random := c.service.config.Peers.GetView(), c.config.Random.Uint64()
+	// A rank holds the penalties, above five random bits, above the operator.
+	ranks := make([]uint32, 0, cluster.OperatorCount)
+	for operator := range eligible.All() {
+		peer := view.GetPeer(c.status.Voters[operator-1])
+		if peer == nil {
+			continue
+		}
+		rank := uint32(random>>(8*operator))&0xf8 | uint32(operator)
+		if peer.ID != c.service.config.Self {
+			rank |= penaltyRemote
+			if c.status.Match[operator-1] < index {
+				rank |= penaltyBehind
+			}
+		}
+		if c.now < c.avoidedUntil[operator-1] {
+			rank |= penaltyAvoided
+		}
+		if !peer.IsResponsive {
+			rank |= penaltySilent
+		}
+		ranks = append(ranks, rank)
+	}
+	slices.Sort(ranks)
+	var signers cluster.OperatorSet
+	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
+		signers = signers.With(cluster.Operator(rank & 7))
+	}
+	return signers
+}
+
+func (c *Coordinator) avoid(node cluster.NodeID) {
+	c.avoidedUntil[node.Operator()-1] = c.now + avoidDuration
+}
+
+// HandleDisconnect restarts the rounds that wait for a node whose connection has closed.
+func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
+	for _, p := range c.ordered {
+		if p.phase == phaseSigning && len(p.rounds) > 0 {
+			latest := p.rounds[len(p.rounds)-1]
+			if rank := slices.Index(latest.signers[:], node); rank >= 0 && latest.replies[rank] == nil {
+				c.abandonRound(p, len(p.rounds)-1)
+			}
+		}
+	}
+}
+
+// abandonRound drops a round that cannot finish, and replaces it at once if it was the latest.
+func (c *Coordinator) abandonRound(p *payment, index int) {
+	p.rounds = slices.Delete(p.rounds, index, index+1)
+	if index == len(p.rounds) && p.attemptCount < immediateRetryLimit {
+		p.deadline = c.now
+		c.markChanged(p)
+	}
+}
+
+// HandleSignReply takes a signer's answer. A disagreement aborts the payment: no other signers are
+// asked. An abstention ends only the round.
+func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *wire.SignReply) {
+	p := c.payments[reply.Payment]
+	if p == nil || p.phase != phaseSigning {
+		return
+	}
+	index := slices.IndexFunc(p.rounds, func(r *round) bool { return r.requests[0].Round == reply.Round })
+	if index < 0 {
+		return
+	}
+	answered := p.rounds[index]
+	rank := slices.Index(answered.signers[:], from)
+	switch {
+	case rank < 0 || answered.replies[rank] != nil:
+	case reply.Verdict == wire.VerdictAbstain:
+		c.service.Counters.Abstentions.Add(1)
+		c.avoid(from)
+		c.abandonRound(p, index)
+	case reply.Verdict == wire.VerdictObject:
+		c.proposeAbort(p, from.Operator(), reply.Objection)
+	case reply.Digest != p.evaluation.Digest:
+		c.proposeAbort(p, from.Operator(), fmt.Sprintf("its approval digest is %x, not %x", reply.Digest, p.evaluation.Digest))
+	default:
+		answered.replies[rank] = reply
+		if !slices.Contains(answered.replies[:], nil) && !c.proposeSeal(p, answered) {
+			c.abandonRound(p, index)
+		}
+	}
+}
+
+func (c *Coordinator) proposeAbort(p *payment, objector cluster.Operator, objection string) {
+	abort := wire.Abort{Payment: p.open.ID, Digest: p.evaluation.Digest, Objector: objector, Message: objection}
+	c.proposer.add(wire.AppendAbort(c.proposer.commands, abort))
+	c.setPhase(p, phaseProposed)
+	p.rounds = nil
+}
+
+// proposeSeal appends the seal of a round that all three signers approved. It reports false if their
+// replies do not fit together.
+func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
+	id := signer.GetGroup(p.evaluation.Chain)
+	seal := wire.Seal{
+		Payment: p.open.ID, Digest: p.evaluation.Digest, Signers: finished.requests[0].Signers,
+		R: c.getScheme(p).combineNonces(&finished.replies),
+	}
+	for _, reply := range finished.replies {
+		var err error
+		if seal.Masked, err = id.Add(seal.Masked, reply.Masked); err != nil || seal.R == nil {
+			return false
+		}
+	}
+	if average := &c.roundLatency[id]; *average == 0 {
+		*average = c.now - finished.startedAt
+	} else {
+		*average += (c.now - finished.startedAt - *average) / 8
+	}
+	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
+	c.setPhase(p, phaseProposed)
+	p.rounds = append(p.rounds[:0], finished)
+	return true
+}

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"sync/atomic"
+
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/work"
+)
+
+const maxQueuedOpenings = 1 << 16
+
+// ServiceConfig holds all that a Service uses.
+type ServiceConfig struct {
+	Self    cluster.NodeID
+	Peers   *peers.Table
+	Network peers.Network
+	Pool    *Pool
+	Bans    *peers.Bans
+	Alarms  *alarm.List
+	// Notify is called when a queue stops being empty.
+	Notify func()
+}
+
+// Service is what the coordinators of one node's shards share. It is safe for concurrent use.
+type Service struct {
+	// Openings holds the seals that have enough mask shares to be opened and verified.
+	Openings *work.Queue[*opening]
+	// Counters count since the node started.
+	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
+
+	config  ServiceConfig
+	schemes map[group.ID]scheme
+}
+
+// NewService returns a node's Service.
+func NewService(config ServiceConfig) *Service {
+	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}}}
+	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
+	return service
+}

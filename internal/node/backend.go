@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/coordinator"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/server"
+	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+// backend implements server.Backend: it turns the core's callbacks into blocking calls.
+type backend struct{ node *Node }
+
+func (b backend) Now() time.Time {
+	clusterTime, _ := b.node.set.Peers.GetClusterTime()
+	return time.UnixMilli(clusterTime)
+}
+
+func (b backend) LocateLeader(id cluster.Shard) cluster.NodeID { return b.node.set.LocateLeader(id) }
+
+func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Request) (ledger.Outcome, error) {
+	type result struct {
+		outcome ledger.Outcome
+		err     error
+	}
+	results := make(chan result, 1)
+	b.node.set.Submit(id, request, func(outcome ledger.Outcome, err error) { results <- result{outcome, err} })
+	select {
+	case result := <-results:
+		return result.outcome, convertError(result.err)
+	case <-ctx.Done():
+		return ledger.Outcome{}, ctx.Err()
+	}
+}
+
+func (b backend) Read(ctx context.Context, id cluster.Shard, read func(*ledger.Ledger)) error {
+	// Whichever side claims the call first decides, so read never runs after Read has returned.
+	var isClaimed atomic.Bool
+	results := make(chan error, 1)
+	b.node.set.GetShards()[id].Read(func(state *ledger.Ledger, err error) {
+		if isClaimed.CompareAndSwap(false, true) {
+			if err == nil {
+				read(state)
+			}
+			results <- convertError(err)
+		}
+	})
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		if isClaimed.CompareAndSwap(false, true) {
+			return ctx.Err()
+		}
+		return <-results
+	}
+}
+
+func convertError(err error) error {
+	switch {
+	case errors.Is(err, coordinator.ErrNotLeader):
+		return server.ErrNotLeader
+	case errors.Is(err, shard.ErrBadSignature):
+		return server.ErrBadSignature
+	}
+	return err
+}
+
+func (b backend) WatchBusiness(id cluster.Shard, business string) <-chan struct{} {
+	return b.node.set.GetShards()[id].Watch(business)
+}
+
+func (b backend) IsReady() bool { return b.node.set.IsReady() }
+
+func (b backend) GetStatus() any { return b.node.getStatus() }

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/storage"
+)
+
+func openStore(settings *config.Node, logger *slog.Logger) (*storage.Store, error) {
+	return storage.Open(storage.Options{
+		DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, VouchForDisk: settings.VouchForDisk, Logger: logger,
+	})
+}
+
+// Bootstrap makes an operator's node number 1 a voter in every shard of a new cluster. Only cluster
+// creation may call it. It leaves shards that already have a log unchanged, so it can be repeated.
+func Bootstrap(settings *config.Node) (err error) {
+	if settings.NodeNumber != 1 {
+		return fmt.Errorf("node_number is %d, but a cluster is created on each operator's node 1", settings.NodeNumber)
+	}
+	manifest, keys, err := settings.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	store, err := openStore(settings, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+
+	results := make(chan error, manifest.ShardCount)
+	for id := range cluster.Shard(manifest.ShardCount) {
+		log, _, err := store.OpenShard(id)
+		if err != nil {
+			return err
+		}
+		stored, err := log.Load()
+		switch {
+		case err != nil:
+			return err
+		case stored.Metadata != nil:
+			results <- nil
+		default:
+			log.Append(shard.Bootstrap(keys.Operator), func(err error) { results <- err })
+		}
+	}
+	for range manifest.ShardCount {
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+	return store.ConfirmTrust()
+}

@@ -1,0 +1,225 @@
+// Package node runs one Cuvane process. It connects the deterministic core in package shard to real
+// threads, clocks, sockets and disks.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/keyfile"
+	"github.com/cuvane/cuvane/internal/server"
+	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/signer"
+	"github.com/cuvane/cuvane/internal/solana"
+	"github.com/cuvane/cuvane/internal/storage"
+	"github.com/cuvane/cuvane/internal/transport"
+)
+
+const (
+	// noncePoolSize covers 100 ms of one signer's rounds at 100,000 payments/s on five nodes.
+	noncePoolSize = 2048
+	// handoverTimeout and requestsTimeout bound the two waits of a graceful shutdown.
+	handoverTimeout = 2 * time.Second
+	requestsTimeout = 2 * time.Second
+)
+
+// Options holds what a configuration file cannot set.
+type Options struct {
+	// Now is the wall clock. Nil means time.Now.
+	Now func() time.Time
+}
+
+// Node is one running process.
+type Node struct {
+	id       cluster.NodeID
+	settings *config.Node
+	manifest *cluster.Manifest
+	keys     *keyfile.Keys
+	logger   *slog.Logger
+	// failures holds the first error that the node cannot continue after.
+	failures chan error
+
+	store     *storage.Store
+	scheduler *scheduler
+	set       *shard.Set
+	server    *server.Server
+	transport *transport.Transport
+	// hasTransport is closed once transport is set.
+	hasTransport chan struct{}
+}
+
+type clock struct {
+	origin time.Time
+	now    func() time.Time
+}
+
+func (c clock) GetMonotonicTime() time.Duration { return time.Since(c.origin) }
+func (c clock) GetWallTime() int64              { return c.now().UnixMilli() }
+
+// Run runs a node until ctx ends, and then hands over its leadership and stops. If the disk fails,
+// it stops at once and returns the error: everything that the node has acknowledged is durable.
+func Run(ctx context.Context, settings *config.Node, options Options) (err error) {
+	n := &Node{settings: settings, failures: make(chan error, 1), hasTransport: make(chan struct{})}
+	if n.manifest, n.keys, err = settings.LoadCredentials(); err != nil {
+		return err
+	}
+	if len(n.keys.Seeds) == 0 {
+		return fmt.Errorf("key_file %q has no mask seeds: run `cuvane operator init` first", settings.KeyFile)
+	}
+	n.id = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber)
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
+		return fmt.Errorf("log_level %q: %w", settings.LogLevel, err)
+	}
+	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.id.String())
+
+	if n.store, err = openStore(settings, n.logger); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	if err := n.buildCore(options); err != nil {
+		return err
+	}
+	return n.serve(ctx)
+}
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+func (n *Node) buildCore(options Options) error {
+	seeds, err := mask.NewSeeds(n.keys.Operator, n.keys.Seeds)
+	if err != nil {
+		return err
+	}
+	rules, err := n.settings.Deny.Compile()
+	if err != nil {
+		return err
+	}
+	bans, err := loadBans(n.settings.KeyFile, n.fail)
+	if err != nil {
+		return err
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	n.scheduler = newScheduler(n.fail)
+	n.set = shard.NewSet(shard.Config{
+		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: bans, NoncePoolSize: noncePoolSize,
+		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
+		Chains:  map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
+		Clock:   clock{origin: time.Now(), now: options.Now}, Network: coreNetwork{n}, Storage: n.store,
+		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
+	})
+	n.server = server.New(server.Config{
+		Manifest: n.manifest, Self: n.id, Backend: backend{n}, Peers: forwardingNetwork{n}, Logger: n.logger,
+	})
+	return nil
+}
+
+func (n *Node) startTransport() error {
+	listener, err := net.Listen("tcp", n.settings.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen %q: %w", n.settings.PeerListen, err)
+	}
+	n.transport, err = transport.Start(transport.Config{
+		Manifest: n.manifest, Identity: n.keys.Identity, Protocol: peerProtocol, Listener: listener,
+		Self:  transport.NodeInfo{ID: n.id, PeerAddress: n.settings.PeerAddress, APIURL: n.settings.APIURL},
+		Peers: n.settings.GetPeerAddresses(), Handler: linkHandler{n}, Logger: n.logger,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	close(n.hasTransport)
+	return nil
+}
+
+func (n *Node) serve(ctx context.Context) error {
+	certificate, err := tls.LoadX509KeyPair(n.settings.TLSCertFile, n.settings.TLSKeyFile)
+	if err != nil {
+		return fmt.Errorf("tls_cert_file %q, tls_key_file %q: %w", n.settings.TLSCertFile, n.settings.TLSKeyFile, err)
+	}
+	listener, err := net.Listen("tcp", n.settings.APIListen)
+	if err != nil {
+		return fmt.Errorf("api_listen %q: %w", n.settings.APIListen, err)
+	}
+	if err := n.startTransport(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	n.scheduler.start(n.set, n.transport.Flush)
+	go func() { n.fail(n.server.Serve(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})) }()
+	n.logger.Info("started", "cluster", n.manifest.ID(), "url", n.settings.APIURL)
+
+	if err = n.waitForStop(ctx); err == nil {
+		n.handOverLeadership()
+	} else {
+		n.transport.Close() // the peers elect other leaders at once
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), requestsTimeout)
+	defer cancel()
+	if err := n.server.Shutdown(shutdownContext); err != nil {
+		n.logger.Warn("closed unfinished requests", "error", err)
+	}
+	n.transport.Close()
+	n.scheduler.stop()
+	if err != nil {
+		return err
+	}
+	n.logger.Info("stopped")
+	return n.set.Flush()
+}
+
+// waitForStop returns nil when ctx ends, or the node's first fatal error. Meanwhile it tells the store
+// when every replica has caught up.
+func (n *Node) waitForStop(ctx context.Context) error {
+	ticker := time.NewTicker(shard.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-n.failures:
+			return err
+		case <-ticker.C:
+			if !n.set.IsReady() {
+				continue
+			}
+			ticker.Stop()
+			n.logger.Info("ready")
+			if err := n.store.ConfirmTrust(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (n *Node) handOverLeadership() {
+	n.set.Drain()
+	for deadline := time.Now().Add(handoverTimeout); n.isLeading() && time.Now().Before(deadline); {
+		time.Sleep(shard.TickInterval)
+	}
+}
+
+func (n *Node) isLeading() bool {
+	for _, shard := range n.set.GetShards() {
+		if shard.GetStatus().Leader == n.id {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,237 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/work"
+)
+
+const (
+	// cryptoBatchSize is the number of signatures or shares in one task.
+	cryptoBatchSize = 32
+	// Estimated costs, which decide only how many goroutines a stage uses.
+	verifyCost = 8 * time.Microsecond
+	roundCost  = 25 * time.Microsecond
+	noncesCost = 200 * time.Microsecond
+	shardCost  = 2 * time.Microsecond
+	inputCost  = 8 * time.Microsecond
+	// goroutineCost is the work for which waking another thread pays.
+	goroutineCost = 400 * time.Microsecond
+
+	// Passes start at least pacePerRate times the node's signatures and shares per second apart, up to
+	// maxPace. An idle node never waits, and a busy one trades a few milliseconds for larger batches
+	// (journal/scheduling.md).
+	pacePerRate = 120 * time.Nanosecond
+	maxPace     = 2500 * time.Microsecond
+	// rateWindow is the period over which that rate is measured.
+	rateWindow = 100 * time.Millisecond
+	// passTimeout is the time after which a slow pass no longer delays the next.
+	passTimeout = 5 * time.Millisecond
+)
+
+// scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
+// requests, run the shards that have input, and compute the shares and signatures that those asked
+// for. Each stage takes all the work that has collected, so batches span shards and grow with load,
+// and a pass costs at most two writes to each peer.
+type scheduler struct {
+	queues shard.Queues
+	// flush sends the queued peer messages, and fail stops the node.
+	flush func()
+	fail  func(error)
+
+	wakeup  chan struct{}
+	stopped chan struct{}
+	running sync.WaitGroup
+	// backgroundSlots holds a token for each running background worker.
+	backgroundSlots chan struct{}
+	itemCount       atomic.Int64
+	pace            atomic.Int64
+
+	mutex     sync.Mutex
+	scheduled []*shard.Shard
+}
+
+func newScheduler(fail func(error)) *scheduler {
+	return &scheduler{
+		fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
+		backgroundSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
+}
+
+// ScheduleShard implements shard.Driver.
+func (s *scheduler) ScheduleShard(scheduled *shard.Shard) {
+	s.mutex.Lock()
+	s.scheduled = append(s.scheduled, scheduled)
+	s.mutex.Unlock()
+	s.ScheduleWork()
+}
+
+// ScheduleWork implements shard.Driver.
+func (s *scheduler) ScheduleWork() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *scheduler) start(set *shard.Set, flush func()) {
+	s.queues, s.flush = set.Queues, flush
+	s.running.Go(s.runPasses)
+	s.running.Go(func() { s.runTicks(set) })
+}
+
+// stop returns once nothing is running.
+func (s *scheduler) stop() {
+	close(s.stopped)
+	s.running.Wait()
+}
+
+func (s *scheduler) runTicks(set *shard.Set) {
+	ticker := time.NewTicker(shard.TickInterval)
+	defer ticker.Stop()
+	for windowStart := time.Now(); ; {
+		set.Tick()
+		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
+			rate := float64(s.itemCount.Swap(0)) / elapsed.Seconds()
+			s.pace.Store(int64(min(time.Duration(rate)*pacePerRate, maxPace)))
+			windowStart = time.Now()
+		}
+		select {
+		case <-ticker.C:
+		case <-s.stopped:
+			return
+		}
+	}
+}
+
+// runPasses runs one pass after another. If a pass takes long, because one shard reads the disk or
+// applies a large entry, another goroutine takes over and this one ends with its pass.
+func (s *scheduler) runPasses() {
+	handover := time.AfterFunc(time.Hour, func() {
+		defer s.running.Done()
+		s.runPasses()
+	})
+	handover.Stop()
+	var tasks stage
+	for {
+		select {
+		case <-s.wakeup:
+		case <-s.stopped:
+			return
+		}
+		start := time.Now()
+		s.running.Add(1) // for the successor
+		handover.Reset(passTimeout)
+		s.runPass(&tasks)
+		if !handover.Stop() {
+			return
+		}
+		s.running.Done()
+		time.Sleep(time.Duration(s.pace.Load()) - time.Since(start))
+	}
+}
+
+func (s *scheduler) runPass(tasks *stage) {
+	itemCount := tasks.addQueue(s.queues.Submissions, cryptoBatchSize, verifyCost)
+	tasks.run()
+
+	s.mutex.Lock()
+	shards := s.scheduled
+	s.scheduled = nil
+	s.mutex.Unlock()
+	for _, scheduled := range shards {
+		tasks.add(shardCost+time.Duration(scheduled.GetInputCount())*inputCost, func() {
+			if err := scheduled.Run(); err != nil {
+				s.fail(err)
+			}
+		})
+	}
+	tasks.run()
+	s.flush()
+
+	itemCount += tasks.addQueue(s.queues.Rounds, cryptoBatchSize, roundCost)
+	itemCount += tasks.addQueue(s.queues.Openings, cryptoBatchSize, verifyCost)
+	tasks.addQueue(s.queues.Nonces, 1, noncesCost)
+	tasks.run()
+	s.flush()
+
+	s.itemCount.Add(int64(itemCount))
+	s.startBackgroundWorkers()
+}
+
+// startBackgroundWorkers gives background tasks up to half of the cores.
+func (s *scheduler) startBackgroundWorkers() {
+	for range s.queues.Background.Len() {
+		select {
+		case s.backgroundSlots <- struct{}{}:
+			s.running.Go(s.runBackgroundTasks)
+		default:
+			return
+		}
+	}
+}
+
+func (s *scheduler) runBackgroundTasks() {
+	defer func() { <-s.backgroundSlots }()
+	for {
+		select {
+		case <-s.stopped:
+			return
+		default:
+		}
+		process, count := s.queues.Background.Take(1)
+		if count == 0 {
+			return
+		}
+		process()
+		s.flush()
+	}
+}
+
+// stage is a group of independent tasks.
+type stage struct {
+	tasks []func()
+	cost  time.Duration
+}
+
+func (s *stage) add(cost time.Duration, task func()) {
+	s.tasks, s.cost = append(s.tasks, task), s.cost+cost
+}
+
+// addQueue adds the items that queue holds now, and returns their number.
+func (s *stage) addQueue(queue work.Runner, batchSize int, itemCost time.Duration) (total int) {
+	for length := queue.Len(); total < length; {
+		process, count := queue.Take(batchSize)
+		if count == 0 {
+			break
+		}
+		s.add(time.Duration(count)*itemCost, process)
+		total += count
+	}
+	return total
+}
+
+// run runs and removes the tasks, on as few goroutines as their cost justifies.
+func (s *stage) run() {
+	if len(s.tasks) == 0 {
+		return
+	}
+	var next atomic.Int64
+	drain := func() {
+		for index := next.Add(1) - 1; index < int64(len(s.tasks)); index = next.Add(1) - 1 {
+			s.tasks[index]()
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(int(s.cost/goroutineCost), len(s.tasks)-1, runtime.GOMAXPROCS(0)-1) {
+		helpers.Go(drain)
+	}
+	drain()
+	helpers.Wait()
+	clear(s.tasks)
+	s.tasks, s.cost = s.tasks[:0], 0
+}

@@ -1,0 +1,240 @@
+package shard
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/coordinator"
+	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/replica"
+	"github.com/cuvane/cuvane/internal/signer"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// The ledger is flushed when it has flushDirtyCount changes, or flushInterval after the last flush.
+	// The log holds everything since, so the interval trades restart time for fewer writes.
+	flushDirtyCount = 1024
+	flushInterval   = 2 * time.Second
+	// loadInterval is the period over which a leader measures its request rate.
+	loadInterval = time.Second
+)
+
+// member is a node's replica of one shard, with the components that act on it. It runs on the
+// shard's event loop.
+type member struct {
+	shard  *Shard
+	set    *Set
+	logger *slog.Logger
+	random *rand.Rand
+	log    disk.Log
+	state  disk.State
+
+	replica  *replica.Replica
+	ledger   *ledger.Ledger
+	approver *signer.Approver
+	keeper   *signer.Keeper
+	heads    headMonitor
+	// coordinator is set while the replica leads in coordinatorTerm.
+	coordinator     *coordinator.Coordinator
+	coordinatorTerm uint64
+
+	now    time.Duration
+	status Status
+	// err is the first disk error that a callback has met.
+	err error
+	// handleAppended is the completion callback of every log write.
+	handleAppended func(error)
+
+	nextFlush, nextLoad time.Duration
+	flushedIndex        uint64
+	// requestCount is the coordinator's count at the last load measurement.
+	requestCount uint64
+}
+
+func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
+	set := shard.set
+	config := &set.config
+	m := &member{shard: shard, set: set, logger: config.Logger.With("shard", shard.id), now: now}
+	m.status.IsHosted = true
+	var seed [32]byte
+	if _, err = io.ReadFull(config.Random, seed[:]); err != nil {
+		return nil, err
+	}
+	m.random = rand.New(rand.NewChaCha8(seed))
+	if m.log, m.state, err = config.Storage.OpenShard(shard.id); err != nil {
+		return nil, err
+	}
+	m.ledger, err = ledger.Open(ledger.Config{
+		Manifest: config.Manifest, Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m},
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.flushedIndex = m.ledger.GetHead().Index
+	m.replica, err = replica.New(replica.Config{
+		Cluster: set.clusterID, Shard: shard.id, Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
+		Log: m.log, Trust: config.Storage.Trust(), Applied: m.flushedIndex, Random: config.Random, Logger: m.logger, Host: host{m},
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	notePersisted := func() { m.replica.HandlePersisted(1) }
+	m.handleAppended = func(err error) {
+		if err == nil {
+			shard.call(notePersisted)
+		} else {
+			shard.call(func() { m.noteError(err) })
+		}
+	}
+	m.approver = set.signer.NewApprover(shard.id, m.ledger)
+	m.keeper, err = set.signer.NewKeeper(shard.id, m.ledger, set.background, shard.call)
+	return m, err
+}
+
+func (m *member) noteError(err error) { m.err = cmp.Or(m.err, err) }
+
+func (m *member) setTime(now time.Duration) {
+	m.now = now
+	if m.coordinator != nil {
+		m.coordinator.SetTime(now)
+	}
+}
+
+// run is one pass of the event loop: take the input, apply what is committed, act on the new state,
+// and send what that produced.
+func (m *member) run(input *inbox) (hasMore bool, err error) {
+	for _, envelope := range input.messages {
+		m.handleMessage(envelope.link, envelope.message)
+	}
+	if input.hasTick {
+		m.tick()
+	}
+	if hasMore, err = m.advance(); err != nil {
+		return false, err
+	}
+	m.noteError(m.approver.Process(m.now, m.status.IsTrusted()))
+	if m.status.IsTrusted() {
+		m.noteError(m.keeper.Process(m.now, m.status.Leader))
+	}
+	for _, submission := range input.submissions {
+		if m.coordinator == nil {
+			submission.Done(ledger.Outcome{}, coordinator.ErrNotLeader)
+		} else {
+			m.coordinator.Submit(submission)
+		}
+	}
+	if m.coordinator != nil {
+		m.noteError(m.coordinator.Process())
+		// This sends the proposal. It commits nothing, unless entries were left over above.
+		hadMore := hasMore
+		if hasMore, err = m.advance(); err != nil {
+			return false, err
+		}
+		hasMore = hasMore || hadMore
+	}
+	m.flushLedger()
+	return hasMore, m.err
+}
+
+func (m *member) handleMessage(link peers.Link, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.ReplicaMessage:
+		if err := m.replica.Step(m.now, link.Peer, message.Data); err != nil {
+			m.logger.Debug("dropped a replica message", "peer", link.Peer, "error", err)
+		}
+	case *wire.SignRequest:
+		m.approver.HandleSignRequest(m.now, link, message)
+	case *wire.OpenRequest:
+		m.releaseMaskShare(link.Peer, m.ledger.GetOpenPayment(message.Payment))
+	case *wire.SignedHead:
+		m.handleSignedHead(link.Peer.Operator(), message)
+	}
+	if m.coordinator == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.SignReply:
+		m.coordinator.HandleSignReply(link.Peer, message)
+	case *wire.MaskShare:
+		m.coordinator.HandleMaskShare(link.Peer.Operator(), message)
+	case *wire.KeyProposal:
+		m.coordinator.HandleKeyProposal(link.Peer.Operator(), message.KeyMessage)
+	}
+}
+
+func (m *member) handleDisconnect(node cluster.NodeID) {
+	m.replica.HandleDisconnect(node)
+	if m.coordinator != nil {
+		m.coordinator.HandleDisconnect(node)
+	}
+}
+
+// releaseMaskShare sends this operator's mask share, if the replica has applied the payment's seal.
+func (m *member) releaseMaskShare(to cluster.NodeID, payment *ledger.Payment) {
+	if !m.status.IsTrusted() {
+		return
+	}
+	share := m.approver.DeriveMaskShare(payment)
+	switch {
+	case share == nil:
+	case to == m.set.config.Self && m.coordinator != nil:
+		m.coordinator.HandleMaskShare(to.Operator(), share)
+	default:
+		m.set.network.Send(to, m.shard.id, share)
+	}
+}
+
+func (m *member) tick() {
+	m.replica.Tick(m.now)
+	m.tickHeads()
+	m.shard.watchers.tick(m.now)
+	if m.status.IsLeader && m.status.IsHalted {
+		m.replica.TransferLeadership(cluster.Operator(1 + m.random.IntN(cluster.OperatorCount)))
+	}
+	if m.coordinator == nil {
+		return
+	}
+	m.coordinator.Tick()
+	if m.now >= m.nextLoad {
+		count := m.coordinator.GetRequestCount()
+		rate := (count - m.requestCount) * uint64(time.Second) / uint64(m.now-m.nextLoad+loadInterval)
+		m.status.Load, m.requestCount, m.nextLoad = rate, count, m.now+loadInterval
+	}
+}
+
+// advance lets the replica persist, send and apply, and then starts or stops the coordinator.
+func (m *member) advance() (hasMore bool, err error) {
+	if hasMore, err = m.replica.Advance(); err != nil {
+		return false, err
+	}
+	m.status.Status = m.replica.GetStatus()
+	shouldLead := m.status.IsLeader && m.status.IsTrusted()
+	if m.coordinator != nil && (!shouldLead || m.status.Term != m.coordinatorTerm) {
+		m.coordinator.Stop()
+		m.coordinator, m.status.Load = nil, 0
+		m.shard.watchers.wakeAll()
+	}
+	if m.coordinator == nil && shouldLead {
+		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
+			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.call,
+		})
+		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval/4
+		m.logger.Debug("leading", "term", m.status.Term)
+	}
+	return hasMore, nil
+}
+
+func (m *member) flushLedger() {
+	if m.status.Applied > m.flushedIndex && (m.now >= m.nextFlush || m.ledger.GetDirtyCount() >= flushDirtyCount) {
+		m.noteError(m.ledger.Flush())
+		// The jitter keeps the shards from flushing all at once.
+		m.flushedIndex, m.nextFlush = m.status.Applied, m.now+flushInterval/2+time.Duration(m.random.Int64N(int64(flushInterval)))
+	}
+}

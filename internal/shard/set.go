@@ -1,0 +1,303 @@
+// Package shard joins a replica, its ledger, the signer and the coordinator into an event loop for
+// each shard, and a node's shards into a [Set].
+//
+// The package starts no goroutine and does no I/O of its own. A driver feeds the Set messages,
+// requests and ticks, calls Run on each shard that has input, and drains the work queues. Package
+// node does that with real threads, sockets and disks, and package sim with seeded ones.
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/coordinator"
+	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/replica"
+	"github.com/cuvane/cuvane/internal/signer"
+	"github.com/cuvane/cuvane/internal/wire"
+	"github.com/cuvane/cuvane/internal/work"
+)
+
+// TickInterval is the period at which the driver calls Set.Tick.
+const TickInterval = replica.TickInterval
+
+const (
+	maxQueuedSubmissions = 1 << 16
+	maxQueuedTasks       = 1 << 14
+	// balanceInterval leaves time for a transfer to show in the peers' statuses before the next.
+	balanceInterval = 500 * time.Millisecond
+)
+
+// ErrBadSignature means that a request's key did not sign it.
+var ErrBadSignature = errors.New("the request's signature is invalid")
+
+// Storage holds the disks of a node's replicas.
+type Storage interface {
+	// Trust says what the node's anchor proved at start.
+	Trust() disk.Trust
+	// OpenShard returns a replica's disk, which it creates if there is none.
+	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
+}
+
+// Driver runs a Set. Its methods may be called from any goroutine and must not block.
+type Driver interface {
+	// ScheduleShard asks for one call to shard.Run. It is not called again for that shard until
+	// the call has finished with the shard's state, so calls never overlap.
+	ScheduleShard(shard *Shard)
+	// ScheduleWork says that one of the Queues has stopped being empty.
+	ScheduleWork()
+}
+
+// Config holds all that a Set uses.
+type Config struct {
+	Self     cluster.NodeID
+	Manifest *cluster.Manifest
+	Secrets  signer.Secrets
+	Rules    signer.Rules
+	Chains   map[api.Chain]chain.Chain
+	Bans     *peers.Bans
+	// NoncePoolSize is the number of commitments to hold from each signer.
+	NoncePoolSize int
+
+	Clock peers.Clock
+	// Network carries messages to other nodes only.
+	Network peers.Network
+	Storage Storage
+	Driver  Driver
+	// Random is a cryptographic source that is safe for concurrent use.
+	Random io.Reader
+	Logger *slog.Logger
+}
+
+// Queues is the work that runs outside the shards' event loops.
+type Queues struct {
+	// Submissions verifies clients' signatures, Rounds computes shares, and Openings opens seals.
+	Submissions, Rounds, Openings work.Runner
+	// Nonces refills the pools of this node's coordinators and its peers'.
+	Nonces work.Runner
+	// Background holds tasks of milliseconds that no payment waits for, such as key generation.
+	Background work.Runner
+}
+
+type submission struct {
+	shard *Shard
+	*coordinator.Submission
+}
+
+// Set is the deterministic core of one node. Its methods are safe for concurrent use, except that
+// calls to Tick must not overlap.
+type Set struct {
+	Queues       Queues
+	Peers        *peers.Table
+	Pool         *coordinator.Pool
+	Coordinators *coordinator.Service
+	Alarms       *alarm.List
+
+	config      Config
+	clusterID   cluster.ID
+	network     peers.Network
+	signer      *signer.Signer
+	shards      []*Shard
+	submissions *work.Queue[submission]
+	background  *work.Queue[func()]
+
+	isDraining atomic.Bool
+	// isStatusStale asks the next tick to send this node's status early.
+	isStatusStale           atomic.Bool
+	nextStatus, nextBalance time.Duration
+}
+
+// NewSet returns a node's shards. Each opens its replica in its first Run.
+func NewSet(config Config) *Set {
+	s := &Set{config: config, clusterID: config.Manifest.ID(), Alarms: alarm.NewList(config.Logger)}
+	s.network = loopbackNetwork{s}
+	notify := config.Driver.ScheduleWork
+	s.Peers = peers.NewTable(config.Self, config.Manifest.ShardCount, config.Clock, s.network)
+	s.Pool = coordinator.NewPool(config.NoncePoolSize, config.Clock, s.network)
+	s.signer = signer.New(signer.Config{
+		Self: config.Self, ClusterID: s.clusterID, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
+		Network: s.network, Random: config.Random, Alarms: s.Alarms, NoncePoolSize: config.NoncePoolSize, Notify: notify,
+	})
+	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
+		Self: config.Self, Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
+	})
+	s.submissions = work.NewQueue(maxQueuedSubmissions, notify, s.verifySubmissions)
+	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
+	s.Queues = Queues{
+		Submissions: s.submissions, Rounds: s.signer.Rounds, Openings: s.Coordinators.Openings,
+		Nonces: s.signer.NonceRequests, Background: s.background,
+	}
+	for id := range cluster.Shard(config.Manifest.ShardCount) {
+		s.shards = append(s.shards, &Shard{set: s, id: id})
+	}
+	s.HandleConnect(peers.Link{Peer: config.Self})
+	return s
+}
+
+// GetShards returns the shards in order. The caller must not modify the slice.
+func (s *Set) GetShards() []*Shard { return s.shards }
+
+// loopbackNetwork delivers a node's messages to itself, so that its own signer is one like any other.
+type loopbackNetwork struct{ set *Set }
+
+func (n loopbackNetwork) Send(to cluster.NodeID, shard cluster.Shard, message wire.Message) {
+	if to == n.set.config.Self {
+		n.set.HandleMessage(peers.Link{Peer: to}, shard, message)
+	} else if to.IsValid() {
+		n.set.config.Network.Send(to, shard, message)
+	}
+}
+
+// HandleConnect takes a new consensus connection.
+func (s *Set) HandleConnect(link peers.Link) {
+	s.Peers.HandleConnect(link.Peer)
+	s.signer.HandleConnect(link)
+	s.Pool.HandleConnect(link)
+	s.isStatusStale.Store(true)
+}
+
+// HandleDisconnect takes the end of a consensus connection.
+func (s *Set) HandleDisconnect(link peers.Link) {
+	s.Peers.HandleDisconnect(link.Peer)
+	s.signer.HandleDisconnect(link)
+	s.Pool.HandleDisconnect(link)
+	for _, shard := range s.shards {
+		shard.post(func(m *member) { m.handleDisconnect(link.Peer) })
+	}
+}
+
+// HandleMessage takes a message from the authenticated peer of link, and may retain it.
+func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.NodeStatus:
+		s.Peers.HandleStatus(link.Peer, message)
+	case *wire.NonceRequest:
+		s.signer.HandleNonceRequest(link, message)
+	case *wire.Commitments:
+		s.Pool.HandleCommitments(link, message)
+	default:
+		if int(shard) < len(s.shards) {
+			s.shards[shard].deliver(link, message)
+		}
+	}
+}
+
+// Submit runs a client's command on this node's coordinator of shard. It calls done exactly once,
+// from any goroutine, with an outcome, ErrBadSignature or coordinator.ErrNotLeader.
+func (s *Set) Submit(shard cluster.Shard, request *wire.Request, done func(ledger.Outcome, error)) {
+	if !s.submissions.Push(submission{s.shards[shard], &coordinator.Submission{Request: request, Done: done}}) {
+		done(ledger.Outcome{Problem: api.NewProblem(api.ProblemOverloaded, "%d requests are waiting for verification", maxQueuedSubmissions)}, nil)
+	}
+}
+
+func (s *Set) verifySubmissions(submissions []submission) {
+	requests := make([]*wire.Request, len(submissions))
+	for i, submission := range submissions {
+		requests[i] = submission.Request
+	}
+	for i, isValid := range wire.VerifyRequests(s.clusterID, requests) {
+		if submission := submissions[i]; isValid {
+			submission.shard.submit(submission.Submission)
+		} else {
+			submission.Done(ledger.Outcome{}, ErrBadSignature)
+		}
+	}
+}
+
+// Tick advances the timers of the node and of all its shards.
+func (s *Set) Tick() {
+	now := s.config.Clock.GetMonotonicTime()
+	if s.isStatusStale.Swap(false) || now >= s.nextStatus {
+		s.nextStatus = now + peers.StatusInterval
+		s.broadcastStatus()
+	}
+	s.Peers.Refresh()
+	s.Pool.Tick(now)
+	if now >= s.nextBalance || s.isDraining.Load() {
+		s.nextBalance = now + balanceInterval
+		for _, transfer := range s.Peers.GetView().PlanTransfers(s.config.Self) {
+			s.shards[transfer.Shard].post(func(m *member) { m.replica.TransferLeadership(transfer.To.Operator()) })
+		}
+	}
+	for _, shard := range s.shards {
+		shard.tick()
+	}
+}
+
+func (s *Set) broadcastStatus() {
+	var statuses []wire.ShardStatus
+	for _, shard := range s.shards {
+		if status := shard.GetStatus(); status.IsHosted {
+			statuses = append(statuses, wire.ShardStatus{
+				Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Load: status.Load,
+			})
+		}
+	}
+	s.Peers.Broadcast(statuses, s.isDraining.Load())
+}
+
+// LocateLeader returns the last known leader of shard, or zero.
+func (s *Set) LocateLeader(shard cluster.Shard) cluster.NodeID {
+	if leader := cluster.NodeID(s.shards[shard].leader.Load()); leader != 0 {
+		return leader
+	}
+	if leader := s.Peers.GetView().GetLeader(shard); leader != s.config.Self {
+		return leader
+	}
+	return 0
+}
+
+// IsReady reports whether every replica of this node is a caught-up voter that can sign.
+func (s *Set) IsReady() bool {
+	clusterTime, hasClockQuorum := s.Peers.GetClusterTime()
+	if !hasClockQuorum || !peers.IsClockNear(clusterTime, s.config.Clock.GetWallTime()) || s.isDraining.Load() {
+		return false
+	}
+	for _, shard := range s.shards {
+		if status := shard.GetStatus(); s.isAssigned(shard.id) && (!status.IsTrusted() || status.Leader == 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// isAssigned reports whether this node is to hold its operator's replica of shard.
+func (s *Set) isAssigned(cluster.Shard) bool { return s.config.Self.Number() == 1 }
+
+// Drain hands every shard that this node leads to another, now and whenever it is elected again.
+func (s *Set) Drain() {
+	s.isDraining.Store(true)
+	s.isStatusStale.Store(true)
+}
+
+// Flush writes each ledger's state, which shortens the next start. No shard may be running.
+func (s *Set) Flush() error {
+	for _, shard := range s.shards {
+		if shard.member != nil {
+			if err := shard.member.ledger.Flush(); err != nil {
+				return fmt.Errorf("flush shard %d: %w", shard.id, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Bootstrap returns the first log write of each replica of a new cluster, which starts on every
+// operator's node number 1.
+func Bootstrap(operator cluster.Operator) disk.LogWrite {
+	var members [cluster.OperatorCount]cluster.NodeID
+	for member := range cluster.AllOperators.All() {
+		members[member-1] = cluster.NewNodeID(member, 1)
+	}
+	return replica.Bootstrap(members, members[operator-1])
+}

@@ -1,0 +1,109 @@
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// maxWaitingRounds and applyTimeout bound the requests that wait for the replica to apply their index.
+	maxWaitingRounds = 1 << 14
+	applyTimeout     = time.Second
+)
+
+type waitingRound struct {
+	round    *Round
+	deadline time.Duration
+}
+
+// Approver answers the signing and opening requests of one shard from that shard's own replica.
+// It runs on the shard's event loop.
+type Approver struct {
+	signer  *Signer
+	shard   cluster.Shard
+	ledger  *ledger.Ledger
+	waiting []waitingRound
+}
+
+// NewApprover returns the Approver for a replica's ledger.
+func (s *Signer) NewApprover(shard cluster.Shard, state *ledger.Ledger) *Approver {
+	return &Approver{signer: s, shard: shard, ledger: state}
+}
+
+// HandleSignRequest queues a request for the next call to Process.
+func (a *Approver) HandleSignRequest(now time.Duration, link peers.Link, request *wire.SignRequest) {
+	round := &Round{Link: link, Shard: a.shard, Request: request}
+	if len(a.waiting) >= maxWaitingRounds || !request.Signers.Contains(a.signer.config.Self.Operator()) {
+		a.signer.abstain(round)
+		return
+	}
+	a.waiting = append(a.waiting, waitingRound{round: round, deadline: now + applyTimeout})
+}
+
+// Process decides the requests whose evaluation the replica has applied. It abstains from all
+// unless isTrusted, which says that the replica has caught up (I8) and has not diverged (I10).
+func (a *Approver) Process(now time.Duration, isTrusted bool) (err error) {
+	if len(a.waiting) == 0 {
+		return nil
+	}
+	applied, wallTime := a.ledger.GetHead().Index, a.signer.config.Clock.GetWallTime()
+	a.waiting = slices.DeleteFunc(a.waiting, func(waiting waitingRound) bool {
+		switch {
+		case err != nil:
+			return false
+		case isTrusted && waiting.round.Request.Index <= applied:
+			err = a.decide(waiting.round, wallTime)
+		case isTrusted && now < waiting.deadline:
+			return false
+		default:
+			a.signer.abstain(waiting.round)
+		}
+		return true
+	})
+	return err
+}
+
+// decide passes a round to the Signer only for a reservation that this replica holds (I1).
+func (a *Approver) decide(round *Round, wallTime int64) (err error) {
+	payment := a.ledger.GetOpenPayment(round.Request.Payment)
+	if payment == nil || payment.Phase != ledger.PhaseSigning || payment.Evaluation.Index != round.Request.Index ||
+		!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
+		a.signer.abstain(round)
+		return nil
+	}
+	evaluation := payment.Evaluation
+	request, intent := evaluation.Request, &evaluation.Intent
+	if rule := a.signer.config.Rules.FindMatch(request.Business, request.Wallet, intent.Payee, intent.Amount); rule != "" {
+		a.signer.object(round, "its local rule "+rule+" denies the payment")
+		return nil
+	}
+	round.Evaluation = evaluation
+	if round.Keys, err = a.ledger.GetKeySummary(evaluation); err != nil {
+		return err
+	}
+	if round.shares = a.signer.keyring.getCachedShares(round.Keys); round.shares == nil {
+		if round.Keys, err = a.ledger.GetKeyBatch(evaluation.Key.Batch); err != nil {
+			return err
+		}
+	}
+	if !a.signer.Rounds.Push(round) {
+		a.signer.abstain(round)
+	}
+	return nil
+}
+
+// DeriveMaskShare returns this operator's mask share for a payment whose one valid seal the replica
+// has applied (I3), and nil for any other.
+func (a *Approver) DeriveMaskShare(payment *ledger.Payment) *wire.MaskShare {
+	if payment == nil || payment.Phase != ledger.PhaseSealed {
+		return nil
+	}
+	id := GetGroup(payment.Evaluation.Chain)
+	share := a.signer.config.Secrets.Seeds.DeriveShare(id, payment.Seal.Digest, getNoncePoint(id, payment.Seal.R))
+	return &wire.MaskShare{Payment: payment.ID, Share: share}
+}
