@@ -112,6 +112,9 @@ func TestPointArithmeticMatchesScalarArithmetic(t *testing.T) {
 		if !sum.Equal(a.Multiply(c).Add(b.Multiply(d)).MultiplyGenerator()) || sum.Equal(g.Identity()) {
 			t.Error("VarTimeMultiScalarMultiply is wrong")
 		}
+		if !a.MultiplyGenerator().Multiply(b).Equal(a.Multiply(b).MultiplyGenerator()) {
+			t.Error("Multiply is wrong")
+		}
 		for factor := 1; factor <= 9; factor++ {
 			expected := a.Multiply(g.ConvertInteger(factor)).MultiplyGenerator()
 			if !a.MultiplyGenerator().VarTimeMultiplySmall(uint8(factor)).Equal(expected) {

@@ -123,6 +123,16 @@ func (p Point) Add(q Point) Point {
 	return p
 }
 
+// Multiply returns x·p.
+func (p Point) Multiply(x FieldElement) Point {
+	if p.group == Ed25519 {
+		p.edwards.ScalarMult(&x.edwards, &p.edwards)
+	} else {
+		p.koblitz.ScalarMult(&x.koblitz, &p.koblitz)
+	}
+	return p
+}
+
 // Equal reports whether p and q are the same point.
 func (p Point) Equal(q Point) bool {
 	if p.group == Ed25519 {

@@ -78,6 +78,22 @@ func TestAnyOpenersOpenAnySigners(t *testing.T) {
 	}
 }
 
+func TestRemoveInvertsApply(t *testing.T) {
+	for _, g := range groups {
+		shares, z := deriveAllShares(t, g, 0), g.ConvertInteger(-7).Encode()
+		for _, signers := range listQuorums() {
+			for signer := range signers.All() {
+				masked := newTestSeeds(t, signer, 0).Apply(g, testDigest, testR, signers, z)
+				for _, openers := range listQuorums() {
+					if actual, err := Remove(g, signer, signers, masked, openers, &shares); err != nil || actual != z {
+						t.Errorf("%v: signer %d of %05b, openers %05b: wrong share, error %v", g, signer, signers, openers, err)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestTwoOperatorsDoNotDetermineTheMask(t *testing.T) {
 	for _, g := range groups {
 		shares := deriveAllShares(t, g, 0)
@@ -148,6 +164,7 @@ func TestInvalidInputIsRejected(t *testing.T) {
 		"another's seeds":      getError(NewSeeds(1, buildSeedMap(2, 0))),
 		"two openers":          getError(Open(group.Ed25519, group.Scalar{}, 0b00011, &shares)),
 		"four openers":         getError(Open(group.Ed25519, group.Scalar{}, 0b01111, &shares)),
+		"signer outside set":   getError(Remove(group.Ed25519, 4, 0b00111, group.Scalar{}, 0b00111, &shares)),
 		"unknown group":        getError(Open(9, group.Scalar{}, 0b00111, &shares)),
 		"non-canonical masked": getError(Open(group.Ed25519, nonCanonical, 0b00111, &shares)),
 		"non-canonical share":  getError(Open(group.Ed25519, group.Scalar{}, 0b00111, &[5]group.Scalar{1: nonCanonical})),

@@ -1,0 +1,57 @@
+package dkls
+
+import (
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+// BenchmarkSignature measures the three signers together, with the precomputation that they consume.
+func BenchmarkSignature(b *testing.B) {
+	n := newNetwork(b, 0b00111)
+	for range maxPoolSize {
+		n.startRound(0b00111)
+	}
+	n.runUntilIdle()
+	var onlineBytes, totalBytes int
+	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+		totalBytes += len(p)
+		if p.getKind() >= kindCommit {
+			onlineBytes += len(p)
+		}
+		return true
+	}
+	rounds := make([]*round, b.N)
+	for i := range rounds {
+		rounds[i] = n.newRound(0b00111)
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, r := range rounds {
+		n.startSigners(r, r.signers)
+		n.runUntilIdle()
+	}
+	b.StopTimer()
+	for _, r := range rounds {
+		n.assertSigned(r)
+	}
+	b.ReportMetric(float64(totalBytes)/float64(b.N), "wire-B/op")
+	b.ReportMetric(float64(onlineBytes)/float64(b.N), "online-B/op")
+}
+
+// BenchmarkConnection measures both nodes of a new connection, up to the first batch in each direction.
+func BenchmarkConnection(b *testing.B) {
+	for b.Loop() {
+		newNetwork(b, 0b00011).runUntilIdle()
+	}
+}
+
+func BenchmarkAssembleSignature(b *testing.B) {
+	n := newNetwork(b, 0b00111)
+	r := n.startRound(0b00111)
+	n.runUntilIdle()
+	request, sealed := n.sealRound(r)
+	for b.Loop() {
+		requireValue(openSeal(request, sealed, 0b00111))
+	}
+}

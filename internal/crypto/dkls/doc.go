@@ -1,0 +1,66 @@
+// Package dkls signs with 3-of-5 threshold ECDSA on secp256k1.
+//
+// It implements Doerner, Kondi, Lee and shelat, "Threshold ECDSA in Three Rounds" (ePrint
+// 2023/765). Protocol and step numbers in comments refer to that paper. This code has had no outside
+// audit.
+//
+// # Usage
+//
+// A node has one [Engine], a step machine that one goroutine at a time drives. It performs no I/O
+// and returns all slow computation as jobs.
+//
+//	engine.Ban(operator)              // at startup, for each stored ban
+//	engine.Connect(peer)              // a connection opened; precomputation starts
+//	engine.Disconnect(peer)           // it closed; its precomputed material is discarded
+//	engine.HandleMessage(peer, data)  // a Message arrived
+//	engine.Start(request)             // this node has approved a payment
+//	engine.Cancel(sessionID)          // the coordinator ended the round
+//	engine.CompleteJob(job)           // job.Run has returned
+//	engine.Tick()                     // every TickInterval
+//
+// After any number of these calls, act on [Engine.TakeOutput]:
+//
+//   - Faults: store each ban durably and raise an alarm.
+//   - Messages: send them in order, over a link that is authenticated and private to the two nodes.
+//   - Jobs: call [Job.Run] on any goroutine, in any order, and then [Engine.CompleteJob].
+//   - Results: send the [Share] or the error to the coordinator.
+//
+// The coordinator needs no Engine. It sends one session ID and three node IDs to the signers, and
+// then turns their shares into a signature:
+//
+//	sealed, err := dkls.CombineShares(shares) // append sealed to the log
+//	// Each replica that has applied the seal releases
+//	// seeds.DeriveShare(group.Secp256k1, digest, sealed.R[:]).
+//	w, err := mask.Open(group.Secp256k1, sealed.MaskedW, openers, &maskShares)
+//	signature, err := dkls.AssembleSignature(publicKey, hash, sealed.R, sealed.U, w)
+//
+// # Layers
+//
+// Each ordered pair of connected nodes runs a channel, in which one is the paper's Alice and the
+// other its Bob. A channel depends on no wallet, message or third signer.
+//
+//	base_ot.go    128 endemic OTs, once for each channel
+//	pprf.go       SoftSpokenOT's punctured PRFs, once for each channel
+//	extension.go  SoftSpokenOT with its consistency check, once for each batch (section 5.1)
+//	vole.go       random VOLE (Protocol 5.2); each instance yields one correlation
+//	channel.go    the order of the messages of the four layers above
+//	signing.go    Protocol 3.6, steps 5 to 8; consumes one correlation of each of six channels
+//	signature.go  Protocol 3.6, step 10
+//
+// pool.go and session.go schedule the channels and the signing rounds; they hold no cryptography.
+//
+// # Differences from the paper
+//
+//   - The VOLE uses ξ = 512 OTs instead of 416 (ePrint 2026/654), ρ = 1, and a challenge that binds
+//     the OT transcript (ePrint 2026/976).
+//   - The VOLE runs ahead of time on random inputs a. In step 7, Alice sends her real inputs minus a,
+//     and Bob adds χ times that difference to his outputs. The nonce is drawn only after the message
+//     is fixed, so there are no presignatures.
+//   - The sharing of zero is the difference of fresh values that the signers exchange in round 1.
+//   - Round 3 goes to the coordinator, with w masked. Each share carries R, all three must agree, and
+//     the signature must verify for that exact R before s is made low (ePrint 2026/929).
+//   - A signer that fails sends no fail message. It withholds its share, which has the same effect.
+//
+// A signer that passes every check and then reports a wrong share makes the signature invalid, and
+// the protocol cannot tell which signer did.
+package dkls

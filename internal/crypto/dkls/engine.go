@@ -1,0 +1,195 @@
+package dkls
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
+)
+
+const (
+	// TickInterval is the period at which the caller must call Engine.Tick.
+	TickInterval = 100 * time.Millisecond
+	// Timeout ends an unfinished session, and restarts a channel that makes no progress.
+	Timeout = 5 * time.Second
+	// MaxSessions bounds the open sessions of an Engine.
+	MaxSessions = 4096
+
+	timeoutTicks = uint64(Timeout / TickInterval)
+)
+
+// Message is a message for another node's Engine. The largest has about 790 KB.
+type Message struct {
+	To   cluster.NodeID
+	Data []byte
+}
+
+// Result ends a session. Err is nil, a *Fault, or wraps an error that bans nobody.
+type Result struct {
+	SessionID SessionID
+	Share     Share
+	Err       error
+}
+
+// Output is the work that an Engine hands to its caller.
+type Output struct {
+	// Faults has one entry for each newly banned operator.
+	Faults   []*Fault
+	Messages []Message
+	Jobs     []*Job
+	Results  []Result
+}
+
+// Job is a computation of at most a few milliseconds, or about 50 ms for the base OTs of a new
+// connection. There is at most one for each session and two for each connection at a time.
+type Job struct {
+	// run touches only state that the Engine leaves alone until complete is called.
+	run, complete func()
+}
+
+// Run performs the computation. Different jobs may run concurrently with each other and with the
+// Engine's methods. Call it exactly once.
+func (j *Job) Run() { j.run() }
+
+// Engine is one node's signer for all wallets. It is not safe for concurrent use.
+type Engine struct {
+	self   cluster.NodeID
+	seeds  *mask.Seeds
+	random *generator
+
+	tickCount uint64
+	banned    cluster.OperatorSet
+	peers     map[cluster.NodeID]*peer
+	sessions  map[SessionID]*session
+	output    Output
+}
+
+// NewEngine returns the Engine of node self, whose operator holds seeds. It derives all its secrets
+// from 32 bytes of random, which must never repeat.
+func NewEngine(self cluster.NodeID, seeds *mask.Seeds, random io.Reader) (*Engine, error) {
+	if !self.IsValid() {
+		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
+	}
+	e := &Engine{
+		self: self, seeds: seeds, random: new(generator),
+		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*session{},
+	}
+	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
+		return nil, fmt.Errorf("dkls: read randomness: %w", err)
+	}
+	return e, nil
+}
+
+// TakeOutput returns the output that has accumulated since the last call.
+func (e *Engine) TakeOutput() Output {
+	output := e.output
+	e.output = Output{}
+	return output
+}
+
+// CompleteJob applies the result of a job whose Run has returned. Call it exactly once for each job.
+func (e *Engine) CompleteJob(job *Job) { job.complete() }
+
+// Connect replaces any earlier connection to node and starts precomputation with it. The other node
+// must call Connect before it handles a message from this connection. Nodes of this operator and of
+// banned operators are ignored.
+func (e *Engine) Connect(node cluster.NodeID) {
+	e.Disconnect(node)
+	if !node.IsValid() || node.Operator() == e.self.Operator() || e.banned.Contains(node.Operator()) {
+		return
+	}
+	e.peers[node] = e.newPeer(node)
+	e.restartPool(e.peers[node])
+}
+
+// Disconnect discards all that this node shares with node, and fails the sessions that include it.
+func (e *Engine) Disconnect(node cluster.NodeID) {
+	e.removePeer(node, wrapPeerError(node, ErrNotConnected))
+}
+
+// Ban fails every session with a node of operator, and refuses those nodes from now on.
+func (e *Engine) Ban(operator cluster.Operator) {
+	e.banOperator(operator, fmt.Errorf("dkls: operator %d: %w", operator, ErrBanned))
+}
+
+// HandleMessage takes the Data of a Message from node, and keeps the slice. An error means that the
+// message was dropped and nothing changed. A failed check appears later, in Output.Faults.
+func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
+	from, err := e.findPeer(node)
+	if err != nil {
+		return err
+	}
+	p, err := parsePacket(data)
+	if err != nil {
+		return wrapPeerError(node, err)
+	}
+	switch p.getKind() {
+	case kindCommit:
+		return e.handleCommit(from, SessionID(p.getID()), decodeBody[commitBody](p))
+	case kindReveal:
+		e.handleReveal(from, SessionID(p.getID()), decodeBody[revealBody](p))
+		return nil
+	default:
+		return e.handleChannelPacket(from, p)
+	}
+}
+
+// Tick advances the Engine's time by TickInterval.
+func (e *Engine) Tick() {
+	e.tickCount++
+	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *session) bool { return e.hasExpired(s.startTick) })
+	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
+		p := e.peers[node]
+		maps.DeleteFunc(p.earlyCommits, func(_ SessionID, early earlyCommit) bool { return e.hasExpired(early.arrivalTick) })
+		if p.pool.outstandingCount > 0 && e.hasExpired(p.pool.progressTick) {
+			e.restartPool(p)
+		}
+	}
+}
+
+func (e *Engine) hasExpired(startTick uint64) bool { return e.tickCount-startTick > timeoutTicks }
+
+func (e *Engine) findPeer(node cluster.NodeID) (*peer, error) {
+	if p := e.peers[node]; p != nil {
+		return p, nil
+	}
+	if e.banned.Contains(node.Operator()) {
+		return nil, wrapPeerError(node, ErrBanned)
+	}
+	return nil, wrapPeerError(node, ErrNotConnected)
+}
+
+func (e *Engine) removePeer(node cluster.NodeID, cause error) {
+	if p := e.peers[node]; p != nil {
+		delete(e.peers, node)
+		p.waiting = nil
+		e.failSessions(cause, func(s *session) bool { return slices.Contains(s.peers[:], p) })
+	}
+}
+
+func (e *Engine) banOperator(operator cluster.Operator, cause error) {
+	e.banned = e.banned.With(operator)
+	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
+		if node.Operator() == operator {
+			e.removePeer(node, cause)
+		}
+	}
+}
+
+// reportFault bans the operator that err blames, if any. As step 8 requires, that also fails all
+// concurrent sessions with the operator, including those whose last job has already run.
+func (e *Engine) reportFault(err error) {
+	if fault, ok := errors.AsType[*Fault](err); ok && !e.banned.Contains(fault.Peer.Operator()) {
+		e.output.Faults = append(e.output.Faults, fault)
+		e.banOperator(fault.Peer.Operator(), fault)
+	}
+}
+
+func (e *Engine) sendPacket(to cluster.NodeID, p packet) {
+	e.output.Messages = append(e.output.Messages, Message{To: to, Data: p})
+}

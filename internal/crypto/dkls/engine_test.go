@@ -1,0 +1,326 @@
+package dkls
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+const firstThree cluster.OperatorSet = 0b00111
+
+func newConnectedNetwork(t *testing.T) *network {
+	t.Parallel()
+	n := newNetwork(t, firstThree)
+	n.runUntilIdle()
+	return n
+}
+
+func (n *network) signOnce(signers cluster.OperatorSet) [65]byte {
+	n.Helper()
+	r := n.startRound(signers)
+	n.runUntilIdle()
+	return n.assertSigned(r)
+}
+
+// The sessions start before the base OTs, so they also wait for empty pools.
+func TestAnySignersSignAndAnyOpenersOpen(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, cluster.AllOperators)
+	var rounds []*round
+	for _, signers := range listQuorums() {
+		rounds = append(rounds, n.startRound(signers))
+	}
+	n.runUntilIdle()
+	for _, r := range rounds {
+		expected := n.assertSigned(r)
+		request, sealed := n.sealRound(r)
+		for _, openers := range listQuorums() {
+			if signature, err := openSeal(request, sealed, openers); signature != expected {
+				t.Errorf("signers %05b, openers %05b: another signature, error %v", r.signers, openers, err)
+			}
+		}
+		if _, err := AssembleSignature(request.PublicKey, request.Hash, sealed.R, sealed.U, sealed.MaskedW); err == nil {
+			t.Errorf("signers %05b: the shares gave a signature without opening", r.signers)
+		}
+	}
+
+	deltas := map[block]bool{}
+	for _, engine := range n.engines[1:] {
+		for _, p := range engine.peers {
+			deltas[p.aliceChannel.sender.delta] = true
+		}
+	}
+	if len(deltas) != 20 {
+		t.Errorf("20 channels have %d distinct values of Δ", len(deltas))
+	}
+}
+
+func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
+	n := newConnectedNetwork(t)
+	correlationIDs := map[digest]bool{}
+	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+		if p.getKind() == kindCommit {
+			correlationIDs[decodeBody[commitBody](p).CorrelationID] = true
+		}
+		return true
+	}
+	rounds := make([]*round, 2*batchSize+3)
+	for i := range rounds {
+		rounds[i] = n.newRound(firstThree)
+	}
+	for _, choice := range n.scheduler.Perm(3 * len(rounds)) {
+		n.startSigners(rounds[choice/3], 1<<(choice%3))
+		for range n.scheduler.IntN(4) {
+			n.runStep()
+		}
+	}
+	n.runUntilIdle()
+	for _, r := range rounds {
+		n.assertSigned(r)
+	}
+	if len(correlationIDs) != 6*len(rounds) {
+		t.Errorf("%d sessions used %d distinct correlations", len(rounds), len(correlationIDs))
+	}
+	for _, engine := range n.engines[1:4] {
+		for node, p := range engine.peers {
+			if len(engine.sessions)+len(p.earlyCommits)+len(p.waiting)+p.pool.outstandingCount != 0 ||
+				len(p.pool.correlations) != len(n.engines[node.Operator()].peers[engine.self].aliceCorrelations) {
+				t.Errorf("node %v retains session state for node %v", engine.self, node)
+			}
+		}
+	}
+}
+
+func TestJobsRunConcurrentlyWithTheEngine(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, firstThree)
+	kept, canceled := n.startRound(firstThree), n.startRound(firstThree)
+	for isActive := true; isActive; {
+		n.collectOutput()
+		jobs := n.jobs
+		n.jobs = [len(jobs)][]*Job{}
+		var running sync.WaitGroup
+		for _, job := range slices.Concat(jobs[:]...) {
+			running.Go(job.Run)
+		}
+		isActive = n.runStep() || len(slices.Concat(jobs[:]...)) > 0
+		if s := n.engines[1].sessions[canceled.requests[1].SessionID]; s != nil && s.isBusy {
+			n.engines[1].Cancel(s.id)
+		}
+		running.Wait()
+		for operator := range jobs {
+			for _, job := range jobs[operator] {
+				n.engines[operator].CompleteJob(job)
+			}
+		}
+	}
+	n.assertSigned(kept)
+	if len(canceled.results[1]) != 0 {
+		t.Error("a canceled session has a result")
+	}
+}
+
+func TestEqualSeedsGiveEqualSignatures(t *testing.T) {
+	t.Parallel()
+	first, second := newNetwork(t, firstThree).signOnce(firstThree), newNetwork(t, firstThree).signOnce(firstThree)
+	if first != second {
+		t.Errorf("got %x and %x", first, second)
+	}
+}
+
+func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
+	n := newConnectedNetwork(t)
+	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+		if p.getKind() == kindReveal {
+			t.Errorf("signer %d revealed its nonce point", from)
+		}
+		return true
+	}
+	r := n.startSigners(n.newRound(firstThree), 0b00011)
+	n.runUntilIdle()
+	s := n.engines[1].sessions[r.requests[1].SessionID]
+	n.advancePastTimeout()
+	n.assertFailed(r, 1, ErrTimeout)
+	n.assertFailed(r, 2, ErrTimeout)
+	if len(n.engines[3].peers[getNode(1)].earlyCommits) != 0 || s.signing.inputs[nonceInput].Encode() != (group.Scalar{}) {
+		t.Error("the timeout left an early commit or a nonce")
+	}
+
+	for name, edit := range map[string]func(*Request){
+		"hash":       func(r *Request) { r.Hash[0] ^= 1 },
+		"digest":     func(r *Request) { r.Digest[0] ^= 1 },
+		"public key": func(r *Request) { r.PublicKey[0] ^= 1 },
+	} {
+		t.Log("signer 3 has another", name)
+		r := n.newRound(firstThree)
+		edit(&r.requests[3])
+		n.startSigners(r, firstThree)
+		n.runUntilIdle()
+		for signer := range firstThree.All() {
+			n.assertFailed(r, signer, ErrRequestMismatch)
+		}
+	}
+	n.assertNoFaults()
+}
+
+func TestPublicKeySharesAreRerandomized(t *testing.T) {
+	n := newConnectedNetwork(t)
+	points := map[group.Commitment]bool{}
+	n.intercept = func(_, _ cluster.Operator, p packet) bool {
+		if p.getKind() == kindReveal {
+			for _, point := range decodeBody[revealBody](p).Points {
+				points[point] = true
+			}
+		}
+		return true
+	}
+	r := n.newRound(firstThree)
+	for range 2 {
+		clear(r.results[:])
+		n.startSigners(r, firstThree)
+		n.runUntilIdle()
+		n.assertSigned(r)
+	}
+	if len(points) != 12 {
+		t.Errorf("two runs of one request have %d distinct points, expected 12", len(points))
+	}
+}
+
+func TestRestartedNodeSignsAgain(t *testing.T) {
+	n := newConnectedNetwork(t)
+	r := n.startRound(firstThree)
+	for range 12 {
+		n.runStep()
+	}
+	// Messages in flight stay in the links, and so arrive on the new connections.
+	n.replaceEngine(3)
+	for _, other := range []cluster.Operator{1, 2} {
+		n.engines[other].Connect(getNode(3))
+		n.engines[3].Connect(getNode(other))
+	}
+	n.signOnce(firstThree)
+	n.assertFailed(r, 1, ErrNotConnected)
+	n.assertNoFaults()
+}
+
+func TestChannelRecoversFromLostMessage(t *testing.T) {
+	for kind := kindBaseOffer; kind <= kindMultiply; kind++ {
+		t.Run(fmt.Sprint("kind ", kind), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 0b00011)
+			n.engines[1].peers[getNode(2)].pool.targetSize = 2 * batchSize
+			n.engines[1].refillPool(n.engines[1].peers[getNode(2)])
+			isLost := false
+			n.intercept = func(from, _ cluster.Operator, p packet) bool {
+				isFromBob := p.getKind() != kindBaseReply && p.getKind() != kindMultiply
+				if isFromBob != (from == 1) { // Only node 1 is Bob.
+					return false
+				}
+				isDelivered := isLost || p.getKind() != kind
+				isLost = isLost || !isDelivered
+				return isDelivered
+			}
+			for _, expected := range []int{0, batchSize} {
+				n.runUntilIdle()
+				if actual := len(n.engines[1].peers[getNode(2)].pool.correlations); actual != expected {
+					t.Errorf("the pool has %d correlations, expected %d", actual, expected)
+				}
+				n.advancePastTimeout()
+			}
+			n.assertNoFaults()
+		})
+	}
+}
+
+func TestStartRejectsInvalidRequests(t *testing.T) {
+	n := newNetwork(t, firstThree)
+	open := n.startRound(firstThree).requests[1]
+	for expected, edit := range map[string]func(*Request){
+		"[1.1 3.1 2.1]":              func(r *Request) { r.Signers[1], r.Signers[2] = r.Signers[2], r.Signers[1] },
+		"[1.1 2.1 2.2]":              func(r *Request) { r.Signers[2] = cluster.NewNodeID(2, 2) },
+		"[1.2 2.1 3.1]":              func(r *Request) { r.Signers[0] = cluster.NewNodeID(1, 2) },
+		"[1.1 2.1 9.1]":              func(r *Request) { r.Signers[2] = getNode(9) },
+		"4.1: signer is not connect": func(r *Request) { r.Signers[2] = getNode(4) },
+		"key share":                  func(r *Request) { r.KeyShare = group.Scalar(groupOrder.Bytes()) },
+		"already open":               func(r *Request) { r.SessionID = open.SessionID },
+	} {
+		request := n.newRound(firstThree).requests[1]
+		edit(&request)
+		if err := n.engines[1].Start(request); !strings.Contains(fmt.Sprint(err), expected) || len(n.engines[1].sessions) != 1 {
+			t.Errorf("got %v, expected an error with %q and no new session", err, expected)
+		}
+	}
+	if _, err := NewEngine(0, nil, bytes.NewReader(make([]byte, 32))); err == nil {
+		t.Error("node ID 0 was accepted")
+	}
+	if _, err := NewEngine(getNode(1), nil, bytes.NewReader(make([]byte, 31))); err == nil {
+		t.Error("31 bytes of randomness were accepted")
+	}
+}
+
+func TestQueuesAreBounded(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, firstThree)
+	engine, request := n.engines[1], n.newRound(firstThree).requests[1]
+	assertBound := func(bound int, submit func() error) {
+		for count := range bound + 1 {
+			if err := submit(); errors.Is(err, ErrOverloaded) != (count == bound) {
+				t.Fatalf("item %d with bound %d: error %v", count, bound, err)
+			}
+		}
+	}
+	assertBound(maxQueuedSteps, func() error { return engine.HandleMessage(getNode(2), newPacket(kindTrees, digest{}, nil)) })
+	assertBound(MaxSessions, func() error {
+		return engine.HandleMessage(getNode(2), newPacket(kindCommit, n.random.generateBytes(), nil))
+	})
+	assertBound(MaxSessions, func() error {
+		request.SessionID = n.random.generateBytes()
+		return engine.Start(request)
+	})
+	p := engine.peers[getNode(2)]
+	for range aliceWindowSize + 1 {
+		p.storeAliceCorrelations(channelOutput{aliceCorrelations: []aliceCorrelation{{id: n.random.generateBytes()}}})
+	}
+	if p.pool.outstandingCount != maxOutstandingBatches || len(p.aliceCorrelations) != aliceWindowSize {
+		t.Errorf("%d batches are outstanding and %d correlations are stored", p.pool.outstandingCount, len(p.aliceCorrelations))
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	for kind := range bodySizes {
+		f.Add([]byte{formatVersion, byte(kind)}, true)
+	}
+	f.Add([]byte{formatVersion, byte(kindCommit)}, false)
+	f.Add([]byte(newPacket(kindReveal, digest{}, nil))[1:], false)
+	f.Fuzz(func(t *testing.T, data []byte, isPadded bool) {
+		if isPadded && len(data) >= 2 {
+			data = append(slices.Clone(data), make([]byte, max(0, headerSize+bodySizes[messageKind(data[1])]-len(data)))...)
+		}
+		n := newNetwork(t, firstThree)
+		engine, request := n.engines[1], n.newRound(firstThree).requests[1]
+		request.SessionID = SessionID{}
+		if err := engine.Start(request); err != nil {
+			t.Fatal(err)
+		}
+		initialJobs := engine.TakeOutput().Jobs
+		err := engine.HandleMessage(getNode(2), data)
+		output := engine.TakeOutput()
+		if err != nil && len(output.Jobs)+len(output.Messages)+len(output.Results) > 0 {
+			t.Errorf("a rejected message produced output: %v", err)
+		}
+		for jobs := append(initialJobs, output.Jobs...); len(jobs) > 0; jobs = append(jobs[1:], engine.TakeOutput().Jobs...) {
+			jobs[0].Run()
+			engine.CompleteJob(jobs[0])
+		}
+		if engine.banned.Without(2) != 0 {
+			t.Errorf("a message from operator 2 banned operators %05b", engine.banned)
+		}
+	})
+}

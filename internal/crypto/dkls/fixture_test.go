@@ -1,0 +1,240 @@
+package dkls
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
+)
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func getNode(operator cluster.Operator) cluster.NodeID { return cluster.NewNodeID(operator, 1) }
+
+func listQuorums() (quorums []cluster.OperatorSet) {
+	for set := range cluster.AllOperators + 1 {
+		if set.IsQuorum() {
+			quorums = append(quorums, set)
+		}
+	}
+	return quorums
+}
+
+func newTestSeeds(operator cluster.Operator) *mask.Seeds {
+	seeds := map[cluster.OperatorSet][32]byte{}
+	for _, holders := range listQuorums() {
+		if holders.Contains(operator) {
+			seeds[holders] = [32]byte{byte(holders)}
+		}
+	}
+	return requireValue(mask.NewSeeds(operator, seeds))
+}
+
+// round is the coordinator's view of one session, for a new wallet and message.
+type round struct {
+	signers  cluster.OperatorSet
+	requests [cluster.OperatorCount + 1]Request
+	results  [cluster.OperatorCount + 1][]Result
+}
+
+// network connects engines by ordered in-memory links. It runs jobs and delivers messages in a
+// seeded random order.
+type network struct {
+	testing.TB
+	random    *generator
+	scheduler *rand.Rand
+	engines   [cluster.OperatorCount + 1]*Engine
+	links     [cluster.OperatorCount + 1][cluster.OperatorCount + 1][]packet
+	jobs      [cluster.OperatorCount + 1][]*Job
+	faults    [cluster.OperatorCount + 1][]*Fault
+	rounds    map[SessionID]*round
+	// intercept may edit a message as it is sent, or drop it by returning false.
+	intercept func(from, to cluster.Operator, p packet) bool
+}
+
+// newNetwork connects the operators. Their first messages are not yet sent.
+func newNetwork(t testing.TB, operators cluster.OperatorSet) *network {
+	n := &network{TB: t, random: &generator{}, scheduler: rand.New(rand.NewPCG(1, 2)), rounds: map[SessionID]*round{}}
+	for operator := range cluster.AllOperators.All() {
+		n.replaceEngine(operator)
+	}
+	for operator := range operators.All() {
+		for other := range operators.All() {
+			n.engines[operator].Connect(getNode(other))
+		}
+	}
+	return n
+}
+
+func (n *network) replaceEngine(operator cluster.Operator) {
+	seed := n.random.generateBytes()
+	n.engines[operator] = requireValue(NewEngine(getNode(operator), newTestSeeds(operator), bytes.NewReader(seed[:])))
+	n.jobs[operator] = nil
+}
+
+func (n *network) newRound(signers cluster.OperatorSet) *round {
+	r := &round{signers: signers}
+	secret, linear, quadratic := n.random.generateScalar(), n.random.generateScalar(), n.random.generateScalar()
+	request := Request{
+		SessionID: n.random.generateBytes(), PublicKey: [33]byte(secret.MultiplyGenerator().Encode()),
+		Hash: n.random.generateBytes(), Digest: n.random.generateBytes(),
+	}
+	for signer := range signers.All() {
+		request.Signers[signers.Rank(signer)] = getNode(signer)
+	}
+	for signer := range signers.All() {
+		x := curve.ConvertInteger(int(signer))
+		request.KeyShare = quadratic.Multiply(x).Add(linear).Multiply(x).Add(secret).Encode()
+		r.requests[signer] = request
+	}
+	n.rounds[request.SessionID] = r
+	return r
+}
+
+func (n *network) startSigners(r *round, signers cluster.OperatorSet) *round {
+	n.Helper()
+	for signer := range signers.All() {
+		if err := n.engines[signer].Start(r.requests[signer]); err != nil {
+			n.Fatal(err)
+		}
+	}
+	return r
+}
+
+func (n *network) startRound(signers cluster.OperatorSet) *round {
+	return n.startSigners(n.newRound(signers), signers)
+}
+
+func (n *network) collectOutput() {
+	for from := range cluster.AllOperators.All() {
+		output := n.engines[from].TakeOutput()
+		n.jobs[from] = append(n.jobs[from], output.Jobs...)
+		n.faults[from] = append(n.faults[from], output.Faults...)
+		for _, result := range output.Results {
+			r := n.rounds[result.SessionID]
+			r.results[from] = append(r.results[from], result)
+		}
+		for _, message := range output.Messages {
+			if to := message.To.Operator(); n.intercept == nil || n.intercept(from, to, message.Data) {
+				n.links[from][to] = append(n.links[from][to], message.Data)
+			}
+		}
+	}
+}
+
+// runStep runs one job or delivers one message. It returns false if there is neither.
+func (n *network) runStep() bool {
+	n.collectOutput()
+	for _, choice := range n.scheduler.Perm(cluster.OperatorCount * cluster.OperatorCount) {
+		from, to := cluster.Operator(choice/cluster.OperatorCount+1), cluster.Operator(choice%cluster.OperatorCount+1)
+		if jobs := n.jobs[to]; from == to && len(jobs) > 0 {
+			index := n.scheduler.IntN(len(jobs))
+			job := jobs[index]
+			jobs[index], n.jobs[to] = jobs[0], jobs[1:]
+			job.Run()
+			n.engines[to].CompleteJob(job)
+			return true
+		}
+		if link := n.links[from][to]; len(link) > 0 {
+			n.links[from][to] = link[1:]
+			if err := n.engines[to].HandleMessage(getNode(from), link[0]); err != nil && !errors.Is(err, ErrBanned) {
+				n.Fatal(err)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (n *network) runUntilIdle() {
+	for isActive := true; isActive; {
+		isActive = n.runStep()
+	}
+}
+
+func (n *network) advancePastTimeout() {
+	for range timeoutTicks + 1 {
+		for operator := range cluster.AllOperators.All() {
+			n.engines[operator].Tick()
+		}
+	}
+	n.runUntilIdle()
+}
+
+func (n *network) getResult(r *round, signer cluster.Operator) Result {
+	n.Helper()
+	if len(r.results[signer]) != 1 {
+		n.Fatalf("signer %d has %d results, expected 1", signer, len(r.results[signer]))
+	}
+	return r.results[signer][0]
+}
+
+// sealRound returns one signer's request and the sum of the shares.
+func (n *network) sealRound(r *round) (request Request, sealed Share) {
+	n.Helper()
+	var shares [cluster.Threshold]Share
+	for signer := range r.signers.All() {
+		result := n.getResult(r, signer)
+		if result.Err != nil {
+			n.Fatalf("signer %d: %v", signer, result.Err)
+		}
+		request, shares[r.signers.Rank(signer)] = r.requests[signer], result.Share
+	}
+	return request, requireValue(CombineShares(shares))
+}
+
+func openSeal(request Request, sealed Share, openers cluster.OperatorSet) ([65]byte, error) {
+	var shares [cluster.OperatorCount]group.Scalar
+	for opener := range openers.All() {
+		shares[opener-1] = newTestSeeds(opener).DeriveShare(curve, request.Digest, sealed.R[:])
+	}
+	w := requireValue(mask.Open(curve, sealed.MaskedW, openers, &shares))
+	return AssembleSignature(request.PublicKey, request.Hash, sealed.R, sealed.U, w)
+}
+
+// assertSigned opens the round and checks the signature with an independent library.
+func (n *network) assertSigned(r *round) [65]byte {
+	n.Helper()
+	request, sealed := n.sealRound(r)
+	signature := requireValue(openSeal(request, sealed, 0b11100))
+	assertRecoversKey(n, signature, request.Hash, request.PublicKey)
+	return signature
+}
+
+func assertRecoversKey(t testing.TB, signature [65]byte, hash [32]byte, publicKey [33]byte) {
+	t.Helper()
+	recovered, _, err := ecdsa.RecoverCompact(append([]byte{27 + signature[64]}, signature[:64]...), hash[:])
+	if err != nil || !bytes.Equal(recovered.SerializeCompressed(), publicKey[:]) {
+		t.Errorf("signature %x does not recover the public key, error %v", signature, err)
+	}
+	if signature[32] >= 0x80 || signature[64] > 1 {
+		t.Errorf("signature %x has a high s or a recovery ID above 1", signature)
+	}
+}
+
+func (n *network) assertFailed(r *round, signer cluster.Operator, expected error) {
+	n.Helper()
+	if result := n.getResult(r, signer); !errors.Is(result.Err, expected) || result.Share != (Share{}) {
+		n.Errorf("signer %d: got %v, expected %q and no share", signer, result.Err, expected)
+	}
+}
+
+func (n *network) assertNoFaults() {
+	n.Helper()
+	for operator, faults := range n.faults {
+		if len(faults) > 0 {
+			n.Errorf("operator %d reported %v", operator, faults)
+		}
+	}
+}

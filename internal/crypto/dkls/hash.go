@@ -1,0 +1,77 @@
+package dkls
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+const (
+	curve = group.Secp256k1
+
+	// securityBits is the paper's computational security parameter λc.
+	securityBits = 128
+	blockSize    = securityBits / 8
+	digestSize   = sha256.Size
+
+	domainPrefix = "cuvane/dkls/v1/"
+)
+
+type (
+	block  [blockSize]byte
+	digest [digestSize]byte
+)
+
+// hashValues is the random oracle. Every input has a length prefix, so no two argument lists have
+// the same encoding.
+func hashValues(domain string, values ...[]byte) (sum digest) {
+	hash := sha256.New()
+	var length [8]byte
+	write := func(value []byte) {
+		binary.BigEndian.PutUint64(length[:], uint64(len(value)))
+		hash.Write(length[:])
+		hash.Write(value)
+	}
+	write([]byte(domainPrefix + domain))
+	for _, value := range values {
+		write(value)
+	}
+	hash.Sum(sum[:0])
+	return sum
+}
+
+func encodeIndex[Index int | uint64 | cluster.NodeID](index Index) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(index))
+}
+
+func newBlockCipher(key block) cipher.Block {
+	blockCipher, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // AES accepts every 16-byte key.
+	}
+	return blockCipher
+}
+
+// generator is a forward-secure random generator: each output replaces the key. Every job owns one,
+// so the order in which jobs run does not affect their results.
+type generator struct{ key [32]byte }
+
+func (g *generator) generateBytes() [32]byte {
+	output := sha512.Sum512(g.key[:])
+	g.key = [32]byte(output[:32])
+	return [32]byte(output[32:])
+}
+
+func (g *generator) generateBlock() block {
+	output := g.generateBytes()
+	return block(output[:])
+}
+
+func (g *generator) generateScalar() group.FieldElement { return curve.MapToScalar(g.generateBytes()) }
+
+func (g *generator) fork() *generator { return &generator{key: g.generateBytes()} }

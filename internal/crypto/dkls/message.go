@@ -1,0 +1,120 @@
+package dkls
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// A message is a version byte, a kind byte, a 32-byte channel or session ID, and a body whose length
+// the kind determines.
+const (
+	formatVersion = 1
+	headerSize    = 2 + digestSize
+	// batchIndexSize is the length of the counter that starts the body of a batch message.
+	batchIndexSize = 8
+)
+
+type messageKind uint8
+
+const (
+	kindBaseOffer messageKind = iota + 1 // Bob to Alice, once
+	kindBaseReply                        // Alice to Bob, once
+	kindTrees                            // Bob to Alice, once
+	kindExtension                        // Bob to Alice, for each batch
+	kindMultiply                         // Alice to Bob, for each batch
+	kindCommit                           // round 1 of a session
+	kindReveal                           // round 2 of a session
+)
+
+var bodySizes = map[messageKind]int{
+	kindBaseOffer: pointSize,
+	kindBaseReply: baseReplySize,
+	kindTrees:     setupMessageSize,
+	kindExtension: batchIndexSize + extensionMessageSize,
+	kindMultiply:  batchIndexSize + batchSize*voleMessageSize,
+	kindCommit:    binary.Size(commitBody{}),
+	kindReveal:    binary.Size(revealBody{}),
+}
+
+// commitBody is the message of round 1 (step 6), from signer i to signer j.
+type commitBody struct {
+	RequestHash digest
+	// NonceCommitment commits to R_i.
+	NonceCommitment digest
+	// CorrelationID names the VOLE instance in which i is Bob.
+	CorrelationID digest
+	// ZeroSeed gives a scalar that i adds to its key share and j subtracts from its own.
+	ZeroSeed [32]byte
+}
+
+// revealBody is the message of round 2 (step 7), from signer i to signer j.
+type revealBody struct {
+	// CommitsHash identifies the two messages of round 1 that this message follows.
+	CommitsHash digest
+	Salt        [32]byte
+	// Points holds R_i and pk_i.
+	Points [inputCount]group.Commitment
+	// Gammas holds Γᵘ_ij and Γᵛ_ij.
+	Gammas [inputCount]group.Commitment
+	// InputOffsets holds r_i and sk_i, each minus the random input of the precomputed VOLE.
+	InputOffsets [inputCount]group.Scalar
+	Psi          group.Scalar
+}
+
+// packet is an encoded message with a valid header and length.
+type packet []byte
+
+// newPacket returns a message whose body starts with prefix and is otherwise zero.
+func newPacket(kind messageKind, id digest, prefix []byte) packet {
+	p := make(packet, headerSize+bodySizes[kind])
+	copy(p, slices.Concat([]byte{formatVersion, byte(kind)}, id[:], prefix))
+	return p
+}
+
+func parsePacket(data []byte) (packet, error) {
+	if len(data) < headerSize {
+		return nil, fmt.Errorf("message length is %d bytes, expected at least %d", len(data), headerSize)
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("message version is %d, expected %d", data[0], formatVersion)
+	}
+	p := packet(data)
+	bodySize, isKnown := bodySizes[p.getKind()]
+	if !isKnown {
+		return nil, fmt.Errorf("message kind %d is unknown", p.getKind())
+	}
+	if len(p.getBody()) != bodySize {
+		return nil, fmt.Errorf("body of message kind %d has %d bytes, expected %d", p.getKind(), len(p.getBody()), bodySize)
+	}
+	return p, nil
+}
+
+func (p packet) getKind() messageKind { return messageKind(p[1]) }
+
+func (p packet) getID() digest { return digest(p[2:]) }
+
+func (p packet) getBody() []byte { return p[headerSize:] }
+
+// splitBatch returns the batch index and the rest of the body.
+func (p packet) splitBatch() (uint64, []byte) {
+	return binary.BigEndian.Uint64(p.getBody()), p.getBody()[batchIndexSize:]
+}
+
+func encodeBody[Body commitBody | revealBody](body *Body) []byte {
+	data, err := binary.Append(nil, binary.BigEndian, body)
+	if err != nil {
+		panic(err) // Both types have a fixed size.
+	}
+	return data
+}
+
+func decodeBody[Body commitBody | revealBody](p packet) *Body {
+	body := new(Body)
+	if _, err := binary.Decode(p.getBody(), binary.BigEndian, body); err != nil {
+		panic(err) // parsePacket checked the length.
+	}
+	return body
+}

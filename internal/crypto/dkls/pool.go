@@ -1,0 +1,163 @@
+package dkls
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+// Bounds for each connection.
+const (
+	// maxPoolSize is the largest number of correlations that Bob keeps ready. A pool starts at one
+	// batch and grows by one with each use, so an idle connection costs little.
+	maxPoolSize = 512
+	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
+	maxOutstandingBatches = 8
+	// aliceWindowSize is the number of recent correlations that Alice keeps. Bob uses them in order,
+	// so an older one belongs to a session that never started at Alice.
+	aliceWindowSize = 8192
+	// maxQueuedSteps bounds the unprocessed messages of a channel. An honest peer stays below it.
+	maxQueuedSteps = 4 * maxOutstandingBatches
+)
+
+// peer is the state of one connection.
+type peer struct {
+	node cluster.NodeID
+
+	// This node as Alice. aliceOrder lists the IDs in the window, oldest first.
+	aliceChannel      *aliceChannel
+	aliceSteps        stepQueue
+	aliceCorrelations map[digest]aliceCorrelation
+	aliceOrder        []digest
+
+	// This node as Bob. waiting holds the sessions that found the pool empty.
+	pool     *pool
+	bobSteps stepQueue
+	waiting  []*session
+
+	// earlyCommits holds at most MaxSessions messages for sessions that have not started here yet.
+	earlyCommits map[SessionID]earlyCommit
+}
+
+// pool holds Bob's correlations. Bob chooses the correlation for a session because he finishes the
+// VOLE last: whatever he has, Alice has too.
+type pool struct {
+	channel          *bobChannel
+	correlations     []bobCorrelation
+	targetSize       int
+	outstandingCount int
+	progressTick     uint64
+}
+
+// stepQueue runs the steps of a channel one at a time, in order. The first job is the running one.
+type stepQueue []*Job
+
+func (e *Engine) newPeer(node cluster.NodeID) *peer {
+	return &peer{
+		node:              node,
+		aliceChannel:      &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
+		aliceCorrelations: map[digest]aliceCorrelation{},
+		earlyCommits:      map[SessionID]earlyCommit{},
+	}
+}
+
+// restartPool discards Bob's correlations, which Alice may have lost, and starts a new channel.
+func (e *Engine) restartPool(p *peer) {
+	channel := &bobChannel{ends: channelEnds{alice: p.node, bob: e.self}, random: e.random.fork()}
+	p.pool = &pool{channel: channel, targetSize: batchSize}
+	e.refillPool(p)
+}
+
+func (e *Engine) refillPool(p *peer) {
+	pool := p.pool
+	for pool.outstandingCount < maxOutstandingBatches &&
+		len(pool.correlations)+pool.outstandingCount*batchSize < pool.targetSize+len(p.waiting) {
+		if pool.outstandingCount == 0 {
+			pool.progressTick = e.tickCount
+		}
+		pool.outstandingCount++
+		e.enqueueStep(p, &p.bobSteps, pool.channel.requestBatch, func(channelOutput) {})
+	}
+}
+
+// serveWaitingSessions gives each waiting session a correlation, as far as the pool lasts.
+func (e *Engine) serveWaitingSessions(p *peer) {
+	for pool := p.pool; len(p.waiting) > 0 && len(pool.correlations) > 0; {
+		s, correlation := p.waiting[0], pool.correlations[0]
+		p.waiting[0], pool.correlations[0] = nil, bobCorrelation{}
+		p.waiting, pool.correlations = p.waiting[1:], pool.correlations[1:]
+		pool.targetSize = min(pool.targetSize+1, maxPoolSize)
+		e.sendPacket(p.node, s.signing.buildCommit(s.findCounterparty(p), correlation))
+		e.advanceSession(s)
+	}
+	e.refillPool(p)
+}
+
+func (e *Engine) handleChannelPacket(from *peer, p packet) error {
+	queue, handle, apply := &from.aliceSteps, from.aliceChannel.handlePacket, from.storeAliceCorrelations
+	if kind := p.getKind(); kind == kindBaseReply || kind == kindMultiply {
+		pool := from.pool
+		queue, handle = &from.bobSteps, pool.channel.handlePacket
+		apply = func(output channelOutput) { e.storeBobCorrelations(from, pool, output.bobCorrelations) }
+	}
+	if len(*queue) >= maxQueuedSteps {
+		return wrapPeerError(from.node, ErrOverloaded)
+	}
+	e.enqueueStep(from, queue, func() channelOutput { return handle(p) }, apply)
+	return nil
+}
+
+// enqueueStep schedules one step of a channel. A failed check bans the peer even if its connection
+// has closed in the meantime.
+func (e *Engine) enqueueStep(p *peer, queue *stepQueue, step func() channelOutput, apply func(channelOutput)) {
+	var output channelOutput
+	job := &Job{run: func() { output = step() }}
+	job.complete = func() {
+		if output.err != nil {
+			e.reportFault(&Fault{Peer: p.node, Err: output.err})
+		}
+		if e.peers[p.node] != p {
+			return
+		}
+		if *queue = slices.Delete(*queue, 0, 1); len(*queue) > 0 {
+			e.output.Jobs = append(e.output.Jobs, (*queue)[0])
+		}
+		for _, reply := range output.packets {
+			e.sendPacket(p.node, reply)
+		}
+		apply(output)
+	}
+	if *queue = append(*queue, job); len(*queue) == 1 {
+		e.output.Jobs = append(e.output.Jobs, job)
+	}
+}
+
+func (e *Engine) storeBobCorrelations(p *peer, pool *pool, correlations []bobCorrelation) {
+	if len(correlations) == 0 || pool != p.pool {
+		return
+	}
+	pool.correlations = append(pool.correlations, correlations...)
+	clear(correlations)
+	pool.outstandingCount--
+	pool.progressTick = e.tickCount
+	e.serveWaitingSessions(p)
+}
+
+func (p *peer) storeAliceCorrelations(output channelOutput) {
+	for _, correlation := range output.aliceCorrelations {
+		if len(p.aliceOrder) == aliceWindowSize {
+			delete(p.aliceCorrelations, p.aliceOrder[0])
+			p.aliceOrder = p.aliceOrder[1:]
+		}
+		p.aliceCorrelations[correlation.id] = correlation
+		p.aliceOrder = append(p.aliceOrder, correlation.id)
+	}
+	clear(output.aliceCorrelations)
+}
+
+// takeAliceCorrelation removes the correlation, so that a second request for it fails.
+func (p *peer) takeAliceCorrelation(id digest) (aliceCorrelation, bool) {
+	correlation, isPresent := p.aliceCorrelations[id]
+	delete(p.aliceCorrelations, id)
+	return correlation, isPresent
+}

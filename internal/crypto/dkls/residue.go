@@ -1,0 +1,123 @@
+package dkls
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// residue is an integer below the group order q, in little-endian limbs. The VOLE handles thousands
+// of scalars that it uses once or twice. The curve library converts each to and from Montgomery
+// form and reduces each product; residue does neither. All operations run in constant time.
+type residue struct{ l0, l1, l2, l3 uint64 }
+
+const residueSize = 32
+
+// The limbs of 2^256 − q, a number of 129 bits.
+const (
+	complement0 = 0x402da1732fc9bebf
+	complement1 = 0x4551231950b75fc4
+	complement2 = 1
+)
+
+// loadInteger reads 32 big-endian bytes without reducing them.
+func loadInteger(data []byte) residue {
+	_ = data[31]
+	return residue{
+		binary.BigEndian.Uint64(data[24:]), binary.BigEndian.Uint64(data[16:]),
+		binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data),
+	}
+}
+
+// loadResidue reads 32 big-endian bytes modulo q. Uniform bytes give a bias below 2^-127.
+func loadResidue(data []byte) residue { return loadInteger(data).reduceOnce(0) }
+
+func (x residue) store(data []byte) {
+	_ = data[31]
+	binary.BigEndian.PutUint64(data, x.l3)
+	binary.BigEndian.PutUint64(data[8:], x.l2)
+	binary.BigEndian.PutUint64(data[16:], x.l1)
+	binary.BigEndian.PutUint64(data[24:], x.l0)
+}
+
+func (x residue) convertToScalar() group.FieldElement {
+	var encoding [residueSize]byte
+	x.store(encoding[:])
+	return curve.MapToScalar(encoding)
+}
+
+// multiplyByBit returns x if bit is 1, and 0 if it is 0.
+func (x residue) multiplyByBit(bit uint64) residue {
+	return residue{x.l0 & -bit, x.l1 & -bit, x.l2 & -bit, x.l3 & -bit}
+}
+
+func addIntegers(x, y residue, carryIn uint64) (sum residue, carry uint64) {
+	sum.l0, carry = bits.Add64(x.l0, y.l0, carryIn)
+	sum.l1, carry = bits.Add64(x.l1, y.l1, carry)
+	sum.l2, carry = bits.Add64(x.l2, y.l2, carry)
+	sum.l3, carry = bits.Add64(x.l3, y.l3, carry)
+	return sum, carry
+}
+
+// reduceOnce returns (carry·2^256 + x) mod q, for a value below 2q.
+func (x residue) reduceOnce(carry uint64) residue {
+	complement := residue{complement0, complement1, complement2, 0}
+	_, exceeds := addIntegers(x, complement, 0)
+	x, _ = addIntegers(x, complement.multiplyByBit(carry|exceeds), 0)
+	return x
+}
+
+func (x residue) add(y residue) residue {
+	sum, carry := addIntegers(x, y, 0)
+	return sum.reduceOnce(carry)
+}
+
+func (x residue) subtract(y residue) residue {
+	var borrow uint64
+	x.l0, borrow = bits.Sub64(x.l0, y.l0, 0)
+	x.l1, borrow = bits.Sub64(x.l1, y.l1, borrow)
+	x.l2, borrow = bits.Sub64(x.l2, y.l2, borrow)
+	x.l3, borrow = bits.Sub64(x.l3, y.l3, borrow)
+	order := residue{^uint64(complement0) + 1, ^uint64(complement1), ^uint64(complement2), ^uint64(0)}
+	x, _ = addIntegers(x, order.multiplyByBit(borrow), 0)
+	return x
+}
+
+// multiplyLimb returns the 320-bit integer x·y + z as its lowest limb and the four above it.
+func multiplyLimb(x residue, y uint64, z residue) (lowest uint64, rest residue) {
+	h0, l0 := bits.Mul64(x.l0, y)
+	h1, l1 := bits.Mul64(x.l1, y)
+	h2, l2 := bits.Mul64(x.l2, y)
+	h3, l3 := bits.Mul64(x.l3, y)
+	z, carry := addIntegers(z, residue{l0, l1, l2, l3}, 0)
+	rest, _ = addIntegers(residue{z.l1, z.l2, z.l3, carry}, residue{h0, h1, h2, h3}, 0)
+	return z.l0, rest
+}
+
+// multiplyWide returns the halves of the 512-bit integer x·y + z.
+func multiplyWide(x, y, z residue) (low, high residue) {
+	low.l0, high = multiplyLimb(x, y.l0, z)
+	low.l1, high = multiplyLimb(x, y.l1, high)
+	low.l2, high = multiplyLimb(x, y.l2, high)
+	low.l3, high = multiplyLimb(x, y.l3, high)
+	return low, high
+}
+
+// accumulator is a sum of products, held as high·2^256 + low and reduced once at the end.
+type accumulator struct{ low, high residue }
+
+func (a *accumulator) addProduct(x, y residue) {
+	var high residue // Below q, because x·y + low < q·2^256.
+	a.low, high = multiplyWide(x, y, a.low)
+	a.high = a.high.add(high)
+}
+
+// reduce replaces 2^256 with its complement three times.
+func (a *accumulator) reduce() residue {
+	complement := residue{complement0, complement1, complement2, 0}
+	low, high := multiplyWide(a.high, complement, a.low)   // high < 2^129
+	low, high = multiplyWide(high, complement, low)        // high < 2^3
+	lowest, rest := multiplyLimb(complement, high.l0, low) // below 2^256 + 2^132
+	return residue{lowest, rest.l0, rest.l1, rest.l2}.reduceOnce(rest.l3)
+}

@@ -1,0 +1,218 @@
+package dkls
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// session schedules the rounds of one signing.
+type session struct {
+	id        SessionID
+	startTick uint64
+	signing   *signing
+	// peers is parallel to signing.counterparties.
+	peers [counterpartyCount]*peer
+
+	// While isBusy, a job owns signing. The Engine may then only read the message pointers and set a
+	// receivedReveal that is still nil, which no running job reads.
+	isBusy, hasRevealed, isClosed bool
+}
+
+type earlyCommit struct {
+	body        *commitBody
+	arrivalTick uint64
+}
+
+// Start begins a session. Unless it returns an error or the session is canceled, exactly one Result
+// follows. An empty pool delays the session and does not fail it.
+func (e *Engine) Start(request Request) error {
+	s, err := e.newSession(request)
+	if err != nil {
+		return err
+	}
+	e.sessions[s.id] = s
+	for _, p := range s.peers {
+		p.waiting = append(p.waiting, s)
+		e.serveWaitingSessions(p)
+	}
+	for _, p := range s.peers {
+		if early, isPresent := p.earlyCommits[s.id]; isPresent {
+			delete(p.earlyCommits, s.id)
+			e.acceptCommit(s, p, early.body)
+		}
+	}
+	return nil
+}
+
+// Cancel ends a session without a Result. It ignores an unknown ID.
+func (e *Engine) Cancel(id SessionID) {
+	if s := e.sessions[id]; s != nil {
+		e.closeSession(s)
+	}
+}
+
+func (e *Engine) newSession(request Request) (*session, error) {
+	if err := request.validateSigners(e.self); err != nil {
+		return nil, err
+	}
+	keyShare, err := curve.DecodeScalar(request.KeyShare)
+	if err != nil {
+		return nil, fmt.Errorf("dkls: key share: %w", err)
+	}
+	if e.sessions[request.SessionID] != nil {
+		return nil, fmt.Errorf("dkls: session %x is already open", request.SessionID)
+	}
+	if len(e.sessions) >= MaxSessions {
+		return nil, fmt.Errorf("dkls: %d sessions are open: %w", len(e.sessions), ErrOverloaded)
+	}
+	s := &session{id: request.SessionID, startTick: e.tickCount, signing: newSigning(e.random, e.self, request, keyShare)}
+	for j := range s.peers {
+		if s.peers[j], err = e.findPeer(s.signing.counterparties[j].node); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// findCounterparty returns nil if p is not a signer of the session or the session does not exist.
+func (s *session) findCounterparty(p *peer) *counterparty {
+	if s == nil || s.isClosed || !slices.Contains(s.peers[:], p) {
+		return nil
+	}
+	return &s.signing.counterparties[slices.Index(s.peers[:], p)]
+}
+
+func (e *Engine) handleCommit(from *peer, id SessionID, commit *commitBody) error {
+	if s := e.sessions[id]; s != nil {
+		e.acceptCommit(s, from, commit)
+		return nil
+	}
+	if len(from.earlyCommits) >= MaxSessions {
+		return wrapPeerError(from.node, ErrOverloaded)
+	}
+	from.earlyCommits[id] = earlyCommit{commit, e.tickCount}
+	return nil
+}
+
+func (e *Engine) acceptCommit(s *session, from *peer, commit *commitBody) {
+	party := s.findCounterparty(from)
+	if party == nil || party.receivedCommit != nil {
+		return
+	}
+	correlation, isPresent := from.takeAliceCorrelation(commit.CorrelationID)
+	switch {
+	case commit.RequestHash != s.signing.requestHash:
+		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrRequestMismatch))
+	case !isPresent:
+		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrStaleMessage))
+	default:
+		party.receivedCommit, party.alice = commit, correlation
+		e.advanceSession(s)
+	}
+}
+
+// handleReveal accepts a reveal only if it follows the commits that this session sent and received.
+// Otherwise a coordinator that repeats a session ID could make an honest signer fail a check.
+func (e *Engine) handleReveal(from *peer, id SessionID, reveal *revealBody) {
+	s := e.sessions[id]
+	party := s.findCounterparty(from)
+	if party == nil || !party.hasCommits() || party.receivedReveal != nil {
+		return
+	}
+	if reveal.CommitsHash != hashCommits(party.receivedCommit, party.sentCommit) {
+		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrStaleMessage))
+		return
+	}
+	party.receivedReveal = reveal
+	e.advanceSession(s)
+}
+
+func (c *counterparty) hasCommits() bool { return c.sentCommit != nil && c.receivedCommit != nil }
+
+// advanceSession starts the job of the next round once all its inputs are present.
+func (e *Engine) advanceSession(s *session) {
+	first, second := &s.signing.counterparties[0], &s.signing.counterparties[1]
+	switch {
+	case s.isBusy:
+	case !s.hasRevealed && first.hasCommits() && second.hasCommits():
+		e.startRevealJob(s)
+	case s.hasRevealed && first.receivedReveal != nil && second.receivedReveal != nil:
+		e.startShareJob(s)
+	}
+}
+
+func (e *Engine) startRevealJob(s *session) {
+	var packets [counterpartyCount]packet
+	e.startSessionJob(s, func() error {
+		packets = s.signing.buildReveals()
+		return nil
+	}, func(error) {
+		for j, p := range s.peers {
+			e.sendPacket(p.node, packets[j])
+		}
+		s.hasRevealed = true
+		e.advanceSession(s)
+	})
+}
+
+func (e *Engine) startShareJob(s *session) {
+	var share Share
+	seeds := e.seeds
+	e.startSessionJob(s, func() (err error) {
+		share, err = s.signing.computeShare(seeds)
+		return err
+	}, func(err error) { e.finishSession(s, share, err) })
+}
+
+// startSessionJob calls apply after step, unless the session has closed. A failed check bans the
+// peer in either case.
+func (e *Engine) startSessionJob(s *session, step func() error, apply func(error)) {
+	var err error
+	s.isBusy = true
+	e.output.Jobs = append(e.output.Jobs, &Job{
+		run: func() { err = step() },
+		complete: func() {
+			s.isBusy = false
+			e.reportFault(err)
+			if s.isClosed {
+				*s.signing = signing{}
+				return
+			}
+			apply(err)
+		},
+	})
+}
+
+func (e *Engine) finishSession(s *session, share Share, err error) {
+	e.closeSession(s)
+	e.output.Results = append(e.output.Results, Result{SessionID: s.id, Share: share, Err: err})
+}
+
+// closeSession erases the session's secrets, or leaves that to its running job.
+func (e *Engine) closeSession(s *session) {
+	delete(e.sessions, s.id)
+	s.isClosed = true
+	for _, p := range s.peers {
+		if index := slices.Index(p.waiting, s); index >= 0 {
+			p.waiting = slices.Delete(p.waiting, index, index+1)
+		}
+	}
+	if !s.isBusy {
+		*s.signing = signing{}
+	}
+}
+
+// failSessions fails the selected sessions in the order of their IDs.
+func (e *Engine) failSessions(cause error, isSelected func(*session) bool) {
+	var selected []*session
+	for _, s := range e.sessions {
+		if isSelected(s) {
+			selected = append(selected, s)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *session) int { return bytes.Compare(a.id[:], b.id[:]) })
+	for _, s := range selected {
+		e.finishSession(s, Share{}, cause)
+	}
+}

@@ -1,0 +1,76 @@
+package mask
+
+import (
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// Open returns masked − m, where m is interpolated from the mask shares of exactly three openers.
+// Operator i's share is shares[i-1]. A wrong share gives a wrong result and no error, so the caller
+// must verify the signature.
+func Open(g group.ID, masked group.Scalar, openers cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar) (group.Scalar, error) {
+	value, mask, err := decodeOpening(g, masked, openers, shares, 0)
+	if err != nil {
+		return group.Scalar{}, err
+	}
+	return value.Subtract(mask).Encode(), nil
+}
+
+// Remove inverts signer's Apply, so that its signature share can be verified alone. The signer's
+// mask share is interpolated from those of exactly three openers, which must be correct.
+func Remove(g group.ID, signer cluster.Operator, signers cluster.OperatorSet, maskedShare group.Scalar, openers cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar) (group.Scalar, error) {
+	if !signers.IsQuorum() || !signers.Contains(signer) {
+		return group.Scalar{}, fmt.Errorf("mask: signers %05b is not a quorum that contains operator %d", signers, signer)
+	}
+	value, maskShare, err := decodeOpening(g, maskedShare, openers, shares, signer)
+	if err != nil {
+		return group.Scalar{}, err
+	}
+	return value.Subtract(maskShare.Multiply(g.GetLagrangeCoefficient(signers, signer, 0))).Encode(), nil
+}
+
+// decodeOpening returns masked and the value of the mask polynomial at x.
+func decodeOpening(g group.ID, masked group.Scalar, openers cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar, x cluster.Operator) (value, mask group.FieldElement, err error) {
+	if !openers.IsQuorum() {
+		return value, mask, fmt.Errorf("mask: openers %05b is not a set of %d operators", openers, cluster.Threshold)
+	}
+	if value, err = g.DecodeScalar(masked); err != nil {
+		return value, mask, fmt.Errorf("mask: masked value: %w", err)
+	}
+	mask, err = interpolateShares(g, openers, shares, x)
+	return value, mask, err
+}
+
+// AreConsistent reports whether holders has four or five members whose shares are canonical and lie
+// on one polynomial of degree 2. It returns false for fewer, since any three shares do.
+func AreConsistent(g group.ID, holders cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar) bool {
+	if holders&^cluster.AllOperators != 0 || holders.Len() <= cluster.Threshold {
+		return false
+	}
+	var basis cluster.OperatorSet
+	for holder := range holders.All() {
+		if !basis.IsQuorum() {
+			basis = basis.With(holder)
+			continue
+		}
+		expected, err := interpolateShares(g, basis, shares, holder)
+		if err != nil || expected.Encode() != shares[holder-1] {
+			return false
+		}
+	}
+	return true
+}
+
+func interpolateShares(g group.ID, quorum cluster.OperatorSet, shares *[cluster.OperatorCount]group.Scalar, x cluster.Operator) (group.FieldElement, error) {
+	sum := g.Zero()
+	for member := range quorum.All() {
+		share, err := g.DecodeScalar(shares[member-1])
+		if err != nil {
+			return sum, fmt.Errorf("mask: share of operator %d: %w", member, err)
+		}
+		sum = sum.Add(share.Multiply(g.GetLagrangeCoefficient(quorum, member, x)))
+	}
+	return sum, nil
+}
