@@ -88,3 +88,11 @@ func (r *Request) appendCanonicalBody(body []byte) []byte {
 	body = strictBase64.AppendEncode(append(body, beforeTransaction...), r.Transaction)
 	return append(body, afterTransaction...)
 }
+
+// IsParsable reports whether ParseRequest accepts the body that the fields of a canonical request
+// determine. Only the transaction of a decoded CompactPayment can make it too large.
+func (r *Request) IsParsable() bool {
+	const maxOtherSize = 256 + api.MaxDescriptionSize
+	return strictBase64.EncodedLen(len(r.Transaction)) <= api.MaxPaymentBodySize-maxOtherSize ||
+		len(r.appendCanonicalBody(nil)) <= api.MaxPaymentBodySize
+}

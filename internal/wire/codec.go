@@ -145,3 +145,28 @@ func (d *Decoder) ReadAddress() api.Address {
 	d.ReadFixed(address.Bytes[:size])
 	return address
 }
+
+// AppendKeys appends keys with their count as a prefix.
+func AppendKeys(destination []byte, keys []api.Key) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(keys)))
+	for i := range keys {
+		destination = append(destination, keys[i][:]...)
+	}
+	return destination
+}
+
+// ReadKeys reads what AppendKeys wrote. The result is not nil.
+func (d *Decoder) ReadKeys() []api.Key {
+	keys := make([]api.Key, d.ReadCount(len(api.Key{})))
+	for i := range keys {
+		d.ReadFixed(keys[i][:])
+	}
+	return keys
+}
+
+// ReadVersion reads a format's version byte, and fails with ErrUnknownVersion unless it is expected.
+func (d *Decoder) ReadVersion(expected uint8) {
+	if version := d.ReadUint8(); d.err == nil && version != expected {
+		d.data, d.err = nil, fmt.Errorf("%w: got %d, expected %d", ErrUnknownVersion, version, expected)
+	}
+}

@@ -207,11 +207,16 @@ func (d *Decoder) readKeyMessage() (message KeyMessage) {
 
 // AppendFreezeAll appends the command for freeze.
 func AppendFreezeAll(commands []byte, freeze FreezeAll) []byte {
-	commands = binary.AppendUvarint(append(commands, tagFreezeAll, byte(freeze.Operator)), freeze.Nonce)
-	return append(commands, freeze.Signature[:]...)
+	return freeze.Append(append(commands, tagFreezeAll))
 }
 
-func (d *Decoder) readFreezeAll() FreezeAll {
+// Append appends the encoding of f, without a command header.
+func (f *FreezeAll) Append(destination []byte) []byte {
+	return append(binary.AppendUvarint(append(destination, byte(f.Operator)), f.Nonce), f.Signature[:]...)
+}
+
+// ReadFreezeAll reads what FreezeAll.Append wrote.
+func (d *Decoder) ReadFreezeAll() FreezeAll {
 	freeze := FreezeAll{Operator: cluster.Operator(d.ReadUint8()), Nonce: d.ReadUvarint()}
 	d.ReadFixed(freeze.Signature[:])
 	return freeze

@@ -86,7 +86,7 @@ func DecodeCommands(entry []byte, handler CommandHandler) error {
 		case tagKeyMessage:
 			dispatchCommand(&d, d.readKeyMessage(), handler.HandleKeyMessage)
 		case tagFreezeAll:
-			dispatchCommand(&d, d.readFreezeAll(), handler.HandleFreezeAll)
+			dispatchCommand(&d, d.ReadFreezeAll(), handler.HandleFreezeAll)
 		case tagCheckpoint:
 			handler.HandleCheckpoint(Checkpoint{})
 		default:

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/policy"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+func (l *Ledger) checkCreation(request *wire.Request) changeCheck {
+	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
+	if problem != nil {
+		return changeCheck{problem: problem}
+	}
+	check := changeCheck{business: b, isInEffect: true}
+	for i := range request.Wallets {
+		exists, problem := l.checkNewWallet(b, &request.Wallets[i])
+		if problem != nil {
+			problem.Detail = fmt.Sprintf("wallets[%d]: %s", i, problem.Detail)
+			return changeCheck{problem: problem}
+		}
+		check.isInEffect = check.isInEffect && exists
+	}
+	return check
+}
+
+func (l *Ledger) checkNewWallet(b *business, w *api.NewWallet) (exists bool, problem *api.Problem) {
+	if l.chains[w.Chain] == nil {
+		return false, api.NewProblem(api.ProblemInvalidRequest, "chain %q is not supported by this cluster", w.Chain)
+	}
+	if err := policy.ValidateWallet(&w.Policy, w.Chain); err != nil {
+		return false, api.NewProblem(api.ProblemInvalidRequest, "policy.%v", err)
+	}
+	if record, found := l.loadWalletRecord(walletKey{b.number, w.ID}); found {
+		if record.chainID != w.Chain || record.firstPolicyHash != policy.HashWallet(&w.Policy) {
+			return true, api.NewProblem(api.ProblemVersionConflict, "wallet %q exists with another chain or first policy", w.ID)
+		}
+		return true, nil
+	}
+	if w.Policy.Version != 1 {
+		return false, api.NewProblem(api.ProblemVersionConflict, "policy.version is %d: expected 1 for a new wallet", w.Policy.Version)
+	}
+	if err := b.policy.CheckWallet(&w.Policy); err != nil {
+		return false, api.NewProblem(api.ProblemInvalidRequest, "policy.%v", err)
+	}
+	return false, nil
+}
+
+// createWallets stores those of wallets that do not exist yet, and starts their key batches. The
+// creation must be b's last event.
+func (l *Ledger) createWallets(b *business, wallets []api.NewWallet) {
+	var batches []*KeyBatch
+	fillingBatches := make(map[api.Chain]*KeyBatch)
+	for i := range wallets {
+		w, key := &wallets[i], walletKey{b.number, wallets[i].ID}
+		if _, exists := l.loadWalletRecord(key); exists {
+			continue
+		}
+		batch := fillingBatches[w.Chain]
+		if batch == nil || len(batch.Wallets) == dkg.MaxKeys {
+			l.lastKeyBatch++
+			batch = &KeyBatch{ID: l.lastKeyBatch, Business: b.id, Chain: w.Chain}
+			batches, fillingBatches[w.Chain] = append(batches, batch), batch
+		}
+		l.saveWalletRecord(key, walletRecord{
+			chainID: w.Chain, key: KeyRef{batch.ID, len(batch.Wallets)},
+			firstPolicyHash: policy.HashWallet(&w.Policy), lastChange: b.eventCount,
+		})
+		l.buffer = policy.AppendWallet(l.buffer[:0], &w.Policy)
+		l.set(l.makeWalletKey(prefixWalletPolicy, key), l.buffer)
+		b.countDependencies(policy.NewWallet(&w.Policy), 1)
+		batch.Wallets = append(batch.Wallets, w.ID)
+	}
+	for _, batch := range batches {
+		// The event chain covers the signed requests that created the business and these wallets.
+		context := append(l.appendShardLabel(nil, "cuvane-key-batch-v1\n"), b.eventHead[:]...)
+		batch.Batch = l.makeDKGBatch(batch, sha256.Sum256(appendUvarints(context, uint64(batch.ID), batch.Epoch)))
+		for operator := range cluster.AllOperators.All() {
+			l.set(l.makeUnconfirmedKey(operator, batch.ID), nil)
+		}
+		l.saveKeyBatch(batch)
+	}
+}
+
+func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
+	// The last wallets are usually the last to be confirmed.
+	for _, created := range slices.Backward(request.Wallets) {
+		if record, _ := l.loadWalletRecord(walletKey{b.number, created.ID}); !record.isReady() {
+			return Outcome{AwaitsKeys: true}
+		}
+	}
+	wallets := make([]api.Wallet, len(request.Wallets))
+	for i := range wallets {
+		// Log time stands still in an idle shard, and the budget must not show an earlier day.
+		if w := l.loadWallet(b, request.Wallets[i].ID); w != nil {
+			wallets[i] = l.describeWallet(w, max(l.head.Time, request.Timestamp-api.MaxClockSkew.Milliseconds()))
+		}
+	}
+	return Outcome{Wallets: wallets}
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+// Event is one item of a business's append-only history. Exactly one of Payment and Change is set.
+// A final payment is stored nowhere else.
+type Event struct {
+	// Time is the log time, which never decreases from one event to the next.
+	Time    int64
+	Payment *PaymentRecord
+	Change  *ChangeRecord
+	links   eventLinks
+}
+
+// eventLinks holds the sequences of earlier events of the same class, or zero. They form linked
+// lists, newest first, which serve the filtered lists without an index.
+type eventLinks struct {
+	// inWallet leads to the wallet's previous final payment, or to its previous change.
+	inWallet uint64
+	// inBusiness leads to the business's previous refused or failed payment, or to its previous change.
+	inBusiness uint64
+	// unsignedInWallet leads to the wallet's previous refused or failed payment.
+	unsignedInWallet uint64
+}
+
+const (
+	eventKindPayment = 1
+	eventKindChange  = 2
+)
+
+func (e *Event) append(data []byte) []byte {
+	data = appendUvarints(append(data, formatVersion),
+		uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.unsignedInWallet)
+	if e.Payment != nil {
+		return e.Payment.append(append(data, eventKindPayment), e.Time)
+	}
+	return e.Change.append(append(data, eventKindChange))
+}
+
+func (e *Event) read(d *wire.Decoder) {
+	d.ReadVersion(formatVersion)
+	e.Time = int64(d.ReadUvarint())
+	e.links = eventLinks{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+	switch d.ReadUint8() {
+	case eventKindPayment:
+		e.Payment = new(PaymentRecord)
+		e.Payment.read(d, e.Time)
+	case eventKindChange:
+		e.Change = new(ChangeRecord)
+		e.Change.read(d)
+	default:
+		d.Fail("unknown event kind")
+	}
+}
+
+// DecodeEvent decodes a stored event, without need for a ledger. The result aliases data.
+func DecodeEvent(data []byte) (*Event, error) {
+	d, event := wire.NewDecoder(data), new(Event)
+	event.read(&d)
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("ledger: decode event: %w", err)
+	}
+	return event, nil
+}
+
+// StartEventChain returns the head of a business's hash chain before its first event.
+func StartEventChain(clusterID cluster.ID, business string) api.Hash {
+	return sha256.Sum256([]byte("cuvane-events-v1\n" + string(clusterID[:]) + business))
+}
+
+// ExtendEventChain returns the head after a stored event: SHA-256 of the previous head and the event.
+func ExtendEventChain(head api.Hash, event []byte) api.Hash {
+	var buffer [512]byte
+	return sha256.Sum256(append(append(buffer[:0], head[:]...), event...))
+}
+
+// appendEvent stores event at the current log time and returns its sequence.
+func (l *Ledger) appendEvent(b *business, event Event) uint64 {
+	event.Time = l.head.Time
+	l.buffer = event.append(l.buffer[:0])
+	b.eventCount++
+	b.eventHead = ExtendEventChain(b.eventHead, l.buffer)
+	l.set(l.makeSerialKey(prefixEvent, b.number, b.eventCount), l.buffer)
+	l.markBusinessDirty(b)
+	l.verdicts = append(append(l.verdicts, verdictEvent), b.eventHead[:]...)
+	if l.err == nil {
+		l.observer.HandleEvent(b.id)
+	}
+	return b.eventCount
+}
+
+// loadEvent returns an event that must exist and its stored size. It returns nil only after an error.
+func (s *store) loadEvent(b *business, sequence uint64) (event *Event, size int) {
+	event = new(Event)
+	read := func(d *wire.Decoder) {
+		size = d.Len()
+		event.read(d)
+	}
+	if !s.decodeRequired(s.makeSerialKey(prefixEvent, b.number, sequence), read) {
+		return nil, 0
+	}
+	return event, size
+}
+
+// loadIndexedPayment returns the final payment that key leads to, or nil.
+func (s *store) loadIndexedPayment(b *business, key indexKey) *PaymentRecord {
+	value, found := s.get(s.copyIndexKey(key))
+	if !found {
+		return nil
+	}
+	d := wire.NewDecoder(value)
+	event, _ := s.loadEvent(b, d.ReadUvarint())
+	if event == nil || event.Payment == nil {
+		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
+		return nil
+	}
+	return event.Payment
+}

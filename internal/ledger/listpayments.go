@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"sort"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// The kinds of cursor in a list of payments.
+const (
+	cursorOpen  = 'o' // a payment ID
+	cursorFinal = 'f' // an event's sequence
+)
+
+// paymentQuery is one page of ListPayments in progress.
+type paymentQuery struct {
+	*Lister
+	business *business
+	wallet   *wallet // nil unless the filter names one
+	filter   api.PaymentFilter
+	limit    int
+	page     api.Page[api.Payment]
+}
+
+// ListPayments lists the open payments that match filter and then the final ones, each newest first.
+// Admins and approvers may call it, and a wallet's agents if filter names their wallet. A payment
+// that becomes final between two pages is never missed, but may appear in both.
+func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int) (api.Page[api.Payment], error) {
+	b, w, err := r.startPage(roleAdmin|roleApprover|roleAgent, filter.Wallet)
+	if err != nil {
+		return api.Page[api.Payment]{}, err
+	}
+	q := paymentQuery{Lister: r, business: b, wallet: w, filter: filter, limit: limit}
+	kind, position, err := parseCursor(cursor, string([]byte{cursorOpen, cursorFinal}))
+	if err != nil || kind == cursorFinal && position > b.eventCount {
+		return q.page, newInvalidCursor(cursor)
+	}
+	if kind != cursorFinal {
+		if !filter.Status.IsFinal() {
+			q.listOpen(position)
+		}
+		position = 0
+	}
+	switch {
+	case q.page.NextCursor != "" || filter.Status != "" && !filter.Status.IsFinal():
+	case w == nil && !q.selectsUnsigned():
+		q.scanFinal(position)
+	case !q.followFinal(position):
+		return api.Page[api.Payment]{}, newInvalidCursor(cursor)
+	}
+	return q.page, r.err
+}
+
+func (q *paymentQuery) selectsUnsigned() bool {
+	return q.filter.Status == api.StatusRefused || q.filter.Status == api.StatusFailed
+}
+
+func (q *paymentQuery) isTooOld(logTime int64) bool {
+	return !q.filter.Since.IsZero() && convertTime(logTime).Before(q.filter.Since)
+}
+
+func (q *paymentQuery) isTooNew(logTime int64) bool {
+	return !q.filter.Until.IsZero() && !convertTime(logTime).Before(q.filter.Until)
+}
+
+func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
+	f := &q.filter
+	if (f.Wallet == "" || f.Wallet == record.Wallet) && (f.Status == "" || f.Status == record.Status) &&
+		(f.Payee == api.Address{} || f.Payee == record.Intent.Payee) && !q.isTooOld(logTime) && !q.isTooNew(logTime) {
+		if payment := q.describePayment(q.business, record); payment != nil {
+			q.page.Items = append(q.page.Items, *payment)
+		}
+	}
+}
+
+// endPageIfFull sets the cursor to the item that the caller is about to examine, if there is no room.
+func (q *paymentQuery) endPageIfFull(kind byte, position uint64) bool {
+	if q.isPageFull(len(q.page.Items), q.limit) {
+		q.page.NextCursor = formatCursor(kind, position)
+	}
+	return q.page.NextCursor != ""
+}
+
+func (q *paymentQuery) listOpen(startID uint64) {
+	if startID == 0 {
+		startID = math.MaxInt64
+	}
+	prefix, start := q.makeBusinessKey(prefixOpenPayment, q.business.number), binary.BigEndian.AppendUint64(nil, startID)
+	q.scan(prefix, start, true, func(key, value []byte) bool {
+		var record openPaymentRecord
+		if q.endPageIfFull(cursorOpen, readSerial(key)) || !q.decodeValue(key, value, record.read) {
+			return false
+		}
+		q.spend(scanCost, len(value)/4)
+		q.addIfMatching(&record.PaymentRecord, record.CreatedAt)
+		return true
+	})
+}
+
+// scanFinal reads the business's events backwards from start, or from the last one before Until.
+func (q *paymentQuery) scanFinal(start uint64) {
+	if start == 0 {
+		start = q.business.eventCount
+		if !q.filter.Until.IsZero() {
+			start = uint64(sort.Search(int(start), func(index int) bool {
+				event, _ := q.loadEvent(q.business, uint64(index+1))
+				return event == nil || q.isTooNew(event.Time)
+			}))
+		}
+	}
+	q.scanEvents(q.business, start, true, func(sequence uint64, event *Event) bool {
+		if q.isTooOld(event.Time) || q.endPageIfFull(cursorFinal, sequence) {
+			return false
+		}
+		if event.Payment != nil && event.Payment.Status.IsFinal() {
+			q.addIfMatching(event.Payment, event.Time)
+		}
+		return true
+	})
+}
+
+// followFinal follows the shortest linked list that holds all matches. It returns false if start
+// is not a member of that list.
+func (q *paymentQuery) followFinal(start uint64) bool {
+	sequence, getNext := q.business.lastUnsigned, func(links eventLinks) uint64 { return links.inBusiness }
+	if q.wallet != nil && q.selectsUnsigned() {
+		sequence, getNext = q.wallet.lastUnsigned, func(links eventLinks) uint64 { return links.unsignedInWallet }
+	} else if q.wallet != nil {
+		sequence, getNext = q.wallet.lastPayment, func(links eventLinks) uint64 { return links.inWallet }
+	}
+	if start != 0 {
+		sequence = start
+	}
+	for sequence != 0 && !q.endPageIfFull(cursorFinal, sequence) {
+		event := q.readEvent(q.business, sequence)
+		if event == nil {
+			break
+		}
+		record := event.Payment
+		if record == nil || !record.Status.IsFinal() || q.wallet != nil && record.Wallet != q.wallet.id {
+			return false
+		}
+		if q.isTooOld(event.Time) {
+			break
+		}
+		q.addIfMatching(record, event.Time)
+		sequence = getNext(event.links)
+	}
+	return true
+}

@@ -1,0 +1,72 @@
+package policy
+
+import (
+	"math"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// Usage is what a wallet and its business have sealed and reserved, without the payment under evaluation.
+type Usage struct {
+	Spending     *Spending
+	Reservations *Reservations
+	// PayeeTotal is zero unless Spending.NeedsPayeeTotal.
+	PayeeTotal api.Amount
+	// BusinessTotal is the amount that the business sealed today plus all its reservations.
+	BusinessTotal api.Amount
+}
+
+// CheckFrozen returns a refusal if the business or the wallet is frozen.
+func CheckFrozen(business *Business, wallet *Wallet) *Refusal {
+	switch {
+	case business.Frozen:
+		return &Refusal{Code: api.ReasonBusinessFrozen}
+	case wallet.Frozen:
+		return &Refusal{Code: api.ReasonWalletFrozen}
+	}
+	return nil
+}
+
+// CheckPayee returns a refusal unless the policies allow payments from address to payee.
+func CheckPayee(business *Business, wallet *Wallet, address, payee api.Address) *Refusal {
+	if payee == address || !wallet.allowsPayee(business, payee) {
+		return &Refusal{Code: api.ReasonPayeeNotAllowed}
+	}
+	return nil
+}
+
+// CheckLimits returns a refusal for the first limit that reserving intent at now would exceed.
+//
+// Every cap counts all open reservations, whenever they were made. A payment may therefore be sealed
+// at any later time, on another day or in another month, without exceeding a cap.
+func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage Usage, now int64) *Refusal {
+	var refusal *Refusal
+	checkCap := func(code api.ReasonCode, limit, sealed, reserved api.Amount) {
+		remaining := limit - min(limit, addSaturating(sealed, reserved))
+		if refusal == nil && intent.Amount > remaining {
+			refusal = &Refusal{Code: code, Limit: uint64(limit), Remaining: uint64(remaining)}
+		}
+	}
+	spending, reserved := usage.Spending, usage.Reservations.Total
+	checkCap(api.ReasonPerPaymentLimitExceeded, wallet.PerPaymentLimit, 0, 0)
+	checkCap(api.ReasonDailyCapExceeded, wallet.DailyCap, spending.GetDayTotal(now), reserved)
+	// Without a cap, the business's total must still fit an Amount.
+	checkCap(api.ReasonBusinessCapExceeded, getOrDefault(business.DailyCap, math.MaxUint64), usage.BusinessTotal, 0)
+	if limit := wallet.PayeeDailyCap; limit != nil {
+		sealed := addSaturating(spending.getPayeeTotal(&intent.Payee, now), usage.PayeeTotal)
+		checkCap(api.ReasonPayeeCapExceeded, *limit, sealed, usage.Reservations.byPayee[fingerprintPayee(&intent.Payee)])
+	}
+	if limit := wallet.MonthlyCap; limit != nil {
+		checkCap(api.ReasonMonthlyCapExceeded, *limit, spending.getMonthTotal(now), reserved)
+	}
+	if limit := wallet.Rolling24HourCap; limit != nil {
+		checkCap(api.ReasonRollingCapExceeded, *limit, api.Amount(spending.amountWindow.sum(now, day)), reserved)
+	}
+	if limit := wallet.PaymentsPerMinute; limit != nil && refusal == nil {
+		// Payments that wait for approvers do not count yet; they are evaluated again before signing.
+		if spending.countWindow.sum(now, minute)+uint64(usage.Reservations.SigningCount) >= uint64(*limit) {
+			return &Refusal{Code: api.ReasonRateLimitExceeded, Limit: uint64(*limit)}
+		}
+	}
+	return refusal
+}
