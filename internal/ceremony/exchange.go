@@ -82,7 +82,7 @@ func (e *exchange) run(ctx context.Context, node *config.Node, manifest *cluster
 }
 
 func (e *exchange) formatAwaited() string {
-	return fmt.Sprint(slices.Collect(e.agreement.listAwaited().All()))
+	return fmt.Sprintf("%d", slices.Collect(e.agreement.listAwaited().All()))
 }
 
 func (e *exchange) handleEvent(event event, peers *transport.Transport) error {

@@ -28,9 +28,9 @@ func generateKeys(tb testing.TB, seed byte) *Keys {
 	return keys
 }
 
-func makeSeeds(operator cluster.Operator) map[cluster.OperatorSet][32]byte {
+func makeSeeds() map[cluster.OperatorSet][32]byte {
 	seeds := make(map[cluster.OperatorSet][32]byte)
-	for _, holders := range ListSeedHolders(operator) {
+	for _, holders := range ListSeedHolders(2) {
 		seeds[holders] = [32]byte{byte(holders)}
 	}
 	return seeds
@@ -75,13 +75,13 @@ func TestLifecycle(t *testing.T) {
 		checkError(t, Update(path, passphrase, generateKeys(t, 2)), "holds other keys")
 		checkContent(t, path, passphrase, keys)
 
-		keys.ClusterID, keys.PendingSeeds = cluster.ID{1}, makeSeeds(2)
+		keys.ClusterID, keys.PendingSeeds = cluster.ID{1}, makeSeeds()
 		for range 2 {
 			if err := Update(path, passphrase, keys); err != nil {
 				t.Fatal(err)
 			}
 			checkContent(t, path, passphrase, keys)
-			keys.Seeds, keys.PendingSeeds = makeSeeds(2), nil
+			keys.Seeds, keys.PendingSeeds = makeSeeds(), nil
 		}
 		checkError(t, Update(path, passphrase, generateKeys(t, 1)), "already holds the seeds")
 		checkContent(t, path, passphrase, keys)
@@ -91,7 +91,7 @@ func TestLifecycle(t *testing.T) {
 func TestUpdateFollowsSymbolicLink(t *testing.T) {
 	keys := generateKeys(t, 1)
 	path, link := createFile(t, "", keys), filepath.Join(t.TempDir(), "link")
-	keys.ClusterID, keys.Seeds = cluster.ID{1}, makeSeeds(2)
+	keys.ClusterID, keys.Seeds = cluster.ID{1}, makeSeeds()
 	if err := errors.Join(os.Symlink(path, link), Update(link, "", keys)); err != nil {
 		t.Fatal(err)
 	}
@@ -117,7 +117,7 @@ func TestLoadErrors(t *testing.T) {
 
 func TestDamagedFileIsRejectedWithoutQuotingIt(t *testing.T) {
 	keys := generateKeys(t, 1)
-	keys.ClusterID, keys.Seeds = cluster.ID{1}, makeSeeds(2)
+	keys.ClusterID, keys.Seeds = cluster.ID{1}, makeSeeds()
 	data, err := encodeKeys(keys)
 	if err != nil {
 		t.Fatal(err)
