@@ -3,6 +3,7 @@
 package curve
 
 import (
+	"math/bits"
 	"sync"
 
 	"filippo.io/edwards25519/field"
@@ -54,26 +55,48 @@ func setBaseEntry(window *baseWindow, index int, point *Point) {
 	}
 }
 
-// addBaseMultiples adds scalars[i]·B to lane i of the sum, in constant time.
-func (a *wideAccumulator) addBaseMultiples(scalars []Scalar) {
-	table := getBaseTable()
-	var digits [baseWindowCount]digitVector
-	for lane := range scalars {
-		shifted := new(Scalar).Add(&scalars[lane], &table.offset)
-		setDigits(digits[:], lane, baseWindowBits, loadWords((*[32]byte)(shifted.Bytes())))
+func (vectorBackend) multiplyBase(products []Point, scalars []Scalar) {
+	w := acquireWorkspace()
+	defer w.release()
+	for start := 0; start < len(products); start += laneCount {
+		copy(products[start:], w.multiplyBaseLanes(getChunk(scalars, start, laneCount)))
 	}
-	for i := range digits {
-		lookUpBase(&a.addend, &table.windows[i], &digits[i])
-		addWideAffine(&a.sum, &a.addend)
-	}
-	clear(digits[:])
+	// A partial sum of a few windows would reveal their digits.
+	w.wide.sum, w.wide.addend = pointVector{}, pointVector{}
+	clear(w.partialSums[:])
 }
 
-// setDigits sets one lane of digits to the windows of value, each minus half its range.
-func setDigits(digits []digitVector, lane int, width uint, value [4]uint64) {
-	w0, w1, w2, w3 := value[0], value[1], value[2], value[3]
-	for i := range digits {
-		digits[i][lane] = int8(w0&(1<<width-1)) - 1<<(width-1)
-		w0, w1, w2, w3 = w0>>width|w1<<(64-width), w1>>width|w2<<(64-width), w2>>width|w3<<(64-width), w3>>width
+// multiplyBaseLanes returns the products of up to eight scalars, in partialSums. If the scalars
+// fill at most half of the lanes, they are repeated in groups of lanes that share out the windows.
+func (w *workspace) multiplyBaseLanes(scalars []Scalar) []Point {
+	table, groupSize := getBaseTable(), 1<<bits.Len(uint(len(scalars)-1))
+	var integers integerVector
+	for index := range scalars {
+		shifted := new(Scalar).Add(&scalars[index], &table.offset)
+		for i, word := range loadWords((*[32]byte)(shifted.Bytes())) {
+			for lane := index; lane < laneCount; lane += groupSize {
+				integers[i][lane] = word
+			}
+		}
 	}
+	digits := w.digits[0][:baseWindowCount]
+	extractDigits(&digits[0], &integers, baseWindowBits, baseWindowCount)
+
+	w.wide.reset()
+	for window := 0; window < baseWindowCount; {
+		if (baseWindowCount-window)*groupSize < laneCount {
+			w.wide.addend = identityAddendVector // for the groups that have no window left
+		}
+		for lane := 0; lane < laneCount && window < baseWindowCount; lane, window = lane+groupSize, window+1 {
+			lookUpBase(&w.wide.addend, &table.windows[window], &digits[window], (1<<groupSize-1)<<lane)
+		}
+		addWideAffine(&w.wide.sum, &w.wide.addend)
+	}
+	clear(digits)
+
+	w.wide.store(w.partialSums[:])
+	for half := laneCount / 2; half >= groupSize; half /= 2 {
+		w.wide.addPoints(w.partialSums[:half], w.partialSums[half:2*half])
+	}
+	return w.partialSums[:len(scalars)]
 }

@@ -2,7 +2,11 @@
 
 package curve
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"filippo.io/edwards25519"
+)
 
 // Linear combinations use Straus's method with signed digits from −16 to 15. Every lane adds in
 // every window, because a sparse form such as NAF would put the lanes' additions at different bits.
@@ -13,6 +17,8 @@ const (
 	// maxTermCount is the number of terms that share doublings. Their tables fill the L1 cache.
 	maxTermCount = 2
 )
+
+var basePoint = *edwards25519.NewGeneratorPoint()
 
 // digitOffset has maxDigit in every window. A scalar plus digitOffset is below 2^255.
 var digitOffset = func() (words [4]uint64) {
@@ -36,6 +42,10 @@ type accumulator interface {
 func (vectorBackend) varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point) {
 	w := acquireWorkspace()
 	defer w.release()
+	if len(results) == 1 && len(baseScalars)+len(points) == 2 {
+		w.combinePair(&results[0], baseScalars, scalars, points)
+		return
+	}
 	termCount := len(points) / len(results)
 	for start := 0; start < len(results); start += laneCount {
 		chunk := getChunk(results, start, laneCount)
@@ -48,11 +58,20 @@ func (vectorBackend) varTimeCombine(results []Point, baseScalars, scalars []Scal
 			w.wide.addPoints(chunk, partialSums)
 		}
 		if baseScalars != nil {
-			loadPoints(&w.wide.sum, chunk)
-			w.wide.addBaseMultiples(getChunk(baseScalars, start, laneCount))
-			storePoints(chunk, &w.wide.sum)
+			w.wide.addPoints(chunk, w.multiplyBaseLanes(getChunk(baseScalars, start, laneCount)))
 		}
 	}
+}
+
+// combinePair computes one result of two terms. The narrow layout computes two points in the time
+// of one, so it multiplies each term separately, B included.
+func (w *workspace) combinePair(result *Point, baseScalars, scalars []Scalar, points []Point) {
+	copy(w.pairScalars[:], baseScalars)
+	copy(w.pairScalars[len(baseScalars):], scalars)
+	w.pairPoints[0] = basePoint
+	copy(w.pairPoints[len(baseScalars):], points)
+	w.combineTerms(w.partialSums[:2], w.pairScalars[:], w.pairPoints[:], 1, 1)
+	result.Add(&w.partialSums[0], &w.partialSums[1])
 }
 
 // combineTerms sets results[i] to the sum of termCount terms, starting at index i·stride.
@@ -63,13 +82,14 @@ func (w *workspace) combineTerms(results []Point, scalars []Scalar, points []Poi
 		sums = &w.narrow
 	}
 	for term := range termCount {
+		var integers integerVector
 		for lane := range results {
-			value, carry := loadWords((*[32]byte)(scalars[lane*stride+term].Bytes())), uint64(0)
-			for i := range value {
-				value[i], carry = bits.Add64(value[i], digitOffset[i], carry)
+			var carry uint64
+			for i, word := range loadWords((*[32]byte)(scalars[lane*stride+term].Bytes())) {
+				integers[i][lane], carry = bits.Add64(word, digitOffset[i], carry)
 			}
-			setDigits(w.digits[term][:], lane, windowBits, value)
 		}
+		extractDigits(&w.digits[term][0], &integers, windowBits, windowCount)
 		sums.buildTable(term, points[term:], stride)
 	}
 	sums.reset()

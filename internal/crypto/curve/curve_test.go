@@ -80,6 +80,12 @@ func checkDecoding(t *testing.T, encodings [][32]byte) {
 			t.Fatalf("encoding %x is valid: %t, but the library returns error %v", encoding, valid[i], err)
 		}
 		checkPoint(t, points, i, expected)
+		if isCanonical := VarTimeIsCanonicalEncoding(&encoding); valid[i] && isCanonical != ([32]byte(expected.Bytes()) == encoding) {
+			t.Fatalf("encoding %x is canonical: %t, but it encodes again as %x", encoding, isCanonical, expected.Bytes())
+		}
+		if isIdentity := VarTimeIsIdentity(&points[i]); isIdentity != (expected.Equal(&identity) == 1) {
+			t.Fatalf("point %x is the identity: %t, expected %t", encoding, isIdentity, !isIdentity)
+		}
 		if isStrict := valid[i] && VarTimeIsStrictEncoding(&encoding); isStrict != curvetest.IsStrict(encoding) {
 			t.Fatalf("encoding %x is strict: %t, expected %t", encoding, isStrict, !isStrict)
 		}

@@ -19,6 +19,8 @@ type (
 	fieldVector = [limbCount][laneCount]uint64
 	// pointVector is eight points (X, Y, Z, T), or eight addends (Y − X, Y + X, 2Z, 2d·T).
 	pointVector = [4]fieldVector
+	// integerVector is eight 256-bit integers, indexed by word, least significant first, and lane.
+	integerVector = [4][laneCount]uint64
 	// digitVector is one signed scalar digit for each lane.
 	digitVector = [laneCount]int8
 	// baseWindow is 32 affine addends (y − x, y + x, 2d·xy), indexed by coordinate, limb and entry.
@@ -68,11 +70,11 @@ func addWideAffine(point, addend *pointVector)
 //go:noescape
 func varTimeLookUpWide(addend, table *pointVector, digits *digitVector)
 
-// lookUpBase sets each lane of addend to entry digit, or for a negative digit to the negation of
-// entry −digit − 1. The entries must be canonical.
+// lookUpBase sets the given lanes of addend to entry digit, or for a negative digit to the negation
+// of entry −digit − 1. The entries must be canonical.
 //
 //go:noescape
-func lookUpBase(addend *pointVector, table *baseWindow, digits *digitVector)
+func lookUpBase(addend *pointVector, table *baseWindow, digits *digitVector, lanes uint8)
 
 // doubleNarrow1 doubles two points in the narrow layout count times.
 //
@@ -98,6 +100,12 @@ func addNarrow2(points *fieldVector, addends *[4]*fieldVector)
 //
 //go:noescape
 func convertNarrow(addend, negatedAddend, points, factors *fieldVector)
+
+// extractDigits writes count consecutive digit vectors: the windows of width bits of each lane's
+// integer, least significant first, each minus 2^(width − 1).
+//
+//go:noescape
+func extractDigits(digits *digitVector, words *integerVector, width, count int)
 
 // compressSHA512 updates the active lanes of state with one block each. It reads all eight blocks.
 //

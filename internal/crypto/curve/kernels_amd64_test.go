@@ -210,7 +210,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"addWide", func() { addWide(point, addend) }},
 		{"addWideAffine", func() { addWideAffine(point, addend) }},
 		{"varTimeLookUpWide", func() { varTimeLookUpWide(addend, &w.wide.tables[0][0], digits) }},
-		{"lookUpBase", func() { lookUpBase(addend, &getBaseTable().windows[0], digits) }},
+		{"lookUpBase", func() { lookUpBase(addend, &getBaseTable().windows[0], digits, 0xff) }},
 		{"doubleNarrow1x5", func() { doubleNarrow1(&point[0], 5) }},
 		{"doubleNarrow2x5", func() { doubleNarrow2(&point[0], 5) }},
 		{"addNarrow1", func() { addNarrow1(&point[0], addends) }},

@@ -32,6 +32,8 @@ type workspace struct {
 
 	digits      [maxTermCount][windowCount]digitVector
 	partialSums [laneCount]Point
+	pairScalars [2]Scalar
+	pairPoints  [2]Point
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -61,15 +63,5 @@ func (vectorBackend) multiplyByCofactor(points []Point) {
 		loadPoints(&w.wide.sum, chunk)
 		doubleWide(&w.wide.sum, 3)
 		storePoints(chunk, &w.wide.sum)
-	}
-}
-
-func (vectorBackend) multiplyBase(products []Point, scalars []Scalar) {
-	w := acquireWorkspace()
-	defer w.release()
-	for start := 0; start < len(products); start += laneCount {
-		w.wide.reset()
-		w.wide.addBaseMultiples(getChunk(scalars, start, laneCount))
-		storePoints(getChunk(products, start, laneCount), &w.wide.sum)
 	}
 }

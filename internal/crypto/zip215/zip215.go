@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"sync"
 
-	"filippo.io/edwards25519"
-
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 )
 
@@ -60,11 +58,7 @@ func verifyChunks(items []Item, valid []bool, cofactored bool) {
 	defer workspaces.Put(w)
 	for start := 0; start < len(items); start += maxChunkSize {
 		end := min(start+maxChunkSize, len(items))
-		if cofactored {
-			w.verifyCofactored(items[start:end], valid[start:end])
-		} else {
-			w.verifyCofactorless(items[start:end], valid[start:end])
-		}
+		w.verify(items[start:end], valid[start:end], cofactored)
 	}
 }
 
@@ -80,59 +74,38 @@ type workspace struct {
 	results    [maxChunkSize]curve.Point
 }
 
-var (
-	workspaces = sync.Pool{New: func() any { return new(workspace) }}
-	identity   = edwards25519.NewIdentityPoint()
-)
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// verifyCofactored checks 8·(s·B − k·A − R) = 0.
-func (w *workspace) verifyCofactored(items []Item, valid []bool) {
-	n := len(items)
-	for i := range items {
-		w.encodings[i], w.encodings[n+i] = items[i].PublicKey, [32]byte(items[i].Signature[:32])
-	}
-	w.decodeNegated(2 * n)
-	w.computeExpectedR(items, valid)
-	curve.Add(w.results[:n], w.points[n:2*n])
-	curve.MultiplyByCofactor(w.results[:n])
-	for i := range items {
-		valid[i] = valid[i] && w.isOnCurve[n+i] && curve.VarTimeIsStrictEncoding(&items[i].PublicKey) &&
-			w.results[i].Equal(identity) == 1
-	}
-}
-
-// verifyCofactorless checks that s·B − k·A encodes to R.
-func (w *workspace) verifyCofactorless(items []Item, valid []bool) {
-	n := len(items)
-	for i := range items {
-		w.encodings[i] = items[i].PublicKey
-	}
-	w.decodeNegated(n)
-	w.computeExpectedR(items, valid)
-	curve.Encode(w.encodings[:n], w.results[:n])
-	for i := range items {
-		valid[i] = valid[i] && w.encodings[i] == [32]byte(items[i].Signature[:32])
-	}
-}
-
-// decodeNegated sets the first count points to the negations of the points in encodings. Negating
-// A in place of k keeps the equation exact for keys with a torsion component.
-func (w *workspace) decodeNegated(count int) {
-	for i := range count {
-		w.encodings[i][31] ^= 0x80
-	}
-	curve.VarTimeDecode(w.points[:count], w.isOnCurve[:count], w.encodings[:count])
-}
-
-// computeExpectedR sets results[i] to s·B − k·A, and valid[i] to whether s and A are well-formed.
-func (w *workspace) computeExpectedR(items []Item, valid []bool) {
+// verify checks that s·B − k·A − R, multiplied by 8 if cofactored, is the identity. Without the
+// cofactor and for a canonical R, that is equivalent to comparing the encodings of s·B − k·A and
+// R, but needs no inversion after the multiplication.
+func (w *workspace) verify(items []Item, valid []bool, cofactored bool) {
 	n := len(items)
 	for i := range items {
 		item := &items[i]
-		_, err := w.responses[i].SetCanonicalBytes(item.Signature[32:])
-		valid[i] = err == nil && w.isOnCurve[i]
 		w.hasher.Append(item.Signature[:32], item.PublicKey[:], item.Message)
+		key, r := &w.encodings[i], &w.encodings[n+i]
+		*key, *r = item.PublicKey, [32]byte(item.Signature[:32])
+		if cofactored {
+			valid[i] = curve.VarTimeIsStrictEncoding(key)
+		} else {
+			valid[i] = curve.VarTimeIsCanonicalEncoding(r)
+		}
+		if _, err := w.responses[i].SetCanonicalBytes(item.Signature[32:]); err != nil {
+			valid[i] = false
+		}
+		// Decode −A and −R. Negating k would give a different result if A has a torsion component.
+		key[31] ^= 0x80
+		r[31] ^= 0x80
 	}
 	w.hasher.SumScalars(w.challenges[:n])
+	curve.VarTimeDecode(w.points[:2*n], w.isOnCurve[:2*n], w.encodings[:2*n])
 	curve.VarTimeCombine(w.results[:n], w.responses[:n], w.challenges[:n], w.points[:n])
+	curve.Add(w.results[:n], w.points[n:2*n])
+	if cofactored {
+		curve.MultiplyByCofactor(w.results[:n])
+	}
+	for i := range items {
+		valid[i] = valid[i] && w.isOnCurve[i] && w.isOnCurve[n+i] && curve.VarTimeIsIdentity(&w.results[i])
+	}
 }

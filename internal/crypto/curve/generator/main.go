@@ -28,6 +28,7 @@ func main() {
 	generateFieldKernels()
 	generateWideKernels()
 	generateNarrowKernels()
+	generateDigitKernel()
 	generateSHA512Kernel()
 	build.Generate()
 }
@@ -44,6 +45,19 @@ func endFunction() {
 
 func loadPointer(parameter string) operand.Mem {
 	return operand.Mem{Base: build.Load(build.Param(parameter), build.GP64())}
+}
+
+func loadMask(parameter string) operand.Op {
+	mask := build.K()
+	build.KMOVB(build.Load(build.Param(parameter), build.GP32()), mask)
+	return mask
+}
+
+func newMask(lanes uint8) operand.Op {
+	value, mask := build.GP32(), build.K()
+	build.MOVL(operand.U32(lanes), value)
+	build.KMOVB(value, mask)
+	return mask
 }
 
 // repeat emits a loop that runs body as often as the parameter count says, which is at least once.

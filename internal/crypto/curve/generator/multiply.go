@@ -73,10 +73,14 @@ func (p *product) emitFolded(s schedule) element {
 	for i := range limbCount {
 		bound = max(bound, addBounds(p[i].bound, multiplyBounds(19, p[i+limbCount].bound)))
 	}
-	return newElement(bound, func(i int) operand.Op {
-		upper := emitBinary(build.VPMULLQ, defineVector(19), p[i+limbCount].emitSum(s))
-		return sumVectors(upper, p[i].emitSum(s))
+	// The upper columns go first, because their dependency chains are longer by the multiplication.
+	result := newElement(bound, func(i int) operand.Op {
+		return emitBinary(build.VPMULLQ, defineVector(19), p[i+limbCount].emitSum(s))
 	})
+	for i := limbCount - 1; i >= 0; i-- {
+		result.limbs[i] = sumVectors(result.limbs[i], p[i].emitSum(s))
+	}
+	return result
 }
 
 // multiply returns a·b without carrying, so that sums of products need only one carry.

@@ -104,8 +104,7 @@ func generateSHA512Kernel() {
 		t2 := sumVectors(emitSigma(a, 28, 34, build.VPRORQ, 39), emitTernary(ternaryMajority, copyVector(a), b, c))
 		v = [8]operand.Op{sumVectors(t1, t2), a, b, c, sumVectors(d, t1), e, f, g}
 	}
-	activeLanes := build.K()
-	build.KMOVB(build.Load(build.Param("activeLanes"), build.GP32()), activeLanes)
+	activeLanes := loadMask("activeLanes")
 	for i := range v {
 		word := state.Offset(i * vectorSize)
 		build.VMOVDQU64(sumVectors(v[i], word), activeLanes, word)

@@ -31,7 +31,7 @@ func addressWideAddend(base operand.Mem) wideAddend {
 }
 
 func assignProduct(destination, a, b element) {
-	destination.assign(carry(forThroughput.multiply(a, b)))
+	destination.assign(carry(forLatency.multiply(a, b)))
 }
 
 // generateWideDouble negates all of E, F, G and H, which leaves their products unchanged. Doubling
@@ -60,15 +60,15 @@ func generateWideDouble() {
 func generateWideAdd(name string, isAffine bool) {
 	beginFunction(name, "point, addend "+pointType)
 	p, q, stack := addressWidePoint(loadPointer("point")), addressWideAddend(loadPointer("addend")), newSpillArea(4)
-	a := forThroughput.multiply(carry(subtract(p.y, p.x)), q.yMinusX)
-	b := forThroughput.multiply(carry(add(p.y, p.x)), q.yPlusX)
-	c := forThroughput.multiply(p.t, q.t2d)
+	a := forLatency.multiply(carry(subtract(p.y, p.x)), q.yMinusX)
+	b := forLatency.multiply(carry(add(p.y, p.x)), q.yPlusX)
+	c := forLatency.multiply(p.t, q.t2d)
 	e, h := stack.spill(carry(subtract(b, a))), stack.spill(carry(add(b, a)))
 	var d element
 	if isAffine {
 		d = add(p.z, p.z)
 	} else {
-		d = forThroughput.multiply(p.z, q.z2)
+		d = forLatency.multiply(p.z, q.z2)
 	}
 	f, g := stack.spill(carry(subtract(d, c))), stack.spill(carry(add(d, c)))
 	assignProduct(p.t, e, h)
@@ -78,12 +78,12 @@ func generateWideAdd(name string, isAffine bool) {
 	endFunction()
 }
 
-// assignSigned sets q to the given table entry, negated in the lanes of isNegative. Table entries
-// are results of carry or canonical, so the negation of t2d needs no carry.
-func (q wideAddend) assignSigned(isNegative operand.Op, yMinusX, yPlusX, t2d element) {
-	q.yMinusX.assign(blend(isNegative, yPlusX, yMinusX))
-	q.yPlusX.assign(blend(isNegative, yMinusX, yPlusX))
-	q.t2d.assign(blend(isNegative, negate(t2d), t2d))
+// applySigns negates a table entry in the lanes of isNegative. Table entries are results of carry
+// or canonical, so the negation of t2d needs no carry.
+func (q wideAddend) applySigns(isNegative operand.Op) wideAddend {
+	q.yMinusX, q.yPlusX = blend(isNegative, q.yPlusX, q.yMinusX), blend(isNegative, q.yMinusX, q.yPlusX)
+	q.t2d = blend(isNegative, negate(q.t2d), q.t2d)
+	return q
 }
 
 // generateWideLookup merges one masked load for each lane, in place of a gather instruction.
@@ -115,28 +115,24 @@ func generateWideLookup() {
 			return limb
 		})
 	}
-	yMinusX, yPlusX, z2, t2d := selectElement(0), selectElement(1), selectElement(2), selectElement(3)
+	entry := wideAddend{selectElement(0), selectElement(1), selectElement(2), selectElement(3)}
 	signs, isNegative := build.ZMM(), build.K()
 	build.VPMOVSXBQ(digits, signs)
 	build.VPMOVQ2M(signs, isNegative)
 	q := addressWideAddend(loadPointer("addend"))
-	q.z2.assign(z2)
-	q.assignSigned(isNegative, yMinusX, yPlusX, t2d)
+	q.z2.assign(entry.z2)
+	entry = entry.applySigns(isNegative)
+	q.yMinusX.assign(entry.yMinusX)
+	q.yPlusX.assign(entry.yPlusX)
+	q.t2d.assign(entry.t2d)
 	endFunction()
-}
-
-func newMask(lanes uint8) operand.Op {
-	value, mask := build.GP32(), build.K()
-	build.MOVL(operand.U32(lanes), value)
-	build.KMOVB(value, mask)
-	return mask
 }
 
 // generateBaseLookup reads all 32 entries of every limb and selects by permutation, so neither
 // addresses nor timing depend on the digits.
 func generateBaseLookup() {
 	const entryCount = 32
-	beginFunction("lookUpBase", "addend "+pointType+", table *[3][5][32]uint64, digits *[8]int8")
+	beginFunction("lookUpBase", "addend "+pointType+", table *[3][5][32]uint64, digits *[8]int8, lanes uint8")
 	table := loadPointer("table")
 	digits, isNegative, isUpperHalf := build.ZMM(), build.K(), build.K()
 	build.VPMOVSXBQ(loadPointer("digits"), digits)
@@ -152,6 +148,10 @@ func generateBaseLookup() {
 		})
 	}
 	selectElement := func(index int) element { return blend(isUpperHalf, selectHalf(index, 2), selectHalf(index, 0)) }
-	addressWideAddend(loadPointer("addend")).assignSigned(isNegative, selectElement(0), selectElement(1), selectElement(2))
+	entry := wideAddend{yMinusX: selectElement(0), yPlusX: selectElement(1), t2d: selectElement(2)}.applySigns(isNegative)
+	q, lanes := addressWideAddend(loadPointer("addend")), loadMask("lanes")
+	q.yMinusX.assign(blend(lanes, entry.yMinusX, q.yMinusX))
+	q.yPlusX.assign(blend(lanes, entry.yPlusX, q.yPlusX))
+	q.t2d.assign(blend(lanes, entry.t2d, q.t2d))
 	endFunction()
 }
