@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// reencoder encodes each command that it receives.
+type reencoder struct{ commands []byte }
+
+func (r *reencoder) HandleSeal(c Seal)             { r.commands = AppendSeal(r.commands, c) }
+func (r *reencoder) HandleAbort(c Abort)           { r.commands = AppendAbort(r.commands, c) }
+func (r *reencoder) HandleRecord(c Record)         { r.commands = AppendRecord(r.commands, c) }
+func (r *reencoder) HandleKeyMessage(c KeyMessage) { r.commands = AppendKeyMessage(r.commands, c) }
+func (r *reencoder) HandleFreezeAll(c FreezeAll)   { r.commands = AppendFreezeAll(r.commands, c) }
+func (r *reencoder) HandleCheckpoint(Checkpoint)   { r.commands = AppendCheckpoint(r.commands) }
+
+func (r *reencoder) HandleRequest(c SignedCall) {
+	r.commands = AppendSignedCall(append(r.commands, tagRequest), &c)
+}
+
+func (r *reencoder) HandleCompactPayment(c CompactPayment) {
+	r.commands = AppendCompactPayment(r.commands, c)
+}
+
+func newTestPayment(t testing.TB) *Request {
+	request, err := parseTestRequest("PUT", paymentTarget, formatPaymentBody(solanaPayee, "1.5", ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return request
+}
+
+// FuzzDecodeCommands checks that whatever is accepted encodes to the same bytes again.
+func FuzzDecodeCommands(f *testing.F) {
+	seal := Seal{Payment: 300, Digest: [32]byte{1}, Signers: 7, R: []byte("R"), Masked: [32]byte{2}}
+	for _, commands := range [][]byte{
+		AppendRequest(nil, newTestPayment(f)),
+		AppendCompactPayment(nil, CompactPayment{newTestPayment(f), []byte{1}}),
+		AppendRecord(AppendSeal(nil, seal), NewRecord(&seal, []byte("RS"))),
+		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no"}),
+		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),
+		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40})),
+	} {
+		if err := DecodeCommands(EncodeEntry(0, commands), new(reencoder)); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(commands, int64(1_800_000_000_000))
+		f.Add(commands[:len(commands)-2], int64(1))
+	}
+	f.Fuzz(func(t *testing.T, commands []byte, stamp int64) {
+		stamp &= 1<<48 - 1
+		entry := EncodeEntry(stamp, commands)
+		if actual, ok := ReadStamp(entry); !ok || actual != stamp {
+			t.Fatalf("ReadStamp returned %d, %t: expected %d", actual, ok, stamp)
+		}
+		var r reencoder
+		err := DecodeCommands(entry, &r)
+		if !bytes.HasPrefix(commands, r.commands) || (err == nil) != (len(r.commands) == len(commands)) {
+			t.Fatalf("%x encodes again to %x, with error %v", commands, r.commands, err)
+		}
+	})
+}
+
+func TestCompactPaymentCannotReinterpretASignedBody(t *testing.T) {
+	for name, edit := range map[string]func(*Request){
+		"digits beyond the signed decimals": func(r *Request) { r.Intent.Amount += 99_999 },
+		"too many decimals":                 func(r *Request) { r.amountDecimals = 7 },
+		"JSON in the description":           func(r *Request) { r.Intent.Description = `a","amount":"9` },
+		"escape in the description":         func(r *Request) { r.Intent.Description = `\u0041` },
+		"path in an ID":                     func(r *Request) { r.Wallet = "w/payments/x" },
+		"no payee":                          func(r *Request) { r.Intent.Payee = api.Address{} },
+	} {
+		request := newTestPayment(t)
+		edit(request)
+		entry := EncodeEntry(0, AppendCompactPayment(nil, CompactPayment{request, []byte{1}}))
+		if err := DecodeCommands(entry, new(reencoder)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
+		}
+	}
+}
+
+func TestDigestCoversEveryField(t *testing.T) {
+	digests := make(map[[32]byte]int)
+	for i, edit := range []func(*Approval){
+		func(*Approval) {},
+		func(a *Approval) { a.ClusterID[0] = 1 },
+		func(a *Approval) { a.Shard = 1 },
+		func(a *Approval) { a.Business = "x" },
+		func(a *Approval) { a.Wallet = "x" },
+		func(a *Approval) { a.RequestID = "x" },
+		func(a *Approval) { a.Intent.Asset = "x" },
+		func(a *Approval) { a.Intent.Payee.Chain = api.ChainBase },
+		func(a *Approval) { a.Intent.Payee.Bytes[31] = 1 },
+		func(a *Approval) { a.Intent.Amount = 1 },
+		func(a *Approval) { a.Intent.Description = "x" },
+		func(a *Approval) { a.Transaction = []byte("x") },
+		func(a *Approval) { a.PolicyVersion.Business = 1 },
+		func(a *Approval) { a.PolicyVersion.Wallet = 1 },
+		func(a *Approval) { a.Index = 1 },
+		func(a *Approval) { a.Time = 1 },
+	} {
+		approval := Approval{Intent: api.Intent{Payee: api.Address{Chain: api.ChainSolana}}}
+		edit(&approval)
+		if other, found := digests[approval.ComputeDigest()]; found {
+			t.Errorf("edits %d and %d give the same digest", other, i)
+		}
+		digests[approval.ComputeDigest()] = i
+	}
+}
