@@ -46,6 +46,11 @@ func (g ID) DecodeScalar(encoding Scalar) (x FieldElement, err error) {
 // MapToScalar maps 32 uniform bytes to a scalar. The group orders are within a factor of
 // 1 ± 2^-127 of 2^252 and 2^256, so the statistical distance from uniform is below 2^-127.
 func (g ID) MapToScalar(uniform [32]byte) (x FieldElement) {
+	x.setUniform(g, uniform)
+	return x
+}
+
+func (x *FieldElement) setUniform(g ID, uniform [32]byte) {
 	x.group = g
 	if g == Ed25519 {
 		uniform[31] &= 0x0f
@@ -53,7 +58,20 @@ func (g ID) MapToScalar(uniform [32]byte) (x FieldElement) {
 	} else {
 		x.koblitz.SetBytes(&uniform)
 	}
-	return x
+}
+
+// CombineUniform returns Σ weights[i]·MapToScalar(uniform[i]) without copying intermediate values.
+func (g ID) CombineUniform(weights []FieldElement, uniform [][32]byte) FieldElement {
+	sum, term := g.Zero(), g.Zero()
+	for i := range weights {
+		term.setUniform(g, uniform[i])
+		if g == Ed25519 {
+			sum.edwards.MultiplyAdd(&term.edwards, &weights[i].edwards, &sum.edwards)
+		} else {
+			sum.koblitz.Add(&sum.koblitz, term.koblitz.Multiply(&term.koblitz, &weights[i].koblitz))
+		}
+	}
+	return sum
 }
 
 // MapToShortScalar returns the scalar below 2^128 with the given 16 bytes. A variable-time

@@ -13,9 +13,13 @@
 package mask
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
+	"crypto/subtle"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -30,7 +34,7 @@ const domain = "cuvane/mask/v1"
 // Seeds holds one operator's six seeds. It is immutable and safe for concurrent use.
 type Seeds struct {
 	operator cluster.Operator
-	seeds    [seedCount][32]byte
+	seeds    [seedCount]cipher.Block
 	// weights holds (a − i)(b − i) for each seed, indexed by group.
 	weights [group.Secp256k1 + 1][seedCount]group.FieldElement
 }
@@ -50,9 +54,11 @@ func NewSeeds(operator cluster.Operator, seeds map[cluster.OperatorSet][32]byte)
 		if !holders.IsQuorum() || !holders.Contains(operator) {
 			continue
 		}
-		if s.seeds[index] = seeds[holders]; s.seeds[index] == [32]byte{} {
+		seed := seeds[holders]
+		if seed == [32]byte{} {
 			return nil, fmt.Errorf("mask: the seed of operator set %05b is missing or zero", holders)
 		}
+		s.seeds[index], _ = aes.NewCipher(seed[:]) // AES accepts every 32-byte key.
 		weight := 1
 		for excluded := range (cluster.AllOperators &^ holders).All() {
 			weight *= int(excluded) - int(operator)
@@ -94,20 +100,39 @@ func (s *Seeds) Apply(g group.ID, digest [32]byte, r []byte, signers cluster.Ope
 	return share.Add(coefficient.Multiply(s.deriveShare(g, digest, r))).Encode()
 }
 
-// deriveShare uses SHA-256(seed ‖ round hash) as the PRF. Its input has a fixed length, so length
-// extension does not apply.
+// prfBuffers is pooled because arguments of cipher.Block escape to the heap.
+type prfBuffers struct {
+	roundHash [sha256.Size]byte
+	outputs   [seedCount][2 * aes.BlockSize]byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(prfBuffers) }}
+
+// deriveShare uses AES-256 CBC-MAC as the PRF, which is secure because all inputs have two blocks.
+// The two halves of a seed's output are the MACs of the round hash with its last bit 0 and 1.
 func (s *Seeds) deriveShare(g group.ID, digest [32]byte, r []byte) group.FieldElement {
 	round := append(make([]byte, 0, 96), domain...)
 	round = append(round, byte(g))
 	round = append(round, digest[:]...)
-	roundHash := sha256.Sum256(append(round, r...))
+	buffers := bufferPool.Get().(*prfBuffers)
+	defer bufferPool.Put(buffers)
+	buffers.roundHash = sha256.Sum256(append(round, r...))
+	buffers.roundHash[sha256.Size-1] &^= 1
 
-	var input [64]byte
-	copy(input[32:], roundHash[:])
-	sum := g.Zero()
-	for i := range s.seeds {
-		copy(input[:32], s.seeds[i][:])
-		sum = sum.Add(g.MapToScalar(sha256.Sum256(input[:])).Multiply(s.weights[g][i]))
+	// Separate passes let the processor overlap the encryptions of different seeds.
+	for i, seed := range &s.seeds {
+		seed.Encrypt(buffers.outputs[i][:], buffers.roundHash[:])
 	}
-	return sum
+	for i := range buffers.outputs {
+		first, second := buffers.outputs[i][:aes.BlockSize], buffers.outputs[i][aes.BlockSize:]
+		subtle.XORBytes(first, first, buffers.roundHash[aes.BlockSize:])
+		copy(second, first)
+		second[aes.BlockSize-1] ^= 1
+	}
+	for i, seed := range &s.seeds {
+		first, second := buffers.outputs[i][:aes.BlockSize], buffers.outputs[i][aes.BlockSize:]
+		seed.Encrypt(first, first)
+		seed.Encrypt(second, second)
+	}
+	return g.CombineUniform(s.weights[g][:], buffers.outputs[:])
 }

@@ -124,11 +124,11 @@ func TestShareDependsOnDigestAndR(t *testing.T) {
 	}
 }
 
-// Stored seals depend on the derivation. The expected values were computed with Python's hashlib.
+// Stored seals depend on the derivation. The expected values were computed with Python and OpenSSL.
 func TestDerivationIsStable(t *testing.T) {
 	for g, expected := range map[group.ID]string{
-		group.Ed25519:   "8f44cb4ee60c4fa723b28b8f112acc1daa9fbeae2e11ca047dbf446f30c4c707",
-		group.Secp256k1: "7643fdb4a08e3234bb0c3fb48f32253d8817e4c42e7d1de93580a3896c5a4729",
+		group.Ed25519:   "80284863a2804ab1c30737311896fe8100aad350bf27c920235ac92fe1f0ae02",
+		group.Secp256k1: "dd3189328e7e4a089af684b50221760bb692dfaaff1cf568a2284e73b1380b5f",
 	} {
 		share := newTestSeeds(t, 2, 0).DeriveShare(g, testDigest, testR)
 		if actual := hex.EncodeToString(share[:]); actual != expected {
