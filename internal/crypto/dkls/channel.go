@@ -117,7 +117,7 @@ type bobChannel struct {
 // requestBatch starts one batch. The first call starts the base OTs, and batches wait for those.
 func (c *bobChannel) requestBatch() channelOutput {
 	c.requestedCount++
-	if c.requestedCount > 1 {
+	if c.offer != nil || c.receiver != nil {
 		return channelOutput{packets: c.extendRequestedBatches()}
 	}
 	var offer []byte

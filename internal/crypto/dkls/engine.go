@@ -146,7 +146,8 @@ func (e *Engine) Tick() {
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
 		maps.DeleteFunc(p.earlyCommits, func(_ SessionID, early earlyCommit) bool { return e.hasExpired(early.arrivalTick) })
-		if p.pool.outstandingCount > 0 && e.hasExpired(p.pool.progressTick) {
+		// While steps are queued, the delay is local and a restart would only add work.
+		if p.pool.outstandingCount > 0 && len(p.bobSteps) == 0 && e.hasExpired(p.pool.progressTick) {
 			e.restartPool(p)
 		}
 	}

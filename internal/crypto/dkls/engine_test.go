@@ -17,7 +17,7 @@ const firstThree cluster.OperatorSet = 0b00111
 
 func newConnectedNetwork(t *testing.T) *network {
 	t.Parallel()
-	n := newNetwork(t, firstThree)
+	n := newNetwork(t, firstThree).skipBaseOTs()
 	n.runUntilIdle()
 	return n
 }
@@ -29,10 +29,9 @@ func (n *network) signOnce(signers cluster.OperatorSet) [65]byte {
 	return n.assertSigned(r)
 }
 
-// The sessions start before the base OTs, so they also wait for empty pools.
 func TestAnySignersSignAndAnyOpenersOpen(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, cluster.AllOperators)
+	n := newNetwork(t, cluster.AllOperators).skipBaseOTs()
 	var rounds []*round
 	for _, signers := range listQuorums() {
 		rounds = append(rounds, n.startRound(signers))
@@ -50,15 +49,20 @@ func TestAnySignersSignAndAnyOpenersOpen(t *testing.T) {
 			t.Errorf("signers %05b: the shares gave a signature without opening", r.signers)
 		}
 	}
+}
 
+func TestSessionWaitsForBaseOTsAndEachChannelHasItsOwnDelta(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, firstThree)
+	n.signOnce(firstThree)
 	deltas := map[block]bool{}
 	for _, engine := range n.engines[1:] {
 		for _, p := range engine.peers {
 			deltas[p.aliceChannel.sender.delta] = true
 		}
 	}
-	if len(deltas) != 20 {
-		t.Errorf("20 channels have %d distinct values of Δ", len(deltas))
+	if len(deltas) != 6 {
+		t.Errorf("6 channels have %d distinct values of Δ", len(deltas))
 	}
 }
 
@@ -100,7 +104,7 @@ func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
 
 func TestJobsRunConcurrentlyWithTheEngine(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, firstThree)
+	n := newNetwork(t, firstThree).skipBaseOTs()
 	kept, canceled := n.startRound(firstThree), n.startRound(firstThree)
 	for isActive := true; isActive; {
 		n.collectOutput()
@@ -129,8 +133,8 @@ func TestJobsRunConcurrentlyWithTheEngine(t *testing.T) {
 
 func TestEqualSeedsGiveEqualSignatures(t *testing.T) {
 	t.Parallel()
-	first, second := newNetwork(t, firstThree).signOnce(firstThree), newNetwork(t, firstThree).signOnce(firstThree)
-	if first != second {
+	signInNewNetwork := func() [65]byte { return newNetwork(t, firstThree).skipBaseOTs().signOnce(firstThree) }
+	if first, second := signInNewNetwork(), signInNewNetwork(); first != second {
 		t.Errorf("got %x and %x", first, second)
 	}
 }
@@ -215,6 +219,9 @@ func TestChannelRecoversFromLostMessage(t *testing.T) {
 		t.Run(fmt.Sprint("kind ", kind), func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, 0b00011)
+			if kind > kindTrees {
+				n.skipBaseOTs()
+			}
 			n.engines[1].peers[getNode(2)].pool.targetSize = 2 * batchSize
 			n.engines[1].refillPool(n.engines[1].peers[getNode(2)])
 			isLost := false
@@ -262,6 +269,25 @@ func TestStartRejectsInvalidRequests(t *testing.T) {
 	}
 	if _, err := NewEngine(getNode(1), nil, bytes.NewReader(make([]byte, 31))); err == nil {
 		t.Error("31 bytes of randomness were accepted")
+	}
+}
+
+func TestHandleMessageRejectsMalformedMessages(t *testing.T) {
+	engine := newNetwork(t, 0b00011).engines[1]
+	valid := newPacket(kindCommit, digest{}, nil)
+	for expected, data := range map[string][]byte{
+		"length is 0":       nil,
+		"version is 2":      slices.Concat([]byte{2}, valid[1:]),
+		"kind 0 is unknown": slices.Concat([]byte{formatVersion, 0}, valid[2:]),
+		"has 127 bytes":     valid[:len(valid)-1],
+		"has 129 bytes":     slices.Concat(valid, []byte{0}),
+	} {
+		if err := engine.HandleMessage(getNode(2), data); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("got %v, expected an error with %q", err, expected)
+		}
+	}
+	if err := engine.HandleMessage(getNode(3), valid); !errors.Is(err, ErrNotConnected) || engine.banned != 0 {
+		t.Errorf("got %v and bans %05b, expected ErrNotConnected and none", err, engine.banned)
 	}
 }
 

@@ -63,6 +63,9 @@ func TestPrecomputationChecksBanThePeer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, 0b00011)
+			if test.kind > kindTrees {
+				n.skipBaseOTs()
+			}
 			n.editMessages(test.kind, func(p packet) { p.getBody()[test.offset] ^= 1 })
 			n.runUntilIdle()
 			n.assertBanned(test.expected)
@@ -102,6 +105,29 @@ func TestSigningChecksBanThePeer(t *testing.T) {
 	}
 }
 
+func TestChannelAnswersNothingAfterFailedCheck(t *testing.T) {
+	random := &generator{}
+	alice, bob := aliceChannel{random: random}, bobChannel{random: random}
+	alice.sender, bob.receiver = newExtensionPair(random)
+	var extensions, replies [4]packet
+	for i := range extensions {
+		extensions[i] = bob.requestBatch().packets[0]
+	}
+	replies[0], replies[1] = alice.handlePacket(extensions[0]).packets[0], alice.handlePacket(extensions[1]).packets[0]
+
+	extensions[2][len(extensions[2])-1] ^= 1
+	replies[0][len(replies[0])-1] ^= 1
+	if !errors.Is(alice.handlePacket(extensions[2]).err, ErrExtensionCheck) || !errors.Is(bob.handlePacket(replies[0]).err, ErrVOLECheck) {
+		t.Fatal("a wrong message was accepted")
+	}
+	if len(bob.handlePacket(replies[1]).bobCorrelations) != 0 {
+		t.Error("Bob accepted a batch after a failed check")
+	}
+	if len(alice.handlePacket(extensions[3]).packets) != 0 {
+		t.Error("Alice answered a batch after a failed check")
+	}
+}
+
 func TestFaultFailsConcurrentSessionWhoseJobHasRun(t *testing.T) {
 	n := newConnectedNetwork(t)
 	rounds := []*round{n.startRound(firstThree), n.startRound(firstThree), n.startRound(firstThree)}
@@ -138,7 +164,7 @@ func TestFaultFailsConcurrentSessionWhoseJobHasRun(t *testing.T) {
 
 func TestBanEndsSessionsAndSparesOtherOperators(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 0b01111)
+	n := newNetwork(t, 0b01111).skipBaseOTs()
 	r := n.startRound(firstThree)
 	n.engines[1].Ban(2)
 	n.signOnce(0b01101)

@@ -77,6 +77,20 @@ func newNetwork(t testing.TB, operators cluster.OperatorSet) *network {
 	return n
 }
 
+// skipBaseOTs gives the channels of a new network the state that follows their setup, which is the
+// slowest part of most tests.
+func (n *network) skipBaseOTs() *network {
+	for _, engine := range n.engines[1:] {
+		for other := range cluster.AllOperators.All() {
+			if p := engine.peers[getNode(other)]; p != nil {
+				bob := n.engines[other].peers[engine.self].pool.channel
+				p.aliceChannel.sender, bob.receiver = newExtensionPair(n.random)
+			}
+		}
+	}
+	return n
+}
+
 func (n *network) replaceEngine(operator cluster.Operator) {
 	seed := n.random.generateBytes()
 	n.engines[operator] = requireValue(NewEngine(getNode(operator), newTestSeeds(operator), bytes.NewReader(seed[:])))

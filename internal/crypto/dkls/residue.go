@@ -52,8 +52,8 @@ func (x residue) multiplyByBit(bit uint64) residue {
 	return residue{x.l0 & -bit, x.l1 & -bit, x.l2 & -bit, x.l3 & -bit}
 }
 
-func addIntegers(x, y residue, carryIn uint64) (sum residue, carry uint64) {
-	sum.l0, carry = bits.Add64(x.l0, y.l0, carryIn)
+func addIntegers(x, y residue) (sum residue, carry uint64) {
+	sum.l0, carry = bits.Add64(x.l0, y.l0, 0)
 	sum.l1, carry = bits.Add64(x.l1, y.l1, carry)
 	sum.l2, carry = bits.Add64(x.l2, y.l2, carry)
 	sum.l3, carry = bits.Add64(x.l3, y.l3, carry)
@@ -63,13 +63,13 @@ func addIntegers(x, y residue, carryIn uint64) (sum residue, carry uint64) {
 // reduceOnce returns (carry·2^256 + x) mod q, for a value below 2q.
 func (x residue) reduceOnce(carry uint64) residue {
 	complement := residue{complement0, complement1, complement2, 0}
-	_, exceeds := addIntegers(x, complement, 0)
-	x, _ = addIntegers(x, complement.multiplyByBit(carry|exceeds), 0)
+	_, exceeds := addIntegers(x, complement)
+	x, _ = addIntegers(x, complement.multiplyByBit(carry|exceeds))
 	return x
 }
 
 func (x residue) add(y residue) residue {
-	sum, carry := addIntegers(x, y, 0)
+	sum, carry := addIntegers(x, y)
 	return sum.reduceOnce(carry)
 }
 
@@ -80,7 +80,7 @@ func (x residue) subtract(y residue) residue {
 	x.l2, borrow = bits.Sub64(x.l2, y.l2, borrow)
 	x.l3, borrow = bits.Sub64(x.l3, y.l3, borrow)
 	order := residue{^uint64(complement0) + 1, ^uint64(complement1), ^uint64(complement2), ^uint64(0)}
-	x, _ = addIntegers(x, order.multiplyByBit(borrow), 0)
+	x, _ = addIntegers(x, order.multiplyByBit(borrow))
 	return x
 }
 
@@ -90,8 +90,8 @@ func multiplyLimb(x residue, y uint64, z residue) (lowest uint64, rest residue) 
 	h1, l1 := bits.Mul64(x.l1, y)
 	h2, l2 := bits.Mul64(x.l2, y)
 	h3, l3 := bits.Mul64(x.l3, y)
-	z, carry := addIntegers(z, residue{l0, l1, l2, l3}, 0)
-	rest, _ = addIntegers(residue{z.l1, z.l2, z.l3, carry}, residue{h0, h1, h2, h3}, 0)
+	z, carry := addIntegers(z, residue{l0, l1, l2, l3})
+	rest, _ = addIntegers(residue{z.l1, z.l2, z.l3, carry}, residue{h0, h1, h2, h3})
 	return z.l0, rest
 }
 
