@@ -1,0 +1,108 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/bench"
+	"github.com/cuvane/cuvane/internal/workload"
+)
+
+const (
+	nodeBinaryName        = "cuvane"
+	skewedNodeCommandName = "skewed-node"
+)
+
+// workloadFlags override a workload file.
+type workloadFlags struct{ rate, seconds float64 }
+
+func (f *workloadFlags) register(command *cobra.Command) {
+	command.Flags().Float64Var(&f.rate, "rate", 0, "background payments per second in the first phase; later phases keep their ratio to it")
+	command.Flags().Float64Var(&f.seconds, "seconds", 0, "total length of the phases; phases and fault times keep their shares")
+}
+
+func (f *workloadFlags) load(path string) (*workload.Workload, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	w, err := workload.Read(file)
+	if err == nil {
+		err = w.Rescale(f.rate, workload.Seconds(f.seconds))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// runFlags are shared by run and search.
+type runFlags struct {
+	workloadFlags
+	options    bench.Options
+	printsJSON bool
+}
+
+func (f *runFlags) register(command *cobra.Command) {
+	f.workloadFlags.register(command)
+	flags, options := command.Flags(), &f.options
+	flags.BoolVar(&f.printsJSON, "json", false, "print the result as one line of JSON")
+	flags.StringVar(&options.ClusterFile, "cluster", "", "use the running nodes in `FILE`, in the form of dev.json")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard count of the local cluster (default 64)")
+	flags.StringVar(&options.ParentDirectory, "dir", "", "create the local cluster under `DIR` instead of the temporary directory")
+	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
+	flags.IntVar(&options.MaxConnections, "connections", 4096, "most connections to each node")
+	flags.DurationVar(&options.HedgeDelay, "hedge-delay", 400*time.Millisecond, "wait for one node before also asking another")
+	for _, localFlag := range []string{"shards", "dir", "keep"} {
+		command.MarkFlagsMutuallyExclusive("cluster", localFlag)
+	}
+}
+
+func (f *runFlags) buildOptions(command *cobra.Command, workloadPath string) (options bench.Options, err error) {
+	options = f.options
+	if options.MaxConnections < 1 || options.HedgeDelay <= 0 {
+		return options, fmt.Errorf("--connections is %d and --hedge-delay is %s, expected both above 0", options.MaxConnections, options.HedgeDelay)
+	}
+	if options.Workload, err = f.load(workloadPath); err != nil {
+		return options, err
+	}
+	options.Part, options.Logger = workload.Whole, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	if options.ClusterFile != "" {
+		return options, nil
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return options, err
+	}
+	options.SkewedNodeCommand = []string{self, skewedNodeCommandName}
+	options.NodeBinary, err = findNodeBinary(filepath.Dir(self))
+	return options, err
+}
+
+func findNodeBinary(ownDirectory string) (string, error) {
+	for _, candidate := range []string{filepath.Join(ownDirectory, nodeBinaryName), nodeBinaryName} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path, nil
+		}
+	}
+	return "", errors.New("found no cuvane executable in " + ownDirectory + " or on PATH: build both with `go build -o bin/ ./cmd/...`")
+}
+
+func writeJSONLine(writer io.Writer, value any) error {
+	if err := json.MarshalWrite(writer, value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true)); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(writer)
+	return err
+}

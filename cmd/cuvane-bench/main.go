@@ -1,0 +1,43 @@
+// Command cuvane-bench generates load, injects faults, and checks a cluster's answers against its promises.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// gcPercent trades memory for fewer collections, each of which delays requests in flight.
+const gcPercent = 200
+
+func main() {
+	debug.SetGCPercent(gcPercent)
+	// The first signal cancels the command's context, and a second one terminates the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		// The result lists the violations, and stays the last line even if both streams are merged.
+		if !errors.Is(err, errViolation) {
+			fmt.Fprintln(os.Stderr, "cuvane-bench:", err)
+		}
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "cuvane-bench",
+		Short:         "Load generator, fault injector and promise checker for Cuvane",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(newRunCommand(), newSearchCommand(), newPlanCommand())
+	return root
+}

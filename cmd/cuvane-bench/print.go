@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+
+	"github.com/cuvane/cuvane/internal/bench"
+	"github.com/cuvane/cuvane/internal/bench/traffic"
+)
+
+func printResult(output io.Writer, r *bench.Result, asJSON bool) error {
+	if asJSON {
+		return writeJSONLine(output, r)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "workload\t%q, set up in %g s\n", r.Workload, r.SetupSeconds)
+	fmt.Fprintf(table, "offered\t%d\n", r.Offered)
+	fmt.Fprintf(table, "signed\t%d (%g/s)\n", r.Signed, r.SignedPerSecond)
+	fmt.Fprintf(table, "refused\t%d (%d wrongly)\n", r.Refused, r.WronglyRefused)
+	for _, reason := range slices.Sorted(maps.Keys(r.Refusals)) {
+		fmt.Fprintf(table, "\t%d %s\n", r.Refusals[reason], reason)
+	}
+	fmt.Fprintf(table, "other answers\t%d repeated, %d conflicts, %d rejected\n", r.Repeated, r.Conflicts, r.Rejected)
+	fmt.Fprintf(table, "not answered\t%d shed, %d unanswered; %g s of outage\n", r.Shed, r.Unanswered, r.OutageSeconds)
+	fmt.Fprintf(table, "latency\t%s\n", formatPercentiles(r.LatencyMS))
+	fmt.Fprintf(table, "policy edits\t%d; %s\n", r.Edits, formatPercentiles(r.EditLatencyMS))
+	fmt.Fprintf(table, "node CPU\t%s µs per signed payment; ed25519.Verify takes %g µs\n", formatOptional(r.NodeCPUMicrosPerSigned), r.Ed25519VerifyMicros)
+	fmt.Fprintf(table, "largest node\t%s bytes of disk per signed payment, %s MiB of memory\n", formatOptional(r.DiskBytesPerSigned), formatOptional(r.MaxRSSMiB))
+	fmt.Fprintf(table, "generator\t%s µs of CPU per request, %d hedges, %d failed attempts; lag %s\n",
+		formatOptional(r.Generator.CPUMicrosPerOffered), r.Generator.HedgeCount, r.Generator.FailureCount, formatPercentiles(r.Generator.LagMS))
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(table, "violations\tnone")
+	}
+	for _, promise := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
+		fmt.Fprintf(table, "violations\t%d of %s\n", r.ViolationCounts[promise], promise)
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintln(table, violation)
+	}
+	return table.Flush()
+}
+
+func formatPercentiles(p traffic.Percentiles) string {
+	return fmt.Sprintf("p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms", p.P50, p.P99, p.P999, p.Max)
+}
+
+func formatOptional(value *float64) string {
+	if value == nil {
+		return "unknown"
+	}
+	return strconv.FormatFloat(*value, 'f', 0, 64)
+}

@@ -1,0 +1,216 @@
+package loadclient
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+const (
+	// maxConcurrentAttempts lets a call pass two nodes that hang.
+	maxConcurrentAttempts = 3
+	attemptTimeout        = 5 * time.Second
+	minBackoff            = 20 * time.Millisecond
+	maxBackoff            = 320 * time.Millisecond
+)
+
+// Route says where the first attempts of a call go.
+type Route uint8
+
+// The routes of a call.
+const (
+	RouteLeader Route = iota
+	RouteAnyNode
+	// RouteTwoNodes sends the call to two random operators at once.
+	RouteTwoNodes
+)
+
+// Call is one signed request. It must be idempotent.
+type Call struct {
+	Method, Target string
+	Body           []byte
+	Key            *Key
+	Shard          cluster.Shard
+	Route          Route
+	// Timeout bounds all attempts together. It must be well below api.MaxClockSkew.
+	Timeout time.Duration
+	// IsSlow turns hedging off, and gives each attempt the whole Timeout.
+	IsSlow bool
+	// Observe, if set, is called with each response, on any goroutine, and possibly after Do returns.
+	Observe func(Response)
+}
+
+// Response is the answer to one attempt.
+type Response struct {
+	Status         int
+	Body           []byte
+	Sent, Received time.Time
+}
+
+// ParseProblem returns the problem document in the body, or else one that quotes the body.
+func (r Response) ParseProblem() *api.Problem {
+	problem := new(api.Problem)
+	if err := json.Unmarshal(r.Body, problem); err != nil || problem.Code == "" {
+		return &api.Problem{Status: r.Status, Code: "unexpected_response", Detail: fmt.Sprintf("status %d, body %.300q", r.Status, r.Body)}
+	}
+	return problem
+}
+
+type attemptResult struct {
+	operator cluster.Operator
+	response Response
+	err      error
+}
+
+// execution is the state of one call.
+type execution struct {
+	client     *Client
+	call       Call
+	head, rest []byte
+	deadline   time.Time
+	results    chan attemptResult
+	running    cluster.OperatorSet
+	// nextOperator is where the search for an operator without a running attempt starts.
+	nextOperator int
+}
+
+// Do sends call until a node answers with a status below 500. A 429 is returned only if no other
+// attempt gets an answer. After an error, the call's outcome is unknown.
+func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
+	now := time.Now()
+	e := &execution{
+		client: c, call: call, deadline: now.Add(call.Timeout),
+		results: make(chan attemptResult, maxConcurrentAttempts), nextOperator: rand.IntN(cluster.OperatorCount),
+	}
+	e.head, e.rest = c.encodeRequest(&e.call, now)
+	if call.Route == RouteLeader {
+		e.startAttempt(int(c.leaders[call.Shard].Load()))
+	} else {
+		e.startNextAttempt()
+	}
+	if call.Route == RouteTwoNodes {
+		e.startNextAttempt()
+	}
+	return e.awaitAnswer(ctx)
+}
+
+func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
+	hedgeDelay := e.client.config.HedgeDelay
+	if e.call.IsSlow {
+		hedgeDelay = e.call.Timeout
+	}
+	timer := time.NewTimer(min(hedgeDelay, e.call.Timeout))
+	defer timer.Stop()
+	var overloaded Response
+	var lastError error
+	for failureCount := 0; overloaded.Status == 0 || e.running != 0; {
+		select {
+		case <-ctx.Done():
+			return Response{}, ctx.Err()
+		case <-timer.C:
+			if overloaded.Status != 0 {
+				return overloaded, nil
+			}
+			if !time.Now().Before(e.deadline) {
+				return Response{}, fmt.Errorf("%s %s: no answer in %s: %w",
+					e.call.Method, e.call.Target, e.call.Timeout, cmp.Or(lastError, context.DeadlineExceeded))
+			}
+			if isHedge := e.running != 0; e.startNextAttempt() && isHedge {
+				e.client.hedgeCount.Add(1)
+			}
+			timer.Reset(min(hedgeDelay, time.Until(e.deadline)))
+		case result := <-e.results:
+			e.running = e.running.Without(result.operator)
+			switch {
+			case result.err != nil:
+				failureCount++
+				lastError = result.err
+				e.client.failureCount.Add(1)
+				timer.Reset(min(computeBackoff(failureCount), time.Until(e.deadline)))
+			case result.response.Status == http.StatusTooManyRequests:
+				overloaded = result.response
+				timer.Reset(attemptTimeout)
+			default:
+				return result.response, nil
+			}
+		}
+	}
+	return overloaded, nil
+}
+
+// computeBackoff returns no delay until a call can have failed on each operator.
+func computeBackoff(failureCount int) time.Duration {
+	if failureCount < cluster.OperatorCount {
+		return 0
+	}
+	backoff := min(minBackoff<<min(failureCount-cluster.OperatorCount, 16), maxBackoff)
+	return backoff/2 + rand.N(backoff/2)
+}
+
+// startNextAttempt tries the next operator that has no running attempt, and reports whether it did.
+func (e *execution) startNextAttempt() bool {
+	for i := 0; i < cluster.OperatorCount && e.running.Len() < maxConcurrentAttempts; i++ {
+		operator, nodes := cluster.Operator(e.nextOperator+1), e.client.byOperator[e.nextOperator]
+		e.nextOperator = (e.nextOperator + 1) % cluster.OperatorCount
+		if len(nodes) > 0 && !e.running.Contains(operator) {
+			e.startAttempt(nodes[rand.IntN(len(nodes))])
+			return true
+		}
+	}
+	return false
+}
+
+// startAttempt sends the call to one node. An attempt that loses a race runs to its end, so that the
+// caller sees its answer and the connection survives.
+func (e *execution) startAttempt(nodeIndex int) {
+	c := e.client
+	operator := cluster.Operator(c.config.Nodes[nodeIndex].Operator)
+	e.running = e.running.With(operator)
+	deadline := e.deadline
+	if !e.call.IsSlow {
+		deadline = time.Now().Add(min(attemptTimeout, e.call.Timeout))
+	}
+	c.attempts.Go(func() {
+		n := c.nodes[nodeIndex]
+		response, leaderURL, err := n.exchange(e.head, e.rest, deadline)
+		if err == nil && e.call.Observe != nil {
+			e.call.Observe(response)
+		}
+		switch {
+		case err != nil:
+		case response.Status >= http.StatusInternalServerError:
+			err = fmt.Errorf("%s: %w", n.url, response.ParseProblem())
+		case leaderURL != "" || response.Status < http.StatusBadRequest:
+			c.recordLeader(e.call.Shard, cmp.Or(leaderURL, n.url))
+		}
+		e.results <- attemptResult{operator, response, err}
+	})
+}
+
+// encodeRequest returns the request line, and the rest of the request apart from the Host header.
+func (c *Client) encodeRequest(call *Call, now time.Time) (head, rest []byte) {
+	const headerSize = 400
+	timestamp := now.UnixMilli()
+	buffer := make([]byte, 0, len(call.Target)+headerSize+len(call.Body))
+	signature := call.Key.Sign(api.AppendSigningText(buffer, c.config.ClusterID, call.Method, call.Target, timestamp, call.Body))
+
+	head = append(append(append(append(buffer, call.Method...), ' '), call.Target...), " HTTP/1.1\r\n"...)
+	rest = hex.AppendEncode(append(head[len(head):], api.HeaderKey+": "...), call.Key.Public[:])
+	rest = strconv.AppendInt(append(rest, "\r\n"+api.HeaderTimestamp+": "...), timestamp, 10)
+	rest = hex.AppendEncode(append(rest, "\r\n"+api.HeaderSignature+": "...), signature[:])
+	if len(call.Body) > 0 {
+		rest = append(rest, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+		rest = strconv.AppendInt(rest, int64(len(call.Body)), 10)
+	}
+	return head, append(append(rest, "\r\n\r\n"...), call.Body...)
+}

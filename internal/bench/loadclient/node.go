@@ -1,0 +1,184 @@
+package loadclient
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	// maxConcurrentDials keeps a stall from turning into thousands of simultaneous TLS handshakes.
+	maxConcurrentDials = 8
+	dialTimeout        = 2 * time.Second
+	// redialInterval is how long attempts fail at once after a failed dial.
+	redialInterval  = 50 * time.Millisecond
+	maxResponseSize = 64 << 20
+)
+
+// node is a pool of keep-alive connections to one node. Each carries one request at a time.
+type node struct {
+	url       string
+	host      string
+	address   string
+	tlsConfig *tls.Config
+
+	openTokens chan struct{} // one for each open connection
+	dialTokens chan struct{} // one for each dial in progress
+	idleTokens chan struct{} // one for each unclaimed member of idle
+
+	mutex sync.Mutex
+	idle  []*connection // a stack, so that the connections in use stay warm in the node's caches
+
+	lastDialFailure atomic.Pointer[dialFailure]
+}
+
+type dialFailure struct {
+	time time.Time
+	err  error
+}
+
+type connection struct {
+	net.Conn
+	reader   *bufio.Reader
+	request  []byte
+	response fasthttp.Response
+	isReused bool
+}
+
+// exchange sends one request. head is the request line, and rest the headers after Host and the body.
+func (n *node) exchange(head, rest []byte, deadline time.Time) (response Response, leaderURL string, err error) {
+	for {
+		var conn *connection
+		if conn, err = n.acquire(deadline); err != nil {
+			return Response{}, "", err
+		}
+		conn.request = append(append(append(append(conn.request[:0], head...), "Host: "...), n.host...), "\r\n"...)
+		conn.request = append(conn.request, rest...)
+		response = Response{Sent: time.Now()}
+		if err = conn.roundTrip(deadline); err != nil {
+			n.discard(conn)
+			if conn.isReused && !errors.Is(err, os.ErrDeadlineExceeded) && time.Now().Before(deadline) {
+				continue // The node may have closed the connection while it was idle.
+			}
+			return Response{}, "", fmt.Errorf("%s: %w", n.url, err)
+		}
+		response.Received, response.Status = time.Now(), conn.response.StatusCode()
+		response.Body = bytes.Clone(conn.response.Body())
+		leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
+		if conn.response.ConnectionClose() {
+			n.discard(conn)
+		} else {
+			n.release(conn)
+		}
+		return response, leaderURL, nil
+	}
+}
+
+func (c *connection) roundTrip(deadline time.Time) error {
+	if err := c.SetDeadline(deadline); err != nil {
+		return err
+	}
+	if _, err := c.Write(c.request); err != nil {
+		return err
+	}
+	return c.response.ReadLimitBody(c.reader, maxResponseSize)
+}
+
+// acquire returns an idle connection or a new one, whichever is available first.
+func (n *node) acquire(deadline time.Time) (*connection, error) {
+	select {
+	case <-n.idleTokens:
+		return n.popIdle(), nil
+	default:
+	}
+	timeout := time.After(time.Until(deadline))
+	select {
+	case <-n.idleTokens:
+		return n.popIdle(), nil
+	case <-timeout:
+		return nil, fmt.Errorf("%s: all %d connections are busy", n.url, cap(n.openTokens))
+	case n.openTokens <- struct{}{}:
+	}
+	select {
+	case <-n.idleTokens:
+		<-n.openTokens
+		return n.popIdle(), nil
+	case <-timeout:
+		<-n.openTokens
+		return nil, fmt.Errorf("%s: timed out behind other TLS handshakes", n.url)
+	case n.dialTokens <- struct{}{}:
+	}
+	defer func() { <-n.dialTokens }()
+	conn, err := n.dial()
+	if err != nil {
+		<-n.openTokens
+	}
+	return conn, err
+}
+
+func (n *node) dial() (*connection, error) {
+	if failure := n.lastDialFailure.Load(); failure != nil && time.Since(failure.time) < redialInterval {
+		return nil, failure.err
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: dialTimeout}, "tcp", n.address, n.tlsConfig)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", n.url, err)
+		n.lastDialFailure.Store(&dialFailure{time.Now(), err})
+		return nil, err
+	}
+	return &connection{Conn: conn, reader: bufio.NewReader(conn)}, nil
+}
+
+func (n *node) popIdle() *connection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	conn := n.idle[len(n.idle)-1]
+	n.idle = n.idle[:len(n.idle)-1]
+	return conn
+}
+
+func (n *node) release(conn *connection) {
+	conn.isReused = true
+	n.mutex.Lock()
+	n.idle = append(n.idle, conn)
+	n.mutex.Unlock()
+	n.idleTokens <- struct{}{}
+}
+
+func (n *node) discard(conn *connection) {
+	_ = conn.Close()
+	<-n.openTokens
+}
+
+// openIdle makes sure that count connections exist, and stops at the first failure.
+func (n *node) openIdle(count int) {
+	var held []*connection
+	for len(held) < min(count, cap(n.openTokens)) {
+		conn, err := n.acquire(time.Now().Add(dialTimeout))
+		if err != nil {
+			break
+		}
+		held = append(held, conn)
+	}
+	for _, conn := range held {
+		n.release(conn)
+	}
+}
+
+func (n *node) closeIdle() {
+	for len(n.idleTokens) > 0 {
+		<-n.idleTokens
+		n.discard(n.popIdle())
+	}
+}

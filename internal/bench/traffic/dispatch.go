@@ -1,0 +1,149 @@
+package traffic
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/bench/faults"
+	"github.com/cuvane/cuvane/internal/bench/loadclient"
+	"github.com/cuvane/cuvane/internal/history"
+	"github.com/cuvane/cuvane/internal/workload"
+)
+
+const (
+	// maxInFlightCount bounds memory during an outage. An arrival beyond it counts as unanswered.
+	maxInFlightCount = 500_000
+	// recentCount is the number of latest payments from which a quarter of retries and conflicts are
+	// drawn, so that they also race with payments in flight.
+	recentCount = 32
+)
+
+// dispatcher turns arrivals into goroutines. It never waits for an answer, so the load is open-loop.
+type dispatcher struct {
+	*Generator
+	start time.Time
+	// earlier lists the payments of the background traffic at key 0, and those of each hot wallet at its number.
+	earlier        map[int][]history.PaymentID
+	conflictCounts map[history.PaymentID]api.Amount
+}
+
+// Run sends the workload's arrivals, counted from start, and returns once the phases have ended and
+// each payment has had its first answer or has timed out.
+func (g *Generator) Run(ctx context.Context, start time.Time) error {
+	g.Samples = newSamples(g.workload.GetDuration())
+	defer g.payments.Wait()
+	defer logPeriodically(progressInterval, func() { g.logProgress(start) })()
+	d := &dispatcher{Generator: g, start: start, earlier: map[int][]history.PaymentID{}, conflictCounts: map[history.PaymentID]api.Amount{}}
+	for arrival := range g.Population.Schedule() {
+		if err := faults.SleepUntil(ctx, start.Add(arrival.Offset)); err != nil {
+			return err
+		}
+		g.wallets[arrival.Wallet].isUsed = true
+		if arrival.Kind == workload.KindEdit {
+			g.scheduleEdit(ctx, arrival, start.Add(arrival.Offset))
+		} else {
+			d.dispatchPayment(ctx, arrival)
+		}
+	}
+	return faults.SleepUntil(ctx, start.Add(g.workload.GetDuration()))
+}
+
+// Drain waits for the approvals, policy edits and hedged attempts that outlive Run.
+func (g *Generator) Drain() {
+	g.followUps.Wait()
+	g.Client.WaitForAttempts()
+}
+
+func (g *Generator) logProgress(start time.Time) {
+	if elapsed := time.Since(start); elapsed > 0 {
+		counts := g.Samples.getCounts()
+		g.Logger.Info("running", "second", int(elapsed.Seconds()), "signed", counts[outcomeSigned], "refused", counts[outcomeRefused],
+			"shed", counts[outcomeShed], "rejected", counts[outcomeRejected], "unanswered", counts[outcomeUnanswered], "in_flight", g.inFlightCount.Load())
+	}
+}
+
+func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arrival) {
+	hotNumber := d.Population.Wallets[arrival.Wallet].HotNumber
+	task := &paymentTask{Generator: d.Generator, start: d.start, offset: arrival.Offset, hotNumber: hotNumber}
+	if d.inFlightCount.Load() >= maxInFlightCount {
+		task.finish(outcomeUnanswered, d.start.Add(arrival.Offset))
+		return
+	}
+	switch earlier := d.drawEarlier(hotNumber, arrival); {
+	case earlier != 0 && arrival.Kind == workload.KindRetry:
+		task.id, task.route, task.isRetry = earlier, loadclient.RouteAnyNode, true
+	case earlier != 0:
+		d.conflictCounts[earlier]++
+		request := d.History.GetRequest(earlier)
+		request.Amount, request.ConflictsWith, request.Sent = request.Amount+d.conflictCounts[earlier], earlier, d.getTime()
+		task.id, task.route = d.History.AddPayment(request), loadclient.RouteAnyNode
+	default:
+		task.id = d.History.AddPayment(d.buildRequest(arrival))
+		d.earlier[hotNumber] = append(d.earlier[hotNumber], task.id)
+		if arrival.Kind == workload.KindConcurrentDuplicate {
+			task.route = loadclient.RouteTwoNodes
+		}
+	}
+	d.inFlightCount.Add(1)
+	d.payments.Go(func() {
+		defer d.inFlightCount.Add(-1)
+		task.run(ctx)
+	})
+}
+
+// drawEarlier returns the payment that a retry or a conflict refers to: an earlier one of the same
+// traffic that was not shed. It returns 0 if the arrival is, or has to become, a new payment.
+func (d *dispatcher) drawEarlier(hotNumber int, arrival workload.Arrival) history.PaymentID {
+	if arrival.Kind != workload.KindRetry && arrival.Kind != workload.KindConflict || len(d.earlier[hotNumber]) == 0 {
+		return 0
+	}
+	candidates := d.earlier[hotNumber]
+	if arrival.Draw%4 == 0 {
+		candidates = candidates[max(0, len(candidates)-recentCount):]
+	}
+	if id := candidates[arrival.Draw/4%uint64(len(candidates))]; !d.shed.contains(id) {
+		return id
+	}
+	return 0
+}
+
+// paymentSet is a bit set that is safe for concurrent use.
+type paymentSet struct {
+	mutex sync.Mutex
+	bits  []uint64
+}
+
+func (s *paymentSet) add(id history.PaymentID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for int(id/64) >= len(s.bits) {
+		s.bits = append(s.bits, 0)
+	}
+	s.bits[id/64] |= 1 << (id % 64)
+}
+
+func (s *paymentSet) contains(id history.PaymentID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(id/64) < len(s.bits) && s.bits[id/64]&(1<<(id%64)) != 0
+}
+
+func (d *dispatcher) buildRequest(arrival workload.Arrival) history.Request {
+	w := &d.wallets[arrival.Wallet]
+	request := history.Request{Wallet: history.WalletID(arrival.Wallet), Agent: w.agent.Public, Amount: arrival.Amount, Sent: d.getTime()}
+	own := w.firstPolicy.Payees
+	if index := int(arrival.Draw % uint64(len(own)+d.workload.Rules.SharedPayees)); index < len(own) {
+		request.Payee = own[index]
+	} else {
+		request.Payee = w.business.firstPolicy.PayeeLists[sharedListName][index-len(own)]
+	}
+	switch arrival.Kind {
+	case workload.KindForgedPayee:
+		request.Defect = api.ReasonTransactionMismatch
+	case workload.KindUnlistedPayee:
+		request.Payee = d.deriveUnlistedPayee(request.Wallet)
+	}
+	return request
+}

@@ -1,0 +1,165 @@
+package traffic
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// outcome is how an arrival ended.
+type outcome uint8
+
+const (
+	outcomeSigned outcome = iota
+	outcomeRefused
+	outcomeRepeated
+	outcomeConflict
+	outcomeRejected
+	outcomeShed
+	outcomeUnanswered
+	outcomeCount
+)
+
+// sample describes one arrival. Durations are in microseconds.
+type sample struct {
+	latency, lag uint32
+	hotNumber    uint32
+	outcome      outcome
+}
+
+func toMicroseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Microseconds(), 0), math.MaxUint32))
+}
+
+// Samples holds the latency and outcome of each arrival, by the second in which it was scheduled.
+type Samples struct {
+	lastFirstAnswer atomic.Int64
+
+	mutex         sync.Mutex
+	seconds       [][]sample
+	counts        [outcomeCount]int
+	editLatencies []uint32
+}
+
+func newSamples(duration time.Duration) *Samples {
+	return &Samples{seconds: make([][]sample, int(math.Ceil(duration.Seconds())))}
+}
+
+func (s *Samples) record(offset time.Duration, arrival sample) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	second := min(int(offset/time.Second), len(s.seconds)-1)
+	if s.seconds[second] == nil && second > 0 {
+		s.seconds[second] = make([]sample, 0, len(s.seconds[second-1])*9/8)
+	}
+	s.seconds[second] = append(s.seconds[second], arrival)
+	s.counts[arrival.outcome]++
+}
+
+func (s *Samples) recordEdit(latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.editLatencies = append(s.editLatencies, toMicroseconds(latency))
+}
+
+// recordFirstAnswer may lose a race with a call that is a few microseconds later.
+func (s *Samples) recordFirstAnswer(offset time.Duration) { s.lastFirstAnswer.Store(int64(offset)) }
+
+// GetLastAnswerOffset returns when the last payment had its first answer, counted from the start.
+func (s *Samples) GetLastAnswerOffset() time.Duration { return time.Duration(s.lastFirstAnswer.Load()) }
+
+func (s *Samples) getCounts() [outcomeCount]int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.counts
+}
+
+// Figures summarizes some arrivals. The counts after Offered add up to it.
+type Figures struct {
+	Offered int `json:"offered"`
+	Signed  int `json:"signed"`
+	Refused int `json:"refused"`
+	// Repeated counts retries that were answered with the payment.
+	Repeated  int `json:"repeated"`
+	Conflicts int `json:"conflicts"`
+	// Rejected counts other error responses, such as the 403 for an expired agent.
+	Rejected   int `json:"rejected"`
+	Shed       int `json:"shed"`
+	Unanswered int `json:"unanswered"`
+	// LatencyMS leaves out shed arrivals, and counts an unanswered one until the client gave up.
+	LatencyMS Percentiles `json:"latency_ms"`
+}
+
+// Percentiles are nearest-rank percentiles in milliseconds. All are 0 without samples.
+type Percentiles struct {
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+	P999 float64 `json:"p999"`
+	Max  float64 `json:"max"`
+}
+
+func computePercentiles(microseconds []uint32) Percentiles {
+	if len(microseconds) == 0 {
+		return Percentiles{}
+	}
+	slices.Sort(microseconds)
+	getPermille := func(permille int) float64 {
+		return float64(microseconds[(len(microseconds)*permille+999)/1000-1]) / 1000
+	}
+	return Percentiles{getPermille(500), getPermille(990), getPermille(999), getPermille(1000)}
+}
+
+// AllTraffic selects the background traffic and all hot wallets; 0 selects only the background traffic.
+const AllTraffic = -1
+
+// Summarize returns the figures of the whole run for AllTraffic, or for one hot wallet's number.
+func (s *Samples) Summarize(hotNumber int) Figures { return summarize(s.seconds, hotNumber) }
+
+// SummarizeSeconds is like Summarize for each second.
+func (s *Samples) SummarizeSeconds(hotNumber int) []Figures {
+	figures := make([]Figures, len(s.seconds))
+	for i := range figures {
+		figures[i] = summarize(s.seconds[i:i+1], hotNumber)
+	}
+	return figures
+}
+
+func summarize(seconds [][]sample, hotNumber int) Figures {
+	var counts [outcomeCount]int
+	var latencies []uint32
+	for _, second := range seconds {
+		for _, arrival := range second {
+			if hotNumber != AllTraffic && int(arrival.hotNumber) != hotNumber {
+				continue
+			}
+			if counts[arrival.outcome]++; arrival.outcome != outcomeShed {
+				latencies = append(latencies, arrival.latency)
+			}
+		}
+	}
+	return Figures{
+		Offered: len(latencies) + counts[outcomeShed], Signed: counts[outcomeSigned], Refused: counts[outcomeRefused],
+		Repeated: counts[outcomeRepeated], Conflicts: counts[outcomeConflict], Rejected: counts[outcomeRejected],
+		Shed: counts[outcomeShed], Unanswered: counts[outcomeUnanswered], LatencyMS: computePercentiles(latencies),
+	}
+}
+
+// SummarizeDelays returns how late the generator began its arrivals, and how long a 429 took.
+func (s *Samples) SummarizeDelays() (lag, shedLatency Percentiles) {
+	var lags, shedLatencies []uint32
+	for _, second := range s.seconds {
+		for _, arrival := range second {
+			if lags = append(lags, arrival.lag); arrival.outcome == outcomeShed {
+				shedLatencies = append(shedLatencies, arrival.latency)
+			}
+		}
+	}
+	return computePercentiles(lags), computePercentiles(shedLatencies)
+}
+
+// SummarizeEdits returns the number of acknowledged policy edits, and their latency from their schedule.
+func (s *Samples) SummarizeEdits() (count int, latency Percentiles) {
+	return len(s.editLatencies), computePercentiles(s.editLatencies)
+}
