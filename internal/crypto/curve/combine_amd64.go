@@ -8,19 +8,19 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// Linear combinations use Straus's method with signed digits from −16 to 15. Every lane adds in
+// Linear combinations use Straus's method with signed digits from −8 to 7. Every lane adds in
 // every window, because a sparse form such as NAF would put the lanes' additions at different bits.
 const (
-	windowBits  = 5
-	windowCount = 51
+	windowBits  = 4
+	windowCount = 64
 	maxDigit    = 1 << (windowBits - 1)
-	// maxTermCount is the number of terms that share doublings. Their tables fill the L1 cache.
+	// maxTermCount is the number of terms that share doublings. More take further passes.
 	maxTermCount = 2
 )
 
 var basePoint = *edwards25519.NewGeneratorPoint()
 
-// digitOffset has maxDigit in every window. A scalar plus digitOffset is below 2^255.
+// digitOffset has maxDigit in every window. A scalar plus digitOffset is below 2^256.
 var digitOffset = func() (words [4]uint64) {
 	for window := range windowCount {
 		bit := window*windowBits + windowBits - 1

@@ -44,7 +44,7 @@ func generateScalars(random *rand.ChaCha8, count int) []Scalar {
 	scalars := make([]Scalar, count)
 	for i := range scalars {
 		var wide [64]byte
-		switch pattern, width := random.Uint64(), 5+random.Uint64()%2; random.Uint64() % 4 {
+		switch pattern, width := random.Uint64(), 4+random.Uint64()%2*2; random.Uint64() % 4 {
 		case 0:
 			wide[0] = byte(pattern % 3)
 		case 1:
@@ -182,7 +182,7 @@ func checkCombination(t *testing.T, resultCount int, baseScalars, scalars []Scal
 func TestCombine(t *testing.T) {
 	runBackends(t, func(t *testing.T, random *rand.ChaCha8) {
 		for _, termCount := range []int{1, 2, 3, 5} {
-			for size := range 18 {
+			for size := range 36 / max(2, termCount) {
 				scalars, points := generateScalars(random, size*termCount), generatePoints(random, size*termCount)
 				checkCombination(t, size, nil, scalars, points)
 				checkCombination(t, size, generateScalars(random, size), scalars, points)

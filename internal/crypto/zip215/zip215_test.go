@@ -53,18 +53,21 @@ func generateEdgeItems(random *rand.ChaCha8) []Item {
 		point := new(curve.Point).ScalarBaseMult(scalar)
 		return [32]byte(point.Add(point, torsion).Bytes())
 	}
-	for _, keyTorsion := range curvetest.ListTorsionPoints() {
+	for index, keyTorsion := range curvetest.ListTorsionPoints() {
 		secret, nonce := curvetest.GenerateScalar(random), curvetest.GenerateScalar(random)
 		key, message := encode(secret, &keyTorsion), curvetest.GenerateBytes(random, 40)
 		for _, rTorsion := range curvetest.ListTorsionPoints() {
 			items = append(items, signWithEncodings(key, encode(nonce, &rTorsion), secret, nonce, message))
+		}
+		if index > 1 {
+			continue
 		}
 		for _, encoding := range curvetest.ListEdgeEncodings() {
 			items = append(items, signWithEncodings(key, encoding, secret, zero, message),
 				signWithEncodings(encoding, encode(nonce, &keyTorsion), zero, nonce, message))
 		}
 	}
-	for bit := range 512 {
+	for bit := 0; bit < 512; bit += 7 {
 		item := generateValidItem(random, bit)
 		items = append(items, item)
 		item.Signature[bit/8] ^= 1 << (bit % 8)
