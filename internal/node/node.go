@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -28,12 +29,16 @@ import (
 )
 
 const (
-	// noncePoolSize covers 100 ms of one signer's rounds at 100,000 payments/s on five nodes.
-	noncePoolSize = 2048
 	// handoverTimeout and requestsTimeout bound the two waits of a graceful shutdown.
 	handoverTimeout = 2 * time.Second
 	requestsTimeout = 2 * time.Second
 )
+
+var tuning = shard.Tuning{
+	NoncePoolSize:       2048, // 100 ms of one signer's rounds at 100,000 payments/s on five nodes
+	CheckpointThreshold: 4096,
+	ChunkSize:           1 << 20,
+}
 
 // Options holds what a configuration file cannot set.
 type Options struct {
@@ -120,10 +125,10 @@ func (n *Node) buildCore(options Options) error {
 	}
 	n.scheduler = newScheduler(n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: bans, NoncePoolSize: noncePoolSize,
+		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
-		Clock:   clock{origin: time.Now(), now: options.Now}, Network: coreNetwork{n}, Storage: n.store,
+		Clock:   clock{origin: time.Now(), now: options.Now}, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.getArchiveDirectory()},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.server = server.New(server.Config{
@@ -177,11 +182,8 @@ func (n *Node) serve(ctx context.Context) error {
 	}
 	n.transport.Close()
 	n.scheduler.stop()
-	if err != nil {
-		return err
-	}
 	n.logger.Info("stopped")
-	return n.set.Flush()
+	return cmp.Or(err, n.set.Close())
 }
 
 // waitForStop returns nil when ctx ends, or the node's first fatal error. Meanwhile it tells the store

@@ -18,7 +18,7 @@ const (
 	distanceMargin = 15 * time.Millisecond
 )
 
-// Transfer is a proposed change of leader.
+// Transfer is a proposed move of a shard's leadership, or of one of its replicas.
 type Transfer struct {
 	Shard cluster.Shard
 	To    cluster.NodeID
@@ -35,7 +35,7 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 	for _, peer := range v.Peers {
 		for _, status := range peer.Status.Shards {
 			if status.Leader == peer.ID {
-				loads[peer.ID] += computeWeight(status)
+				loads[peer.ID] += computeWeight(status.Load)
 			}
 		}
 	}
@@ -46,15 +46,13 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 		if target == nil {
 			continue
 		}
-		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status)
+		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status.Load)
 		if own.Status.IsDraining || isDistant(own, target) {
 			required = append(required, transfer)
 			loads[target.ID] += weight
 			continue
 		}
-		// gain is the fall in the larger of the two loads. The margin keeps a shard from moving back.
-		difference := loads[self] - loads[target.ID]
-		if gain := min(weight, difference-weight); gain > bestGain && difference > loads[self]/4 {
+		if gain := computeGain(loads[self], loads[target.ID], weight); gain > bestGain {
 			bestGain, optional = gain, []Transfer{transfer}
 		}
 	}
@@ -64,8 +62,15 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 	return optional
 }
 
-func computeWeight(status wire.ShardStatus) int64 {
-	return int64(min(status.Load, maxShardLoad)) + idleShardLoad
+func computeWeight(load uint64) int64 { return int64(min(load, maxShardLoad)) + idleShardLoad }
+
+// computeGain returns by how much moving weight from one node to another lowers the larger of their
+// loads. It is zero if the loads are within a margin, which keeps noise from moving a shard back.
+func computeGain(from, to, weight int64) int64 {
+	if from-to <= from/5 {
+		return 0
+	}
+	return min(weight, from-to-weight)
 }
 
 func isDistant(peer, reference *Peer) bool {

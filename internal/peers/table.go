@@ -94,21 +94,19 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 	}
 }
 
-// Broadcast sends this node's status to every peer, itself included.
-func (t *Table) Broadcast(shards []wire.ShardStatus, isDraining bool) {
+// Broadcast completes this node's status with its clocks, and sends it to every peer, itself included.
+func (t *Table) Broadcast(own wire.NodeStatus) {
 	t.mutex.Lock()
 	peers := slices.Clone(t.peers)
 	t.mutex.Unlock()
 	now, quorumRoundTrip := t.clock.GetMonotonicTime(), t.GetView().getQuorumRoundTrip(t.self.Operator())
 	for _, peer := range peers {
-		status := &wire.NodeStatus{
-			WallTime: t.clock.GetWallTime(), SentAt: now, QuorumRoundTrip: quorumRoundTrip,
-			IsDraining: isDraining, Shards: shards,
-		}
+		status := own
+		status.WallTime, status.SentAt, status.QuorumRoundTrip = t.clock.GetWallTime(), now, quorumRoundTrip
 		if peer.receivedAt != 0 {
 			status.Echo = peer.Status.SentAt + now - peer.receivedAt
 		}
-		t.network.Send(peer.ID, 0, status)
+		t.network.Send(peer.ID, 0, &status)
 	}
 }
 
@@ -123,7 +121,7 @@ func (t *Table) Refresh() {
 		peer.IsResponsive = peer.receivedAt != 0 && now-peer.receivedAt < silenceTimeout
 	}
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
-	view.leaders = collectLeaders(view.Peers, t.shardCount)
+	view.shards = summarizeShards(view.Peers, t.shardCount)
 	t.view.Store(view)
 }
 

@@ -1,11 +1,13 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/wire"
 )
 
 // View is an immutable summary of the peers at one time.
@@ -16,7 +18,7 @@ type View struct {
 	// clockOffset converts this node's monotonic clock, in milliseconds, to cluster time.
 	clockOffset    int64
 	hasClockQuorum bool
-	leaders        []cluster.NodeID
+	shards         []ShardView
 }
 
 // GetPeer returns a connected peer, or nil.
@@ -27,8 +29,24 @@ func (v *View) GetPeer(id cluster.NodeID) *Peer {
 	return nil
 }
 
-// GetLeader returns the leader that responsive peers report for the highest term, or zero.
-func (v *View) GetLeader(shard cluster.Shard) cluster.NodeID { return v.leaders[shard] }
+// ShardView is what the responsive peers report about one shard. It is only a hint.
+type ShardView struct {
+	// Leader is the one reported for the highest term, or zero.
+	Leader cluster.NodeID
+	// CaughtUp holds the operators that report a caught-up replica. MinApplied is the lowest applied
+	// index of any reported replica.
+	CaughtUp   cluster.OperatorSet
+	MinApplied uint64
+	// HasVoters says that the leader has reported the remaining fields itself.
+	HasVoters     bool
+	Voters        [cluster.OperatorCount]cluster.NodeID
+	Applied, Load uint64
+
+	term, leaderTerm uint64
+}
+
+// GetShard returns the reports about shard.
+func (v *View) GetShard(shard cluster.Shard) *ShardView { return &v.shards[shard] }
 
 // ListReplicaNodes returns the responsive peers that say that they hold a replica of shard.
 func (v *View) ListReplicaNodes(shard cluster.Shard) []cluster.NodeID {
@@ -91,15 +109,36 @@ func computeClockOffset(peers []Peer) (median int64, hasQuorum bool) {
 	return median, len(offsets) >= cluster.Threshold
 }
 
-func collectLeaders(peers []Peer, shardCount int) []cluster.NodeID {
-	leaders, terms := make([]cluster.NodeID, shardCount), make([]uint64, shardCount)
+func summarizeShards(peers []Peer, shardCount int) []ShardView {
+	shards := make([]ShardView, shardCount)
+	for i := range shards {
+		shards[i].MinApplied = math.MaxUint64
+	}
 	for _, peer := range peers {
-		for _, status := range peer.Status.Shards {
-			shard := int(status.Shard)
-			if peer.IsResponsive && shard < shardCount && status.Leader.IsValid() && status.Term > terms[shard] {
-				leaders[shard], terms[shard] = status.Leader, status.Term
+		for i := range peer.Status.Shards {
+			if status := &peer.Status.Shards[i]; peer.IsResponsive && int(status.Shard) < shardCount {
+				shards[status.Shard].add(peer.ID, status)
 			}
 		}
 	}
-	return leaders
+	return shards
+}
+
+func (s *ShardView) add(from cluster.NodeID, status *wire.ShardStatus) {
+	s.MinApplied = min(s.MinApplied, status.Applied)
+	if status.IsCaughtUp {
+		s.CaughtUp = s.CaughtUp.With(from.Operator())
+	}
+	if status.Leader.IsValid() && status.Term > s.term {
+		s.Leader, s.term = status.Leader, status.Term
+	}
+	if status.Leader != from || status.Term < s.leaderTerm {
+		return
+	}
+	s.HasVoters, s.Applied, s.Load, s.leaderTerm = true, status.Applied, status.Load, status.Term
+	for i, number := range status.VoterNumbers {
+		if s.Voters[i] = 0; number != 0 {
+			s.Voters[i] = cluster.NewNodeID(cluster.Operator(i+1), number)
+		}
+	}
 }

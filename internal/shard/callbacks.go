@@ -34,6 +34,16 @@ func (h host) Apply(index uint64, entry []byte) error {
 		return err
 	}
 	h.recordHead()
+	if !h.isCheckpointDue {
+		return nil
+	}
+	h.isCheckpointDue = false
+	if membership, term, isKnown := h.replica.ExportMembership(); isKnown {
+		if err := h.ledger.Flush(); err != nil {
+			return err
+		}
+		h.checkpoints.Add(h.now, h.state, index, term, membership)
+	}
 	return nil
 }
 
@@ -73,4 +83,4 @@ func (o observer) HandleKeyBatch(batch *ledger.KeyBatch) {
 
 func (o observer) HandleEvent(business string) { o.shard.watchers.wake(business) }
 
-func (o observer) HandleCheckpoint() {}
+func (o observer) HandleCheckpoint() { o.isCheckpointDue = o.status.IsTrusted() }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/checkpoint"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/coordinator"
 	"github.com/cuvane/cuvane/internal/disk"
@@ -24,6 +25,8 @@ const (
 	flushInterval   = 2 * time.Second
 	// loadInterval is the period over which a leader measures its request rate.
 	loadInterval = time.Second
+	// checkpointInterval is the least time between two checkpoints that a leader proposes.
+	checkpointInterval = 500 * time.Millisecond
 )
 
 // member is a node's replica of one shard, with the components that act on it. It runs on the
@@ -36,11 +39,16 @@ type member struct {
 	log    disk.Log
 	state  disk.State
 
-	replica  *replica.Replica
-	ledger   *ledger.Ledger
-	approver *signer.Approver
-	keeper   *signer.Keeper
-	heads    headMonitor
+	replica     *replica.Replica
+	ledger      *ledger.Ledger
+	approver    *signer.Approver
+	keeper      *signer.Keeper
+	heads       headMonitor
+	checkpoints *checkpoint.Source
+	// nextCheckpoint is the earliest time to propose another checkpoint.
+	nextCheckpoint time.Duration
+	// isCheckpointDue says that the entry being applied asks for a checkpoint.
+	isCheckpointDue bool
 	// coordinator is set while the replica leads in coordinatorTerm.
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
@@ -93,6 +101,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 			shard.call(func() { m.noteError(err) })
 		}
 	}
+	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment(), config.Secrets.Identity)
 	m.approver = set.signer.NewApprover(shard.id, m.ledger)
 	m.keeper, err = set.signer.NewKeeper(shard.id, m.ledger, set.background, shard.call)
 	return m, err
@@ -107,12 +116,9 @@ func (m *member) setTime(now time.Duration) {
 	}
 }
 
-// run is one pass of the event loop: take the input, apply what is committed, act on the new state,
+// run is one pass of the event loop: after the messages, apply what is committed, act on the new state,
 // and send what that produced.
 func (m *member) run(input *inbox) (hasMore bool, err error) {
-	for _, envelope := range input.messages {
-		m.handleMessage(envelope.link, envelope.message)
-	}
 	if input.hasTick {
 		m.tick()
 	}
@@ -155,6 +161,10 @@ func (m *member) handleMessage(link peers.Link, message wire.Message) {
 		m.releaseMaskShare(link.Peer, m.ledger.GetOpenPayment(message.Payment))
 	case *wire.SignedHead:
 		m.handleSignedHead(link.Peer.Operator(), message)
+	case *wire.CheckpointRequest:
+		m.handleCheckpointRequest(link.Peer, message)
+	case *wire.ChunkRequest:
+		m.checkpoints.HandleChunkRequest(m.now, link.Peer, message)
 	}
 	if m.coordinator == nil {
 		return
@@ -194,6 +204,7 @@ func (m *member) releaseMaskShare(to cluster.NodeID, payment *ledger.Payment) {
 func (m *member) tick() {
 	m.replica.Tick(m.now)
 	m.tickHeads()
+	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	if m.status.IsLeader && m.status.IsHalted {
 		m.replica.TransferLeadership(cluster.Operator(1 + m.random.IntN(cluster.OperatorCount)))
@@ -216,19 +227,36 @@ func (m *member) advance() (hasMore bool, err error) {
 	}
 	m.status.Status = m.replica.GetStatus()
 	shouldLead := m.status.IsLeader && m.status.IsTrusted()
-	if m.coordinator != nil && (!shouldLead || m.status.Term != m.coordinatorTerm) {
-		m.coordinator.Stop()
-		m.coordinator, m.status.Load = nil, 0
-		m.shard.watchers.wakeAll()
+	if !shouldLead || m.status.Term != m.coordinatorTerm {
+		m.stopCoordinator()
 	}
 	if m.coordinator == nil && shouldLead {
 		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
 			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.call,
 		})
-		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval/4
+		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
+		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
 		m.logger.Debug("leading", "term", m.status.Term)
 	}
 	return hasMore, nil
+}
+
+func (m *member) stopCoordinator() {
+	if m.coordinator != nil {
+		m.coordinator.Stop()
+		m.coordinator = nil
+		m.shard.watchers.wakeAll()
+	}
+}
+
+func (m *member) handleCheckpointRequest(from cluster.NodeID, request *wire.CheckpointRequest) {
+	if !m.status.IsTrusted() || m.checkpoints.HandleRequest(m.now, from, request) {
+		return
+	}
+	if m.coordinator != nil && m.now >= m.nextCheckpoint {
+		m.nextCheckpoint = m.now + checkpointInterval
+		m.coordinator.ProposeCommands(wire.AppendCheckpoint(nil))
+	}
 }
 
 func (m *member) flushLedger() {

@@ -7,8 +7,8 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -47,6 +47,13 @@ type Storage interface {
 	Trust() disk.Trust
 	// OpenShard returns a replica's disk, which it creates if there is none.
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
+	ListShards() []cluster.Shard
+	// InstallShard starts to build a replica's disk from a checkpoint.
+	InstallShard(cluster.Shard) (disk.Installation, error)
+	// SetAsideShard removes a suspect replica's disk from use and keeps it.
+	SetAsideShard(cluster.Shard) error
+	// RetireShard removes the disk of a replica that another node has replaced.
+	RetireShard(cluster.Shard) error
 }
 
 // Driver runs a Set. Its methods may be called from any goroutine and must not block.
@@ -58,6 +65,16 @@ type Driver interface {
 	ScheduleWork()
 }
 
+// Tuning holds the sizes that the simulation shrinks to reach their limits. All nodes use the same.
+type Tuning struct {
+	// NoncePoolSize is the number of commitments that a coordinator holds from each signer.
+	NoncePoolSize int
+	// CheckpointThreshold is the length of log from which a new replica fetches a checkpoint.
+	CheckpointThreshold uint64
+	// ChunkSize is the number of checkpoint bytes in one message.
+	ChunkSize int
+}
+
 // Config holds all that a Set uses.
 type Config struct {
 	Self     cluster.NodeID
@@ -66,8 +83,7 @@ type Config struct {
 	Rules    signer.Rules
 	Chains   map[api.Chain]chain.Chain
 	Bans     *peers.Bans
-	// NoncePoolSize is the number of commitments to hold from each signer.
-	NoncePoolSize int
+	Tuning   Tuning
 
 	Clock peers.Clock
 	// Network carries messages to other nodes only.
@@ -111,22 +127,25 @@ type Set struct {
 	submissions *work.Queue[submission]
 	background  *work.Queue[func()]
 
-	isDraining atomic.Bool
+	isDraining, isRetiring atomic.Bool
+	fetchCount             atomic.Int32
 	// isStatusStale asks the next tick to send this node's status early.
-	isStatusStale           atomic.Bool
+	isStatusStale atomic.Bool
+	// Only Tick uses these.
 	nextStatus, nextBalance time.Duration
+	placement               placement
 }
 
-// NewSet returns a node's shards. Each opens its replica in its first Run.
+// NewSet returns a node's shards. Each opens its stored replica in its first Run.
 func NewSet(config Config) *Set {
 	s := &Set{config: config, clusterID: config.Manifest.ID(), Alarms: alarm.NewList(config.Logger)}
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork
 	s.Peers = peers.NewTable(config.Self, config.Manifest.ShardCount, config.Clock, s.network)
-	s.Pool = coordinator.NewPool(config.NoncePoolSize, config.Clock, s.network)
+	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.signer = signer.New(signer.Config{
 		Self: config.Self, ClusterID: s.clusterID, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
-		Network: s.network, Random: config.Random, Alarms: s.Alarms, NoncePoolSize: config.NoncePoolSize, Notify: notify,
+		Network: s.network, Random: config.Random, Alarms: s.Alarms, NoncePoolSize: config.Tuning.NoncePoolSize, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
@@ -140,6 +159,12 @@ func NewSet(config Config) *Set {
 	for id := range cluster.Shard(config.Manifest.ShardCount) {
 		s.shards = append(s.shards, &Shard{set: s, id: id})
 	}
+	for _, id := range config.Storage.ListShards() {
+		if int(id) < len(s.shards) {
+			s.shards[id].isWanted, s.shards[id].isStored, s.shards[id].status.IsHosted = true, true, true
+		}
+	}
+	s.placement.orphanedSince = make([]time.Duration, len(s.shards))
 	s.HandleConnect(peers.Link{Peer: config.Self})
 	return s
 }
@@ -223,6 +248,7 @@ func (s *Set) Tick() {
 	}
 	s.Peers.Refresh()
 	s.Pool.Tick(now)
+	s.reviewPlacement(now)
 	if now >= s.nextBalance || s.isDraining.Load() {
 		s.nextBalance = now + balanceInterval
 		for _, transfer := range s.Peers.GetView().PlanTransfers(s.config.Self) {
@@ -235,15 +261,22 @@ func (s *Set) Tick() {
 }
 
 func (s *Set) broadcastStatus() {
-	var statuses []wire.ShardStatus
+	own := wire.NodeStatus{IsDraining: s.isDraining.Load(), IsRetiring: s.isRetiring.Load()}
 	for _, shard := range s.shards {
-		if status := shard.GetStatus(); status.IsHosted {
-			statuses = append(statuses, wire.ShardStatus{
-				Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Load: status.Load,
-			})
+		status := shard.GetStatus()
+		if !status.IsHosted || status.IsRemoved {
+			continue
 		}
+		reported := wire.ShardStatus{
+			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(),
+			Load: status.Load, Applied: status.Applied,
+		}
+		for i, voter := range status.Voters {
+			reported.VoterNumbers[i] = voter.Number()
+		}
+		own.Shards = append(own.Shards, reported)
 	}
-	s.Peers.Broadcast(statuses, s.isDraining.Load())
+	s.Peers.Broadcast(own)
 }
 
 // LocateLeader returns the last known leader of shard, or zero.
@@ -251,7 +284,7 @@ func (s *Set) LocateLeader(shard cluster.Shard) cluster.NodeID {
 	if leader := cluster.NodeID(s.shards[shard].leader.Load()); leader != 0 {
 		return leader
 	}
-	if leader := s.Peers.GetView().GetLeader(shard); leader != s.config.Self {
+	if leader := s.Peers.GetView().GetShard(shard).Leader; leader != s.config.Self {
 		return leader
 	}
 	return 0
@@ -263,16 +296,28 @@ func (s *Set) IsReady() bool {
 	if !hasClockQuorum || !peers.IsClockNear(clusterTime, s.config.Clock.GetWallTime()) || s.isDraining.Load() {
 		return false
 	}
+	view, self := s.Peers.GetView(), s.config.Self
 	for _, shard := range s.shards {
-		if status := shard.GetStatus(); s.isAssigned(shard.id) && (!status.IsTrusted() || status.Leader == 0) {
+		status, reported := shard.GetStatus(), view.GetShard(shard.id)
+		if status.IsHosted && !status.IsRemoved {
+			if !status.IsTrusted() || status.Leader == 0 {
+				return false
+			}
+		} else if voter := reported.Voters[self.Operator()-1]; voter == 0 || voter == self {
 			return false
 		}
 	}
 	return true
 }
 
-// isAssigned reports whether this node is to hold its operator's replica of shard.
-func (s *Set) isAssigned(cluster.Shard) bool { return s.config.Self.Number() == 1 }
+// GetArchivableIndex returns the index up to which no replica of shard needs this node's log: all five
+// have applied it. A replica that is lost later comes back from a checkpoint.
+func (s *Set) GetArchivableIndex(shard cluster.Shard) uint64 {
+	if reported := s.Peers.GetView().GetShard(shard); reported.CaughtUp == cluster.AllOperators {
+		return reported.MinApplied
+	}
+	return 0
+}
 
 // Drain hands every shard that this node leads to another, now and whenever it is elected again.
 func (s *Set) Drain() {
@@ -280,16 +325,18 @@ func (s *Set) Drain() {
 	s.isStatusStale.Store(true)
 }
 
-// Flush writes each ledger's state, which shortens the next start. No shard may be running.
-func (s *Set) Flush() error {
+// Close releases the snapshots and flushes each ledger, which shortens the next start. The driver
+// must have stopped.
+func (s *Set) Close() (err error) {
 	for _, shard := range s.shards {
-		if shard.member != nil {
-			if err := shard.member.ledger.Flush(); err != nil {
-				return fmt.Errorf("flush shard %d: %w", shard.id, err)
-			}
+		if shard.fetcher != nil {
+			shard.fetcher.Abort()
+		}
+		if m := shard.member; m != nil {
+			err = cmp.Or(err, m.checkpoints.Close(), m.ledger.Flush())
 		}
 	}
-	return nil
+	return err
 }
 
 // Bootstrap returns the first log write of each replica of a new cluster, which starts on every

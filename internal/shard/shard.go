@@ -19,11 +19,11 @@ const maxQueuedMessages = 1 << 16
 // Status describes a node's replica of one shard.
 type Status struct {
 	replica.Status
-	// IsHosted says that the node holds a replica. If not, the other fields are zero.
+	// IsHosted says that the node holds a replica or is obtaining one.
 	IsHosted bool
 	// IsHalted says that the replica has diverged from three operators (I10).
 	IsHalted bool
-	// Load is the number of requests per second that the node coordinates.
+	// Load is the number of requests per second that the node coordinated when it last led the shard.
 	Load uint64
 }
 
@@ -69,6 +69,7 @@ type Shard struct {
 	// Only Run uses these. member is nil while the node holds no replica.
 	taken  inbox
 	member *member
+	lifecycle
 }
 
 // unlockAndSchedule ends a change to the inbox.
@@ -155,7 +156,7 @@ func (s *Shard) Run() error {
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
 	s.taken.reset()
-	var status Status
+	status := Status{IsHosted: s.isWanted}
 	if s.member != nil {
 		status = s.member.status
 	}
@@ -175,16 +176,19 @@ func (s *Shard) Run() error {
 
 func (s *Shard) process(input *inbox) (hasMore bool, err error) {
 	now := s.set.config.Clock.GetMonotonicTime()
-	if s.member == nil && s.set.isAssigned(s.id) {
-		if s.member, err = openMember(s, now); err != nil {
-			return false, err
-		}
-	}
 	if s.member != nil {
 		s.member.setTime(now)
 	}
 	for _, call := range input.calls {
 		call()
+	}
+	if err := s.advanceLifecycle(now); err != nil {
+		return false, err
+	}
+	for _, envelope := range input.messages {
+		if !s.handleLifecycleMessage(now, envelope.link, envelope.message) && s.member != nil {
+			s.member.handleMessage(envelope.link, envelope.message)
+		}
 	}
 	if s.member != nil {
 		return s.member.run(input)

@@ -28,6 +28,11 @@ const (
 	kindMaskShare
 	kindKeyMessage
 	kindSignedHead
+	kindMoveRequest
+	kindCheckpointRequest
+	kindCheckpointOffer
+	kindChunkRequest
+	kindChunk
 )
 
 func newMessage(kind messageKind) Message {
@@ -52,6 +57,16 @@ func newMessage(kind messageKind) Message {
 		return new(KeyProposal)
 	case kindSignedHead:
 		return new(SignedHead)
+	case kindMoveRequest:
+		return new(MoveRequest)
+	case kindCheckpointRequest:
+		return new(CheckpointRequest)
+	case kindCheckpointOffer:
+		return new(CheckpointOffer)
+	case kindChunkRequest:
+		return new(ChunkRequest)
+	case kindChunk:
+		return new(Chunk)
 	}
 	return nil
 }
@@ -88,7 +103,7 @@ func IsBulk(message Message) bool {
 	switch message := message.(type) {
 	case *ReplicaMessage:
 		return message.IsBulk
-	case *KeyProposal:
+	case *KeyProposal, *Chunk:
 		return true
 	}
 	return false

@@ -19,6 +19,8 @@ type NodeStatus struct {
 	QuorumRoundTrip time.Duration
 	// IsDraining says that the sender is about to stop and must not be made a leader.
 	IsDraining bool
+	// IsRetiring says that the sender is handing its replicas to its operator's other nodes.
+	IsRetiring bool
 	Shards     []ShardStatus
 }
 
@@ -29,7 +31,10 @@ type ShardStatus struct {
 	Leader     cluster.NodeID
 	IsCaughtUp bool
 	// Load is the number of requests per second that the sender coordinates in the shard.
-	Load uint64
+	Load    uint64
+	Applied uint64
+	// VoterNumbers holds the node number of each operator's voter, or zero.
+	VoterNumbers [cluster.OperatorCount]uint8
 }
 
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
@@ -38,23 +43,23 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip)} {
 		data = binary.AppendVarint(data, value)
 	}
-	data = binary.AppendUvarint(AppendBool(data, m.IsDraining), uint64(len(m.Shards)))
+	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsDraining), m.IsRetiring), uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
-		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load} {
+		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied} {
 			data = binary.AppendUvarint(data, value)
 		}
-		data = AppendBool(data, shard.IsCaughtUp)
+		data = append(AppendBool(data, shard.IsCaughtUp), shard.VoterNumbers[:]...)
 	}
 	return data
 }
 
 func (m *NodeStatus) readFrom(decoder *Decoder) {
-	const minShardStatusSize = 5
+	const minShardStatusSize = 11
 	m.WallTime = decoder.ReadVarint()
 	m.SentAt = time.Duration(decoder.ReadVarint())
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
-	m.IsDraining = decoder.ReadBool()
+	m.IsDraining, m.IsRetiring = decoder.ReadBool(), decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")
@@ -67,6 +72,8 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 		shard.Term = decoder.ReadUvarint()
 		shard.Leader = readUint16[cluster.NodeID](decoder)
 		shard.Load = decoder.ReadUvarint()
+		shard.Applied = decoder.ReadUvarint()
 		shard.IsCaughtUp = decoder.ReadBool()
+		decoder.ReadFixed(shard.VoterNumbers[:])
 	}
 }

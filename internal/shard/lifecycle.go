@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/checkpoint"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/wire"
+)
+
+const (
+	// maxFetches bounds the checkpoints that a node fetches at once.
+	maxFetches = 8
+	// rejoinDelay keeps a node from claiming a replica that it has just handed over, on the strength
+	// of statuses that still name it.
+	rejoinDelay = 2 * time.Second
+)
+
+// lifecycle is the state of a node's part in a shard, apart from the running replica.
+type lifecycle struct {
+	// isWanted says that the node should hold a replica, and isStored that it has a disk for one.
+	isWanted, isStored bool
+	fetcher            *checkpoint.Fetcher
+	// isBusy says that a background task is replacing or deleting the disk.
+	isBusy   bool
+	rejoinAt time.Duration
+	err      error
+}
+
+func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
+	return checkpoint.Environment{
+		Manifest: s.set.config.Manifest, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
+		Network: s.set.network, Background: s.set.background, Post: s.call,
+	}
+}
+
+// join makes the node obtain a replica, unless it has one.
+func (s *Shard) join() {
+	if !s.isBusy && s.set.config.Clock.GetMonotonicTime() >= s.rejoinAt {
+		s.isWanted = true
+	}
+}
+
+// handleLifecycleMessage reports whether the message was one for the lifecycle.
+func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.MoveRequest:
+		if link.Peer.Operator() == s.set.config.Self.Operator() && !s.set.isRetiring.Load() {
+			s.join()
+		}
+	case *wire.CheckpointOffer:
+		if s.fetcher != nil {
+			s.fetcher.HandleOffer(now, link.Peer, message)
+		}
+	case *wire.Chunk:
+		if s.fetcher != nil {
+			s.fetcher.HandleChunk(now, link.Peer, message)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// advanceLifecycle opens, rebuilds or removes the node's replica.
+func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
+	switch m := s.member; {
+	case s.err != nil || s.isBusy || !s.isWanted:
+	case s.fetcher != nil:
+		return s.advanceFetch(now)
+	case m == nil && (s.isStored || s.canReplay()):
+		s.isStored = true
+		s.member, err = openMember(s, now)
+	case m == nil || m.status.NeedsRebuild:
+		return s.startFetch(now)
+	case m.status.IsRemoved && m.checkpoints.IsIdle():
+		s.err = m.ledger.Flush()
+		s.replaceDisk(func() error { return s.set.config.Storage.RetireShard(s.id) }, func() {
+			s.isWanted, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
+			s.set.config.Logger.Info("handed over the replica", "shard", s.id)
+		})
+	}
+	return cmp.Or(err, s.err)
+}
+
+// canReplay reports whether a new replica should start from an empty log: because the shard's log is
+// short, or because too few operators hold the shard to sign a checkpoint.
+func (s *Shard) canReplay() bool {
+	reported := s.set.Peers.GetView().GetShard(s.id)
+	return reported.HasVoters && (reported.Applied < s.set.config.Tuning.CheckpointThreshold || reported.CaughtUp.Len() < cluster.Threshold)
+}
+
+func (s *Shard) startFetch(now time.Duration) error {
+	reported := s.set.Peers.GetView().GetShard(s.id)
+	if !reported.HasVoters {
+		return nil
+	}
+	if s.set.fetchCount.Add(1) > maxFetches {
+		s.set.fetchCount.Add(-1)
+		return nil
+	}
+	var choice [8]byte
+	if _, err := io.ReadFull(s.set.config.Random, choice[:]); err != nil {
+		return err
+	}
+	installation, err := s.set.config.Storage.InstallShard(s.id)
+	if err != nil {
+		return err
+	}
+	after := reported.Applied
+	if s.member != nil {
+		after = max(after, s.member.status.LastIndex)
+	}
+	s.fetcher = checkpoint.NewFetcher(now, s.getCheckpointEnvironment(), after, binary.LittleEndian.Uint64(choice[:]), installation)
+	return nil
+}
+
+func (s *Shard) advanceFetch(now time.Duration) error {
+	fetcher, m := s.fetcher, s.member
+	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
+	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.IsIdle() {
+		return err
+	}
+	s.fetcher = nil
+	s.set.fetchCount.Add(-1)
+	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk.
+	if state == checkpoint.Failed || m != nil && (!m.status.NeedsRebuild || m.status.LastIndex >= fetcher.GetIndex()) {
+		fetcher.Abort()
+		return err
+	}
+	if m != nil {
+		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
+			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
+	}
+	s.replaceDisk(func() error {
+		if m != nil {
+			if err := s.set.config.Storage.SetAsideShard(s.id); err != nil {
+				return err
+			}
+		}
+		return fetcher.Install()
+	}, func() {
+		s.isStored = true
+		s.set.config.Logger.Info("installed a checkpoint", "shard", s.id, "index", fetcher.GetIndex())
+	})
+	return nil
+}
+
+// replaceDisk stops the replica, runs change in the background, and then calls finish on the event loop.
+func (s *Shard) replaceDisk(change func() error, finish func()) {
+	s.isBusy = s.set.background.Push(func() {
+		err := change()
+		s.call(func() {
+			if s.isBusy, s.err = false, err; err == nil {
+				finish()
+			}
+		})
+	})
+	if s.isBusy && s.member != nil {
+		s.member.stopCoordinator()
+		s.member = nil
+	}
+}
