@@ -21,10 +21,12 @@ type business struct {
 	lastChange, lastUnsigned uint64
 	signed                   policy.DayTotal[api.Amount]
 
-	// These follow from the open payments and are not stored.
+	// These are not stored; the first three follow from the open payments.
 	reserved                 api.Amount
 	openCount, awaitingCount int
 	isDirty                  bool
+	// unflushedEvents are the last events, as slices of store.eventArena.
+	unflushedEvents [][]byte
 }
 
 // adminState is the part of a business that only admin requests change.

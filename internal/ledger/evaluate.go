@@ -41,6 +41,8 @@ type candidate struct {
 	skipsTransaction bool
 	// agents must all still be agents of the wallet.
 	agents []api.Key
+	// self is the payment if it is already open, which does not make it its own duplicate.
+	self *Payment
 }
 
 // evaluate changes no state.
@@ -82,10 +84,10 @@ func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 	}
 	key := makeWalletIndexKey(prefixPayload, w.walletKey, payload)
 	var duplicate *PaymentRecord
-	if other := l.openByPayload[key]; other != nil {
-		duplicate = &other.record
-	} else {
+	if other := l.openByPayload[key]; other == nil {
 		duplicate = l.loadIndexedPayment(c.business, key)
+	} else if other != c.self {
+		duplicate = &other.record
 	}
 	if duplicate != nil {
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.RequestID}}
@@ -125,7 +127,7 @@ func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api
 func (l *Ledger) reevaluatePayment(p *Payment, request *wire.Request) {
 	v := l.evaluate(candidate{
 		business: p.business, wallet: p.wallet, intent: &p.record.Intent, transaction: p.transaction,
-		agents: []api.Key{p.record.Agent, p.record.Submitter},
+		agents: []api.Key{p.record.Agent, p.record.Submitter}, self: p,
 	}, l.head.Time)
 	l.applyVerdict(p, request, &v)
 }
@@ -142,7 +144,9 @@ func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
 		l.lastPayment++
 		p.ID = l.lastPayment
 	}
-	p.payloadKey = v.payloadKey
+	if p.payloadKey != v.payloadKey {
+		l.indexPayment(p, v.payloadKey)
+	}
 	l.setEvaluation(p, request, v.payload)
 	if p.recountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout
@@ -209,13 +213,13 @@ func (l *Ledger) finishPayment(p *Payment) {
 		b.lastUnsigned, w.lastUnsigned = sequence, sequence
 	}
 	l.markWalletDirty(w)
-	l.buffer = appendUvarints(l.buffer[:0], sequence)
-	l.set(p.requestKey[:], l.buffer)
+	l.sequenceWrites[p.requestKey] = sequence
 	if p.Seal != nil {
-		l.set(p.payloadKey[:], l.buffer)
+		l.sequenceWrites[p.payloadKey] = sequence
 	}
 	l.appendEvent(b, Event{Payment: &p.record, links: links})
 	if p.ID != 0 {
+		l.unindexPayment(p)
 		l.reportPayment(p)
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -87,13 +88,31 @@ func (l *Ledger) appendEvent(b *business, event Event) uint64 {
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++
 	b.eventHead = ExtendEventChain(b.eventHead, l.buffer)
-	l.set(l.makeSerialKey(prefixEvent, b.number, b.eventCount), l.buffer)
+	b.unflushedEvents = append(b.unflushedEvents, l.copyToArena(l.buffer))
+	l.writeCost += 1 + len(l.buffer)>>10
 	l.markBusinessDirty(b)
 	l.verdicts = append(append(l.verdicts, verdictEvent), b.eventHead[:]...)
 	if l.err == nil {
 		l.observer.HandleEvent(b.id)
 	}
 	return b.eventCount
+}
+
+// copyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.
+func (s *store) copyToArena(event []byte) []byte {
+	const chunkSize = 128 << 10
+	if len(event) > chunkSize/8 {
+		return bytes.Clone(event)
+	}
+	if len(event) > cap(s.eventArena)-len(s.eventArena) {
+		s.eventArena = make([]byte, 0, chunkSize)
+	}
+	s.eventArena = append(s.eventArena, event...)
+	return s.eventArena[len(s.eventArena)-len(event):]
+}
+
+func (b *business) getFlushedEventCount() uint64 {
+	return b.eventCount - uint64(len(b.unflushedEvents))
 }
 
 // loadEvent returns an event that must exist and its stored size. It returns nil only after an error.
@@ -103,7 +122,13 @@ func (s *store) loadEvent(b *business, sequence uint64) (event *Event, size int)
 		size = d.Len()
 		event.read(d)
 	}
-	if !s.decodeRequired(s.makeSerialKey(prefixEvent, b.number, sequence), read) {
+	key := s.makeSerialKey(prefixEvent, b.number, sequence)
+	if flushedCount := b.getFlushedEventCount(); sequence > flushedCount && sequence <= b.eventCount {
+		s.decodeValue(key, bytes.Clone(b.unflushedEvents[sequence-flushedCount-1]), read)
+	} else {
+		s.decodeRequired(key, read)
+	}
+	if s.err != nil {
 		return nil, 0
 	}
 	return event, size
@@ -111,12 +136,11 @@ func (s *store) loadEvent(b *business, sequence uint64) (event *Event, size int)
 
 // loadIndexedPayment returns the final payment that key leads to, or nil.
 func (s *store) loadIndexedPayment(b *business, key indexKey) *PaymentRecord {
-	value, found := s.get(s.copyIndexKey(key))
-	if !found {
+	sequence, found := s.sequenceWrites[key]
+	if !found && !s.decode(s.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
 		return nil
 	}
-	d := wire.NewDecoder(value)
-	event, _ := s.loadEvent(b, d.ReadUvarint())
+	event, _ := s.loadEvent(b, sequence)
 	if event == nil || event.Payment == nil {
 		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
 		return nil

@@ -195,6 +195,10 @@ func (l *Ledger) Flush() error {
 	for _, b := range l.dirtyBusinesses {
 		l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
 		batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
+		for i, event := range b.unflushedEvents {
+			batch.Set(l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)), event)
+		}
+		b.unflushedEvents = truncate(b.unflushedEvents)
 	}
 	l.drainWrites(batch)
 	batch.Set(l.makeKey(prefixMetadata), l.appendMetadata(l.buffer[:0]))
@@ -203,7 +207,7 @@ func (l *Ledger) Flush() error {
 		return l.err
 	}
 	l.dirtyPayments, l.dirtyWallets = truncate(l.dirtyPayments), truncate(l.dirtyWallets)
-	l.dirtyBusinesses = truncate(l.dirtyBusinesses)
+	l.dirtyBusinesses, l.eventArena = truncate(l.dirtyBusinesses), l.eventArena[:0]
 	l.flushedIndex, l.hasBatchWrites = l.head.Index, false
 	return nil
 }
@@ -219,7 +223,7 @@ func (l *Ledger) GetDirtyCount() int {
 	if l.head.Index == l.flushedIndex {
 		return 0
 	}
-	return 1 + l.writeCost + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
+	return 1 + l.writeCost + len(l.sequenceWrites) + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
 }
 
 // GetHead returns the state after the last applied entry.

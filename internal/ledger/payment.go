@@ -216,7 +216,6 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 		ID: id, record: stored.PaymentRecord, transaction: request.Transaction, business: b, wallet: w,
 		approvalDeadline: stored.approvalDeadline, isStored: true,
 		requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, stored.RequestID),
-		payloadKey: makeWalletIndexKey(prefixPayload, w.walletKey, payload),
 	}
 	l.setEvaluation(p, request, payload)
 	if stored.phase == PhaseSealed {
@@ -224,6 +223,7 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.seal.R, Masked: stored.seal.Masked,
 		}
 	}
+	l.indexPayment(p, makeWalletIndexKey(prefixPayload, w.walletKey, payload))
 	l.attachPayment(p, stored.phase)
 	return nil
 }

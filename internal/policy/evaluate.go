@@ -54,7 +54,7 @@ func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage U
 	checkCap(api.ReasonBusinessCapExceeded, getOrDefault(business.DailyCap, math.MaxUint64), usage.BusinessTotal, 0)
 	if limit := wallet.PayeeDailyCap; limit != nil {
 		sealed := addSaturating(spending.getPayeeTotal(&intent.Payee, now), usage.PayeeTotal)
-		checkCap(api.ReasonPayeeCapExceeded, *limit, sealed, usage.Reservations.byPayee[fingerprintPayee(&intent.Payee)])
+		checkCap(api.ReasonPayeeCapExceeded, *limit, sealed, usage.Reservations.getPayeeTotal(&intent.Payee))
 	}
 	if limit := wallet.MonthlyCap; limit != nil {
 		checkCap(api.ReasonMonthlyCapExceeded, *limit, spending.getMonthTotal(now), reserved)

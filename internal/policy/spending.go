@@ -2,7 +2,6 @@ package policy
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -85,7 +84,19 @@ type payeeTotal struct {
 }
 
 // fingerprintPayee may collide, which makes two payees share one cap.
-func fingerprintPayee(payee *api.Address) uint32 { return crc32.ChecksumIEEE(payee.Bytes[:]) }
+func fingerprintPayee(payee *api.Address) uint32 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	var hash uint64
+	for offset := 0; offset < len(payee.Bytes); offset += 8 {
+		hash = (hash ^ hash>>32 ^ binary.LittleEndian.Uint64(payee.Bytes[offset:])) * goldenRatio
+	}
+	return uint32(hash >> 32)
+}
+
+func findPayee(totals []payeeTotal, payee *api.Address) int {
+	fingerprint := fingerprintPayee(payee)
+	return slices.IndexFunc(totals, func(p payeeTotal) bool { return p.fingerprint == fingerprint })
+}
 
 // GetDayTotal returns the amount sealed on the UTC day of now.
 func (s *Spending) GetDayTotal(now int64) api.Amount {
@@ -102,16 +113,11 @@ func (s *Spending) getMonthTotal(now int64) api.Amount {
 	return s.monthTotal
 }
 
-func (s *Spending) findPayee(payee *api.Address) int {
-	fingerprint := fingerprintPayee(payee)
-	return slices.IndexFunc(s.payeeTotals, func(p payeeTotal) bool { return p.fingerprint == fingerprint })
-}
-
 func (s *Spending) getPayeeTotal(payee *api.Address, now int64) api.Amount {
 	if s.lastTime/day != now/day {
 		return 0
 	}
-	if index := s.findPayee(payee); index >= 0 {
+	if index := findPayee(s.payeeTotals, payee); index >= 0 {
 		return s.payeeTotals[index].total
 	}
 	return s.untrackedTotal
@@ -121,7 +127,7 @@ func (s *Spending) getPayeeTotal(payee *api.Address, now int64) api.Amount {
 // The caller then keeps the payee's DayTotal itself, and passes it in Usage.PayeeTotal.
 func (s *Spending) NeedsPayeeTotal(policy *Wallet, payee *api.Address, now int64) bool {
 	return policy.PayeeDailyCap != nil && s.lastTime/day == now/day &&
-		len(s.payeeTotals) == payeeTableSize && s.findPayee(payee) < 0
+		len(s.payeeTotals) == payeeTableSize && findPayee(s.payeeTotals, payee) < 0
 }
 
 // Charge adds a payment sealed at now, which must not precede an earlier one.
@@ -133,7 +139,7 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	s.monthTotal = addSaturating(s.getMonthTotal(now), intent.Amount)
 	s.lastTime = now
 
-	switch index := s.findPayee(&intent.Payee); {
+	switch index := findPayee(s.payeeTotals, &intent.Payee); {
 	case index >= 0:
 		s.payeeTotals[index].total = addSaturating(s.payeeTotals[index].total, intent.Amount)
 	case len(s.payeeTotals) < payeeTableSize:
@@ -227,25 +233,32 @@ type Reservations struct {
 	Total api.Amount
 	// SigningCount is the number of them that are being signed; the caller maintains it.
 	SigningCount int
-	byPayee      map[uint32]api.Amount
+	// payeeTotals is searched linearly, since few payees have a payment open at one time.
+	payeeTotals []payeeTotal
 }
 
 // Add reserves the amount of an intent that CheckLimits allowed, so the sums cannot overflow.
 func (r *Reservations) Add(intent *api.Intent) {
-	if r.byPayee == nil {
-		r.byPayee = make(map[uint32]api.Amount)
-	}
 	r.Total += intent.Amount
-	r.byPayee[fingerprintPayee(&intent.Payee)] += intent.Amount
+	if index := findPayee(r.payeeTotals, &intent.Payee); index >= 0 {
+		r.payeeTotals[index].total += intent.Amount
+	} else {
+		r.payeeTotals = append(r.payeeTotals, payeeTotal{fingerprintPayee(&intent.Payee), intent.Amount})
+	}
 }
 
 // Remove undoes Add.
 func (r *Reservations) Remove(intent *api.Intent) {
 	r.Total -= intent.Amount
-	fingerprint := fingerprintPayee(&intent.Payee)
-	if remaining := r.byPayee[fingerprint] - intent.Amount; remaining > 0 {
-		r.byPayee[fingerprint] = remaining
-	} else {
-		delete(r.byPayee, fingerprint)
+	index, last := findPayee(r.payeeTotals, &intent.Payee), len(r.payeeTotals)-1
+	if r.payeeTotals[index].total -= intent.Amount; r.payeeTotals[index].total == 0 {
+		r.payeeTotals[index], r.payeeTotals = r.payeeTotals[last], r.payeeTotals[:last]
 	}
+}
+
+func (r *Reservations) getPayeeTotal(payee *api.Address) api.Amount {
+	if index := findPayee(r.payeeTotals, payee); index >= 0 {
+		return r.payeeTotals[index].total
+	}
+	return 0
 }
