@@ -24,7 +24,6 @@ import (
 var (
 	paymentRate   = flag.Int("rate", 100_000, "payments per second that BenchmarkNode offers")
 	batchPayments = flag.Int("batch", 300, "payments in each state batch of BenchmarkNode")
-	layout        = flag.String("layout", "single", "single, separated or split")
 )
 
 const (
@@ -198,7 +197,6 @@ func BenchmarkNode(b *testing.B) {
 	directory := b.TempDir()
 	options := Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")}
 	environment := environment{vfs.Default, "boot", productionSizes}
-	environment.sizes.separateLargeValues, environment.sizes.separateLog = *layout != "single", *layout == "split"
 	store, err := openStore(options, environment)
 	mustSucceed(b, err)
 	before := measureUsage(b, 0)

@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +30,14 @@ func classifyError(err error) error {
 	return err
 }
 
+// classifyReadError adds ErrCorrupt to an error which shows that a required file is missing or short.
+func classifyReadError(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return newCorruptionError("read %s: %w", path, err)
+	}
+	return fmt.Errorf("read %s: %w", path, err)
+}
+
 // A failureLatch holds the first disk error of a store. After a failed write or sync the contents
 // of a file are unknown, so the store accepts no further write until it is opened again.
 type failureLatch struct {
@@ -49,6 +59,14 @@ func (l *failureLatch) set(err error) error {
 			l.onFailure(err)
 			close(l.failed)
 		})
+	}
+	return err
+}
+
+// setIfCorrupt is set for the error of a read, which fails the store only if it shows corruption.
+func (l *failureLatch) setIfCorrupt(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return l.set(err)
 	}
 	return err
 }

@@ -1,127 +1,197 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"sync"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
-// encodeEntryKey returns a key above all state keys. Index 0 holds the LogState.
-func encodeEntryKey(g generation, index uint64) []byte {
-	return (g | 1<<31).encodeKey(binary.BigEndian.AppendUint64(nil, index))
-}
+// positionsPerRead bounds the part of the index that is read at once.
+const positionsPerRead = 1024
 
-type request struct {
-	log   *shardLog
-	write disk.LogWrite
-	done  func(error)
-	state disk.LogState
-	err   error
-}
-
-// shardLog implements disk.Log with one Pebble key for each entry.
+// shardLog implements disk.Log.
 type shardLog struct {
-	store      *Store
+	logs       *logStore
+	committer  *committer
 	generation generation
-	staged     disk.LogState
-	mutex      sync.Mutex
-	durable    disk.LogState
-}
-
-func (s *Store) loadLog(g generation) (*shardLog, error) {
-	log := &shardLog{store: s, generation: g}
-	encoded, err := s.readKey(encodeEntryKey(g, 0))
-	if encoded != nil {
-		err = json.Unmarshal(encoded, &log.durable)
-	}
-	log.staged = log.durable
-	return log, err
-}
-
-func (l *shardLog) Load() (disk.LogState, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.durable, nil
-}
-
-func (l *shardLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
-	state, _ := l.Load()
-	if err := state.CheckRange(low, high); err != nil {
-		return nil, err
-	}
-	iterator, err := l.store.logDatabase.NewIter(&pebble.IterOptions{
-		LowerBound: encodeEntryKey(l.generation, low), UpperBound: encodeEntryKey(l.generation, high),
-	})
-	if err != nil {
-		return nil, err
-	}
-	var entries []disk.Entry
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if maxBytes -= len(value) - 9; err != nil || maxBytes < 0 && len(entries) > 0 {
-			break
-		}
-		entries = append(entries, disk.Entry{
-			Index: low + uint64(len(entries)), Term: binary.BigEndian.Uint64(value), Type: value[8], Data: bytes.Clone(value[9:]),
-		})
-	}
-	return entries, classifyError(iterator.Close())
 }
 
 func (l *shardLog) Append(write disk.LogWrite, done func(error)) {
-	l.store.requests <- request{log: l, write: write, done: done}
+	l.committer.submit(record{kind: recordAppend, generation: l.generation, write: write}, done)
 }
 
-func (s *Store) commitGroups() {
-	defer close(s.stopped)
-	var group []request
-	for first := range s.requests {
-		group = append(group[:0], first)
-		for range len(s.requests) {
-			group = append(group, <-s.requests)
+func (l *shardLog) Load() (disk.LogState, error) {
+	l.logs.mutex.Lock()
+	defer l.logs.mutex.Unlock()
+	log := l.logs.catalog.Logs[l.generation]
+	if log == nil {
+		return disk.LogState{}, ErrClosed
+	}
+	state := log.LogState
+	state.Metadata = slices.Clone(state.Metadata)
+	return state, nil
+}
+
+func (l *shardLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
+	entries, err := l.readRange(low, high, maxBytes)
+	if err == nil {
+		return entries, nil
+	}
+	// Archiving or deleting the range may have removed a file meanwhile, which is not corruption.
+	state, loadErr := l.Load()
+	if loadErr != nil {
+		return nil, loadErr
+	}
+	if rangeErr := state.CheckRange(low, high); rangeErr != nil {
+		return nil, rangeErr
+	}
+	return nil, l.logs.failure.setIfCorrupt(err)
+}
+
+func (l *shardLog) readRange(low, high uint64, maxBytes int) (entries []disk.Entry, err error) {
+	for {
+		positions, err := l.logs.findPositions(l.generation, low, high)
+		if err != nil {
+			return nil, err
 		}
-		err := s.failure.set(s.commitGroup(group))
-		for _, request := range group {
-			if err == nil {
-				request.log.mutex.Lock()
-				request.log.durable = request.state
-				request.log.mutex.Unlock()
+		candidates, err := l.logs.readEntries(l.generation, low, positions, maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range candidates {
+			if maxBytes -= len(entry.Data); maxBytes < 0 && len(entries) > 0 {
+				return entries, nil
 			}
-			request.done(errors.Join(err, request.err))
+			entries = append(entries, entry)
+		}
+		if low += uint64(len(candidates)); low == high {
+			return entries, nil
 		}
 	}
 }
 
-func (s *Store) commitGroup(group []request) error {
-	writes := s.logDatabase.NewBatch()
-	for i := range group {
-		request := &group[i]
-		request.err = request.log.staged.Apply(request.write)
-		if request.state = request.log.staged; request.err != nil {
-			continue
-		}
-		for _, entry := range request.write.Entries {
-			key := encodeEntryKey(request.log.generation, entry.Index)
-			operation := writes.SetDeferred(len(key), 9+len(entry.Data))
-			copy(operation.Key, key)
-			binary.BigEndian.PutUint64(operation.Value, entry.Term)
-			operation.Value[8] = entry.Type
-			copy(operation.Value[9:], entry.Data)
-			_ = operation.Finish()
-		}
-		encoded, _ := json.Marshal(request.state)
-		_ = writes.Set(encodeEntryKey(request.log.generation, 0), encoded, nil)
+// findPositions returns the record positions of a non-empty prefix of the entries in [low, high).
+func (l *logStore) findPositions(g generation, low, high uint64) ([]uint64, error) {
+	l.mutex.Lock()
+	log := l.catalog.Logs[g]
+	if log == nil {
+		l.mutex.Unlock()
+		return nil, ErrClosed
 	}
-	s.sequence++
-	_ = writes.Set(sequenceKey, binary.AppendUvarint(nil, s.sequence), nil)
-	if err := s.failure.run(func() error { return errors.Join(writes.Commit(pebble.Sync), writes.Close()) }); err != nil {
-		return err
+	if err := log.CheckRange(low, high); err != nil {
+		l.mutex.Unlock()
+		return nil, err
 	}
-	return s.anchor.setSequence(s.sequence)
+	high = min(high, low+positionsPerRead)
+	firstRecentIndex := log.getFirstRecentIndex()
+	if low >= firstRecentIndex {
+		defer l.mutex.Unlock()
+		return slices.Clone(log.recentPositions[low-firstRecentIndex : high-firstRecentIndex]), nil
+	}
+	l.mutex.Unlock()
+	return l.readIndexFile(g, log.IndexOrigin, low, int(min(high, firstRecentIndex)-low))
+}
+
+func (l *logStore) readIndexFile(g generation, origin, low uint64, count int) ([]uint64, error) {
+	path := l.formatPath(uint64(g), indexSuffix)
+	file, err := l.fileSystem.Open(path)
+	if err != nil {
+		return nil, classifyReadError(path, err)
+	}
+	defer file.Close()
+	encoded := make([]byte, count*positionSize)
+	if _, err := file.ReadAt(encoded, computeIndexOffset(origin, low)); err != nil {
+		return nil, classifyReadError(path, err)
+	}
+	positions := make([]uint64, count)
+	for i := range positions {
+		positions[i] = binary.BigEndian.Uint64(encoded[i*positionSize:])
+	}
+	return positions, nil
+}
+
+func (l *logStore) getSegmentStarts() []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segmentStarts
+}
+
+// readEntries returns the entries from low whose records are at positions. It stops after the first
+// entry that exceeds maxBytes in total, or at the end of the first entry's segment.
+func (l *logStore) readEntries(g generation, low uint64, positions []uint64, maxBytes int) ([]disk.Entry, error) {
+	starts := l.getSegmentStarts()
+	segment := findSegment(starts, positions[0])
+	if segment < 0 {
+		return nil, newCorruptionError("no segment in %s holds position %d", l.directory, positions[0])
+	}
+	path := l.formatPath(starts[segment], segmentSuffix)
+	reader, err := openRecordReader(l.fileSystem, path, starts[segment])
+	if err != nil {
+		return nil, err
+	}
+	defer reader.file.Close()
+
+	var entries []disk.Entry
+	var current record
+	for i, position := range positions {
+		if i > 0 && (maxBytes < 0 || findSegment(starts, position) != segment) {
+			break
+		}
+		if i == 0 || position != positions[i-1] {
+			if current, _, err = reader.readRecord(position); err != nil {
+				return nil, err
+			}
+		}
+		index, stored := low+uint64(i), current.write.Entries
+		if current.generation != g || len(stored) == 0 || index-stored[0].Index >= uint64(len(stored)) {
+			return nil, newCorruptionError("record at position %d of %s lacks entry %d of generation %d", position, path, index, g)
+		}
+		entries = append(entries, stored[index-stored[0].Index])
+		maxBytes -= len(entries[i].Data)
+	}
+	return entries, nil
+}
+
+// A recordReader reads records that must exist from a segment or an archive.
+type recordReader struct {
+	file       vfs.File
+	path       string
+	start, end uint64
+}
+
+func openRecordReader(fileSystem vfs.FS, path string, start uint64) (*recordReader, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, classifyReadError(path, err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &recordReader{file, path, start, start + uint64(info.Size())}, nil
+}
+
+// readRecord returns the record at position and the position after it.
+func (r *recordReader) readRecord(position uint64) (record, uint64, error) {
+	var data []byte
+	if position < r.end {
+		data = make([]byte, recordHeaderSize)
+		_, err := r.file.ReadAt(data, int64(position-r.start))
+		if size := decodeRecordSize(data); err == nil && uint64(size) <= r.end-position {
+			data = make([]byte, size)
+			_, err = r.file.ReadAt(data, int64(position-r.start))
+		}
+		if err != nil {
+			return record{}, 0, classifyReadError(r.path, err)
+		}
+	}
+	decoded, size := decodeRecord(data, position)
+	if size == 0 {
+		return record{}, 0, newCorruptionError("%s has no valid record at position %d", r.path, position)
+	}
+	return decoded, position + uint64(size), nil
 }

@@ -11,15 +11,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
-// Names inside the data directory. The store is one level down so that it can be renamed even if
-// the data directory is a mount point.
+// The data directory holds the lock and the store directory, which can be renamed even if the data
+// directory is a mount point. The store directory holds the rest.
 const (
-	lockFileName         = "LOCK"
-	storeDirectoryName   = "store"
-	corruptionMarkerName = "CORRUPT"
+	lockFileName       = "LOCK"
+	storeDirectoryName = "store"
+
+	corruptionMarkerName  = "CORRUPT"
+	logDirectoryName      = "log"
+	stateDirectoryName    = "state"
+	incomingDirectoryName = "incoming"
 )
 
 // Options configures Open.
@@ -77,48 +82,62 @@ func openStore(options Options, environment environment) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", options.DataDir, err)
 	}
-	store, err := recoverStore(options, environment)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDir, err), lock.Close())
+	store := &Store{
+		environment: environment, options: options, lock: lock,
+		directory: filepath.Join(options.DataDir, storeDirectoryName), shards: map[cluster.Shard]*openedShard{},
 	}
-	store.lock = lock
+	store.failure = newFailureLatch(store.reportFailure)
+	store.logs = &logStore{
+		fileSystem: environment.fileSystem, directory: filepath.Join(store.directory, logDirectoryName),
+		segmentSize: environment.sizes.segment, failure: store.failure,
+	}
+	if err := store.recover(); err != nil {
+		if err = errors.Join(err, store.closeStates()); store.failure.get() == nil {
+			err = errors.Join(err, lock.Close())
+		}
+		return nil, fmt.Errorf("open data directory %s: %w", options.DataDir, err)
+	}
 	return store, nil
 }
 
-// recoverStore opens the existing data if it is sound, and an empty store otherwise.
-func recoverStore(options Options, environment environment) (*Store, error) {
-	found, err := readAnchor(environment.fileSystem, options.AnchorFile)
+// recover opens the existing data if it is sound, and an empty store otherwise.
+func (s *Store) recover() error {
+	found, err := readAnchor(s.fileSystem, s.options.AnchorFile)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	store := newStore(options, environment)
-	exists, err := checkExists(environment.fileSystem, store.directory)
+	exists, err := checkExists(s.fileSystem, s.directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if exists {
-		err := store.load(found)
+		err := s.load(found)
 		if err == nil {
-			store.trust = disk.TrustUnproven
-			if options.VouchForDisk || found != nil && found.provenBoot == store.hashBootID() {
-				store.trust = disk.TrustProven
-			}
-			return store, store.start()
+			return s.start()
 		}
-		store.closeFiles()
-		if !errors.Is(err, ErrCorrupt) {
-			return nil, err
+		// A database that has failed still runs, and would write into the next store's directory.
+		if !errors.Is(err, ErrCorrupt) || s.closeStates() != nil || s.failure.get() != nil {
+			return err
 		}
-		if err := store.setAside(err); err != nil {
-			return nil, err
+		if err := s.setAside(err); err != nil {
+			return err
 		}
-		store = newStore(options, environment)
 	}
-	if err := store.create(); err != nil {
-		store.closeFiles()
-		return nil, err
+	if err := s.create(); err != nil {
+		return err
 	}
-	return store, store.start()
+	return s.start()
+}
+
+// create makes an empty store. The catalog comes last, so a partial store is never loaded.
+func (s *Store) create() error {
+	if err := createDirectory(s.fileSystem, s.directory); err != nil {
+		return err
+	}
+	if err := s.openStates(false); err != nil {
+		return err
+	}
+	return s.logs.create()
 }
 
 // load opens the existing data and compares it with found, which may be nil.
@@ -130,28 +149,79 @@ func (s *Store) load(found *anchor) error {
 	if isMarked {
 		return newCorruptionError("an earlier run found the damage described in the file %s", corruptionMarkerName)
 	}
-	return s.loadFiles(func(id storeID, sequence uint64) error {
-		switch {
-		case found == nil:
-			return nil
-		case found.storeID != id:
-			return newCorruptionError("data has store ID %x, but the anchor has %x", id, found.storeID)
-		case found.sequence > sequence:
-			return newCorruptionError("data ends at sequence number %d, but the anchor has %d", sequence, found.sequence)
-		}
-		return nil
-	})
+	if err := s.logs.load(); err != nil {
+		return err
+	}
+	loaded := s.logs.catalog
+	if found == nil {
+		found = &anchor{storeID: loaded.StoreID}
+	}
+	if found.storeID != loaded.StoreID {
+		return newCorruptionError("data has store ID %x, but the anchor has %x", loaded.StoreID, found.storeID)
+	}
+	if found.sequence > loaded.EndPosition {
+		return newCorruptionError("log ends at position %d, but the anchor has %d", loaded.EndPosition, found.sequence)
+	}
+	if err := s.loadStates(); err != nil {
+		return err
+	}
+	s.trust = disk.TrustUnproven
+	if s.options.VouchForDisk || found.provenBoot == s.hashBootID() {
+		s.trust = disk.TrustProven
+	}
+	return s.logs.syncTail(found.sequence)
 }
 
-// openAnchor records the opened data in the anchor file.
-func (s *Store) openAnchor(id storeID, sequence uint64) (err error) {
-	initial := anchor{storeID: id, sequence: sequence}
+func (s *Store) loadStates() error {
+	if err := s.openStates(true); err != nil {
+		return err
+	}
+	for generation, log := range s.logs.catalog.Logs {
+		if err := s.states.checkBaseIndex(generation, log); err != nil {
+			return err
+		}
+	}
+	if err := s.states.deleteOrphans(s.logs.catalog.Logs); err != nil {
+		return err
+	}
+	return s.fileSystem.RemoveAll(filepath.Join(s.directory, incomingDirectoryName))
+}
+
+func (s *Store) openStates(mustExist bool) (err error) {
+	options := s.newPebbleOptions()
+	options.ErrorIfNotExists = mustExist
+	s.states, err = openStateStore(filepath.Join(s.directory, stateDirectoryName), options, s.failure, s.sizes.filters)
+	return err
+}
+
+func (s *Store) closeStates() error {
+	states := s.states
+	if s.states = nil; states == nil {
+		return nil
+	}
+	return states.close()
+}
+
+// start records the opened data in the anchor and starts the group commit.
+func (s *Store) start() error {
+	opened := s.logs.cloneCatalog()
+	initial := anchor{storeID: opened.StoreID, sequence: opened.EndPosition}
 	// An empty store has no earlier version to which it could have been rolled back.
 	if s.trust != disk.TrustUnproven {
 		initial.provenBoot = s.hashBootID()
 	}
-	s.anchor, err = openAnchorFile(s.fileSystem, s.options.AnchorFile, initial)
-	return err
+	anchor, err := openAnchorFile(s.fileSystem, s.options.AnchorFile, initial)
+	if err != nil {
+		return err
+	}
+	if s.committer, err = startCommitter(s.logs, anchor); err != nil {
+		return errors.Join(err, anchor.file.Close())
+	}
+	s.lastGeneration = opened.LastGeneration
+	for generation, log := range opened.Logs {
+		s.registerShard(log.Shard, generation)
+	}
+	return nil
 }
 
 func (s *Store) hashBootID() [sha256.Size]byte { return sha256.Sum256([]byte(s.bootID)) }

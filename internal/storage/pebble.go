@@ -3,43 +3,39 @@ package storage
 import (
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// sizes holds the sizes, in bytes, that tests shrink, and the layouts that the benchmark compares.
+// sizes holds the sizes, in bytes, that tests shrink.
 type sizes struct {
-	memtable, blockCache             uint64
-	separateLog, separateLargeValues bool
+	segment, memtable, blockCache uint64
+	filters                       int64
 }
 
-var productionSizes = sizes{memtable: 64 << 20, blockCache: 256 << 20}
+var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 128 << 20, filters: 384 << 20}
 
-func (s *Store) openDatabases() (err error) {
-	if s.database, err = s.openDatabase("state", s.sizes.separateLog); err != nil {
-		return err
-	}
-	if s.logDatabase = s.database; s.sizes.separateLog {
-		s.logDatabase, err = s.openDatabase("log", false)
-	}
-	return err
-}
+var tuneOptions = func(*pebble.Options) {}
 
-func (s *Store) openDatabase(name string, disableWAL bool) (*pebble.DB, error) {
+// newPebbleOptions returns the options of the state database. journal/storage.md has the
+// measurements behind them.
+func (s *Store) newPebbleOptions() *pebble.Options {
+	const maxMemtables = 4
 	options := &pebble.Options{
-		FS:                          s.fileSystem,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  disableWAL,
-		CacheSize:                   int64(s.sizes.blockCache + 3*s.sizes.memtable),
+		FS:                 pebbleFileSystem{s.fileSystem, s.failure},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		// Pebble charges the memtables to the cache.
+		CacheSize:                   int64(s.sizes.blockCache + (maxMemtables-1)*s.sizes.memtable),
 		MemTableSize:                s.sizes.memtable,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: maxMemtables,
 		L0StopWritesThreshold:       40,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{s.options.Logger, s.failure},
 		EventListener: &pebble.EventListener{
+			// Pebble would retry a failed flush for ever, with all writes stalled.
 			BackgroundError: func(err error) { s.failure.halt(classifyError(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.failure.set(newCorruptionError("%s: %w", info.Path, info.Details))
@@ -47,20 +43,17 @@ func (s *Store) openDatabase(name string, disableWAL bool) (*pebble.DB, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// An ingestion that is queued like a memtable relies on the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Large values are written once to blob files, and compactions move only references to them.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: s.sizes.separateLargeValues, MinimumSize: 128, MaxBlobReferenceDepth: 1000,
-			RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
 		}
 	}
-	var database *pebble.DB
-	if err := s.failure.run(func() (err error) {
-		database, err = pebble.Open(filepath.Join(s.directory, name), options)
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	return database, nil
+	tuneOptions(options)
+	options.EnsureDefaults()
+	return options
 }
 
 // pebbleLogger implements pebble.Logger.
@@ -80,3 +73,4 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.failure.halt(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
 }
+

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,16 +30,40 @@ func (g generation) putKey(destination, key []byte) {
 
 // shardState implements disk.State.
 type shardState struct {
-	database   *pebble.DB
-	failure    *failureLatch
+	store      *stateStore
 	generation generation
 	gate       gate
+
+	// commitMutex makes a commit and its additions to the filters one step.
+	commitMutex sync.Mutex
+	filters     [256]keyTypeFilter
 }
 
-func (s *shardState) Get(key []byte) ([]byte, bool, error) { return s.get(s.database, key) }
+func (s *stateStore) newShardState(g generation) *shardState {
+	return &shardState{store: s, generation: g}
+}
+
+// close waits for the running operations and makes later ones return ErrClosed.
+func (s *shardState) close() {
+	s.gate.close()
+	for i := range s.filters {
+		s.store.filterBudget.freeBytes.Add(s.filters[i].active.Swap(nil).getSize())
+	}
+}
+
+func (s *shardState) Get(key []byte) ([]byte, bool, error) {
+	if s.isAbsent(key) {
+		return nil, false, nil
+	}
+	value, found, err := s.get(s.store.database, key)
+	if !found && err == nil {
+		s.countMiss(key)
+	}
+	return value, found, err
+}
 
 func (s *shardState) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
-	return s.scan(s.database, lower, upper, descending, visit)
+	return s.scan(s.store.database, lower, upper, descending, visit)
 }
 
 func (s *shardState) get(reader pebble.Reader, key []byte) ([]byte, bool, error) {
@@ -51,44 +76,46 @@ func (s *shardState) get(reader pebble.Reader, key []byte) ([]byte, bool, error)
 		return nil, false, nil
 	}
 	if err != nil {
-		return nil, false, s.failure.set(classifyError(err))
+		return nil, false, s.store.failure.setIfCorrupt(classifyError(err))
 	}
 	defer closer.Close()
 	return bytes.Clone(value), true, nil
 }
 
-func (s *shardState) newIterator(reader pebble.Reader, lower, upper []byte) (*pebble.Iterator, error) {
-	bounds := pebble.IterOptions{LowerBound: s.generation.encodeKey(lower), UpperBound: s.generation.encodeKey(upper)}
-	if upper == nil {
-		bounds.UpperBound = (s.generation + 1).encodeKey(nil)
-	}
-	return reader.NewIter(&bounds)
-}
-
-func (s *shardState) scan(reader pebble.Reader, lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
+// iterate calls use with an iterator over [lower, upper), and returns the iterator's error.
+func (s *shardState) iterate(reader pebble.Reader, lower, upper []byte, use func(*pebble.Iterator)) error {
 	if !s.gate.enter() {
 		return ErrClosed
 	}
 	defer s.gate.leave()
-	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+	bounds := pebble.IterOptions{LowerBound: s.generation.encodeKey(lower), UpperBound: s.generation.encodeKey(upper)}
+	if upper == nil {
+		bounds.UpperBound = (s.generation + 1).encodeKey(nil)
+	} else if bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	iterator, err := s.newIterator(reader, lower, upper)
+	iterator, err := reader.NewIter(&bounds)
 	if err != nil {
 		return err
 	}
-	start, advance := iterator.First, iterator.Next
-	if descending {
-		start, advance = iterator.Last, iterator.Prev
-	}
-	for isValid := start(); isValid; isValid = advance() {
-		// Close returns the error of ValueAndErr.
-		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key()[generationSize:], value) {
-			break
+	use(iterator)
+	return s.store.failure.setIfCorrupt(classifyError(iterator.Close()))
+}
+
+func (s *shardState) scan(reader pebble.Reader, lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
+	return s.iterate(reader, lower, upper, func(iterator *pebble.Iterator) {
+		start, advance := iterator.First, iterator.Next
+		if descending {
+			start, advance = iterator.Last, iterator.Prev
 		}
-	}
-	return s.failure.set(classifyError(iterator.Close()))
+		for isValid := start(); isValid; isValid = advance() {
+			// The iterator keeps the error of ValueAndErr.
+			value, err := iterator.ValueAndErr()
+			if err != nil || !visit(iterator.Key()[generationSize:], value) {
+				return
+			}
+		}
+	})
 }
 
 func (s *shardState) NewSnapshot() disk.Snapshot {
@@ -97,8 +124,8 @@ func (s *shardState) NewSnapshot() disk.Snapshot {
 	}
 	defer s.gate.leave()
 	created := &snapshot{state: s}
-	if err := s.failure.run(func() error {
-		created.view = s.database.NewSnapshot()
+	if err := s.store.failure.run(func() error {
+		created.view = s.store.database.NewSnapshot()
 		return nil
 	}); err != nil {
 		return failedSnapshot{err}
@@ -106,6 +133,7 @@ func (s *shardState) NewSnapshot() disk.Snapshot {
 	return created
 }
 
+// A snapshot bypasses the filters, which may lack keys that were deleted after it was taken.
 type snapshot struct {
 	state *shardState
 	view  *pebble.Snapshot
@@ -117,7 +145,7 @@ func (s *snapshot) Scan(lower, upper []byte, descending bool, visit func(key, va
 	return s.state.scan(s.view, lower, upper, descending, visit)
 }
 
-func (s *snapshot) Close() error { return s.state.failure.run(s.view.Close) }
+func (s *snapshot) Close() error { return s.state.store.failure.run(s.view.Close) }
 
 // failedSnapshot returns, from each read, the error that prevented its creation.
 type failedSnapshot struct{ err error }
@@ -128,7 +156,9 @@ func (s failedSnapshot) Scan(_, _ []byte, _ bool, _ func(_, _ []byte) bool) erro
 
 func (failedSnapshot) Close() error { return nil }
 
-func (s *shardState) NewBatch() disk.Batch { return &batch{state: s, writes: s.database.NewBatch()} }
+func (s *shardState) NewBatch() disk.Batch {
+	return &batch{state: s, writes: s.store.database.NewBatch()}
+}
 
 // batch encodes keys directly into Pebble's buffer. Finish fails only for an indexed batch.
 type batch struct {
@@ -150,11 +180,21 @@ func (b *batch) Delete(key []byte) {
 }
 
 func (b *batch) Commit() error {
-	if !b.state.gate.enter() {
+	s := b.state
+	if !s.gate.enter() {
 		return ErrClosed
 	}
-	defer b.state.gate.leave()
-	return b.state.failure.run(func() error {
+	defer s.gate.leave()
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	for reader := b.writes.Reader(); ; {
+		_, key, _, ok, _ := reader.Next()
+		if !ok {
+			break
+		}
+		s.addToFilters(key[generationSize:])
+	}
+	return s.store.write(func() error {
 		defer b.writes.Close()
 		return b.writes.Commit(pebble.NoSync)
 	})

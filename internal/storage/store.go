@@ -1,11 +1,15 @@
-// Package storage keeps the logs and the states of all shards of one node, with one group commit
-// for all logs and an anchor that detects a rolled-back disk.
+// Package storage keeps the logs and the states of all shards of one node.
+//
+// The logs share append-only segment files and one group commit. After each sync, the end of the
+// log is mirrored in an anchor file outside the data directory, which reveals a rolled-back disk.
+// The states share one Pebble database. It has no write-ahead log, since a replica applies its log
+// again after a crash.
+//
+// After a disk error the store fails: every later write returns that error, and the process must
+// exit. Nothing that was acknowledged is lost, and the next Open finds the data sound.
 package storage
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,26 +18,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
-// Generation 0 holds the store's own keys.
-var (
-	catalogKey  = generation(0).encodeKey([]byte("catalog"))
-	sequenceKey = generation(0).encodeKey([]byte("sequence"))
-)
-
-type catalog struct {
-	Version        int
-	StoreID        storeID
-	LastGeneration generation
-	Shards         map[cluster.Shard]generation
-}
-
-// Store is a node's storage. It is safe for concurrent use.
+// Store is a node's storage. It is safe for concurrent use. Its methods may wait for the group
+// commit, so the done function of an append must not call them.
 type Store struct {
 	environment
 	options   Options
@@ -41,88 +31,24 @@ type Store struct {
 	trust     disk.Trust
 	failure   *failureLatch
 	lock      io.Closer
-	anchor    *anchorFile
 
-	database, logDatabase *pebble.DB
-	sequence              uint64
-	requests              chan request
-	stopped               chan struct{}
+	logs      *logStore
+	committer *committer
+	states    *stateStore
 
-	mutex   sync.Mutex
-	catalog catalog
-	logs    map[cluster.Shard]*shardLog
-	states  map[cluster.Shard]*shardState
+	// archiveMutex lets one ArchiveLog run at a time.
+	archiveMutex sync.Mutex
+
+	// mutex guards the fields below and is held while the set of shards changes.
+	mutex          sync.Mutex
+	shards         map[cluster.Shard]*openedShard
+	lastGeneration generation
+	isClosed       bool
 }
 
-func newStore(options Options, environment environment) *Store {
-	s := &Store{
-		environment: environment, options: options, directory: filepath.Join(options.DataDir, storeDirectoryName),
-		requests: make(chan request, 1<<16), stopped: make(chan struct{}),
-		logs: map[cluster.Shard]*shardLog{}, states: map[cluster.Shard]*shardState{},
-	}
-	s.failure = newFailureLatch(s.reportFailure)
-	return s
-}
-
-func (s *Store) create() error {
-	s.catalog = catalog{Version: 1, Shards: map[cluster.Shard]generation{}}
-	_, _ = rand.Read(s.catalog.StoreID[:])
-	if err := errors.Join(createDirectory(s.fileSystem, s.directory), s.openDatabases()); err != nil {
-		return err
-	}
-	return s.saveCatalog()
-}
-
-func (s *Store) saveCatalog() error {
-	encoded, _ := json.Marshal(s.catalog)
-	return s.failure.run(func() error { return s.logDatabase.Set(catalogKey, encoded, pebble.Sync) })
-}
-
-func (s *Store) readKey(key []byte) ([]byte, error) {
-	value, closer, err := s.logDatabase.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, classifyError(err)
-	}
-	defer closer.Close()
-	return slices.Clone(value), nil
-}
-
-func (s *Store) loadFiles(checkAnchor func(storeID, uint64) error) error {
-	if err := s.openDatabases(); err != nil {
-		return err
-	}
-	encoded, err := s.readKey(catalogKey)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(encoded, &s.catalog); err != nil {
-		return newCorruptionError("catalog: %w", err)
-	}
-	if encoded, err = s.readKey(sequenceKey); err != nil {
-		return err
-	}
-	s.sequence, _ = binary.Uvarint(encoded)
-	return checkAnchor(s.catalog.StoreID, s.sequence)
-}
-
-func (s *Store) start() error {
-	if err := s.openAnchor(s.catalog.StoreID, s.sequence); err != nil {
-		s.closeFiles()
-		return err
-	}
-	go s.commitGroups()
-	return nil
-}
-
-func (s *Store) closeFiles() {
-	if s.logDatabase != nil && s.logDatabase != s.database {
-		_ = s.failure.set(s.failure.run(s.logDatabase.Close))
-	}
-	if s.database != nil {
-		_ = s.failure.set(s.failure.run(s.database.Close))
-	}
+type openedShard struct {
+	log   *shardLog
+	state *shardState
 }
 
 // Trust returns what the anchor proved about the data when the store was opened.
@@ -130,76 +56,121 @@ func (s *Store) Trust() disk.Trust { return s.trust }
 
 // ConfirmTrust records that every shard has caught up with a leader since Open. Until then, a store
 // that opened with TrustUnproven opens with TrustUnproven again.
-func (s *Store) ConfirmTrust() error { return s.anchor.setProvenBoot(s.hashBootID()) }
+func (s *Store) ConfirmTrust() error {
+	return s.runExclusive(func() error { return s.committer.anchor.setProvenBoot(s.hashBootID()) })
+}
+
+// runExclusive calls operation with the mutex held, unless the store is closed.
+func (s *Store) runExclusive(operation func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return ErrClosed
+	}
+	return operation()
+}
 
 // ListShards returns the stored shards in ascending order.
 func (s *Store) ListShards() []cluster.Shard {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.catalog.Shards))
+	return slices.Sorted(maps.Keys(s.shards))
 }
 
 // OpenShard returns the shard's log and state, and creates the shard if it is absent.
-func (s *Store) OpenShard(shard cluster.Shard) (disk.Log, disk.State, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.catalog.Shards[shard] == 0 {
-		s.catalog.LastGeneration++
-		s.catalog.Shards[shard] = s.catalog.LastGeneration
-		if err := s.saveCatalog(); err != nil {
-			return nil, nil, fmt.Errorf("create shard %d: %w", shard, err)
+func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, err error) {
+	err = s.runExclusive(func() error {
+		if s.shards[shard] == nil {
+			if err := s.replaceGeneration(shard, record{kind: recordCreate, generation: s.allocateGeneration(), shard: shard}); err != nil {
+				return fmt.Errorf("create shard %d: %w", shard, err)
+			}
 		}
-	}
-	if s.logs[shard] == nil {
-		log, err := s.loadLog(s.catalog.Shards[shard])
-		if err != nil {
-			return nil, nil, fmt.Errorf("load shard %d: %w", shard, err)
-		}
-		s.logs[shard] = log
-		s.states[shard] = &shardState{database: s.database, failure: s.failure, generation: log.generation}
-	}
-	return s.logs[shard], s.states[shard], nil
+		log, state = s.shards[shard].log, s.shards[shard].state
+		return nil
+	})
+	return log, state, err
 }
 
-// SetAsideShard makes the next OpenShard return an empty shard, and keeps the old data.
+// SetAsideShard is DeleteShard, except that it first keeps a copy of the store in a "set-aside"
+// directory in DataDir. The copy consists of hard links, so it takes space only as the store changes,
+// and it must be copied elsewhere before it is opened.
 func (s *Store) SetAsideShard(shard cluster.Shard) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.detachShard(shard)
-}
-
-// DeleteShard deletes the shard's log and state.
-func (s *Store) DeleteShard(shard cluster.Shard) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	deleted := s.catalog.Shards[shard]
-	if err := s.detachShard(shard); err != nil || deleted == 0 {
-		return err
-	}
-	return s.failure.run(func() error {
-		return errors.Join(s.database.DeleteRange(deleted.encodeKey(nil), (deleted+1).encodeKey(nil), pebble.NoSync),
-			s.logDatabase.DeleteRange(encodeEntryKey(deleted, 0), encodeEntryKey(deleted+1, 0), pebble.NoSync))
+	return s.runExclusive(func() error {
+		if s.shards[shard] == nil {
+			return nil
+		}
+		directory := s.formatSetAsidePath(fmt.Sprintf("shard-%d", shard))
+		if err := s.linkFiles(directory); err != nil {
+			return fmt.Errorf("set shard %d aside in %s: %w", shard, directory, err)
+		}
+		s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
+		return s.deleteShard(shard)
 	})
 }
 
-func (s *Store) detachShard(shard cluster.Shard) error {
-	if state := s.states[shard]; state != nil {
-		state.gate.close()
+func (s *Store) linkFiles(directory string) error {
+	if err := createDirectory(s.fileSystem, directory); err != nil {
+		return err
 	}
-	delete(s.catalog.Shards, shard)
-	delete(s.logs, shard)
-	delete(s.states, shard)
-	return s.saveCatalog()
+	if err := s.states.linkFiles(filepath.Join(directory, stateDirectoryName)); err != nil {
+		return err
+	}
+	return s.logs.linkFiles(filepath.Join(directory, logDirectoryName))
 }
 
-// Close completes the queued appends and releases the store.
-func (s *Store) Close() error {
-	for _, state := range s.states {
-		state.gate.close()
+// DeleteShard deletes the shard's log and state, if it exists. Their handles return ErrClosed, and
+// the next OpenShard returns an empty shard.
+func (s *Store) DeleteShard(shard cluster.Shard) error {
+	return s.runExclusive(func() error { return s.deleteShard(shard) })
+}
+
+func (s *Store) deleteShard(shard cluster.Shard) error {
+	if s.shards[shard] == nil {
+		return nil
 	}
-	close(s.requests)
-	<-s.stopped
-	_ = s.failure.run(s.database.Flush)
-	s.closeFiles()
-	return errors.Join(s.failure.get(), s.anchor.file.Close(), s.lock.Close())
+	return s.replaceGeneration(shard, record{kind: recordDelete, generation: s.shards[shard].log.generation})
+}
+
+func (s *Store) allocateGeneration() generation {
+	s.lastGeneration++
+	return s.lastGeneration
+}
+
+// replaceGeneration commits change, which creates or deletes the shard, and then deletes the data of
+// the shard's previous generation. If a crash prevents that, the next Open does it.
+func (s *Store) replaceGeneration(shard cluster.Shard, change record) error {
+	if err := s.committer.commit(change); err != nil {
+		return err
+	}
+	previous := s.shards[shard]
+	delete(s.shards, shard)
+	if change.kind == recordCreate {
+		s.registerShard(shard, change.generation)
+	}
+	if previous == nil {
+		return nil
+	}
+	previous.state.close()
+	return errors.Join(s.states.deleteGeneration(previous.log.generation), s.logs.saveCatalog())
+}
+
+func (s *Store) registerShard(shard cluster.Shard, g generation) {
+	s.shards[shard] = &openedShard{&shardLog{s.logs, s.committer, g}, s.states.newShardState(g)}
+}
+
+// Close completes the queued appends, makes the states durable and releases the store. All snapshots
+// must be closed. If the store has failed, Close returns that error, and the data directory stays
+// locked until the process exits, because Pebble cannot be stopped after a fatal error.
+func (s *Store) Close() error {
+	return s.runExclusive(func() error {
+		s.isClosed = true
+		for _, opened := range s.shards {
+			opened.state.close()
+		}
+		err := errors.Join(s.committer.close(), s.states.close())
+		if failure := s.failure.get(); failure != nil {
+			return failure
+		}
+		return errors.Join(err, s.lock.Close())
+	})
 }

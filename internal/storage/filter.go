@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// missesBeforeFilter is the number of Get misses after which a key type gets a filter.
+	missesBeforeFilter = 256
+	// A filter is built with 32 bits for each key, and built again when 12 are left.
+	initialKeysPerWord = 2
+	maxKeysPerWord     = 64.0 / 12
+	minFilterWords     = 1024
+	filterWordSize     = 8
+	// keysPerScan bounds how long a build pins memtables and delays the closing of a shard.
+	keysPerScan = 1 << 14
+)
+
+var filterSeed = maphash.MakeSeed()
+
+// A bloomFilter keeps all bits of a key in one word, so that a lookup costs one cache miss.
+type bloomFilter struct {
+	words    []atomic.Uint64
+	keyCount atomic.Int64
+}
+
+func (f *bloomFilter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := maphash.Bytes(filterSeed, key)
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+	return &f.words[index], mask
+}
+
+func (f *bloomFilter) mayContain(key []byte) bool {
+	word, mask := f.locate(key)
+	return word.Load()&mask == mask
+}
+
+func (f *bloomFilter) add(key []byte) {
+	if f == nil {
+		return
+	}
+	if word, mask := f.locate(key); word.Load()&mask != mask {
+		word.Or(mask)
+		f.keyCount.Add(1)
+	}
+}
+
+func (f *bloomFilter) getSize() int64 {
+	if f == nil {
+		return 0
+	}
+	return int64(len(f.words)) * filterWordSize
+}
+
+// A filterBudget bounds the memory of all filters of a store. When it is spent, filters stop growing
+// and pass more and more lookups on to the database.
+type filterBudget struct {
+	// buildMutex lets one build run at a time, so that builds take at most one core.
+	buildMutex sync.Mutex
+	freeBytes  atomic.Int64
+}
+
+// A keyTypeFilter answers most Get misses for the keys of one shard that start with one byte. A miss
+// in Pebble searches every memtable and level. Filters are not stored: each is built in the
+// background once its key type has shown enough misses, so types that are only scanned have none.
+type keyTypeFilter struct {
+	// active holds every committed key of the type, or is nil.
+	active atomic.Pointer[bloomFilter]
+	// next is the filter under construction. shardState.commitMutex guards it.
+	next       *bloomFilter
+	missCount  atomic.Int64
+	isBuilding atomic.Bool
+}
+
+// isAbsent reports whether the filter proves that key is not stored.
+func (s *shardState) isAbsent(key []byte) bool {
+	if len(key) == 0 {
+		return false
+	}
+	active := s.filters[key[0]].active.Load()
+	return active != nil && !active.mayContain(key)
+}
+
+// addToFilters must be called with commitMutex held, before key becomes visible.
+func (s *shardState) addToFilters(key []byte) {
+	if len(key) > 0 {
+		s.filters[key[0]].active.Load().add(key)
+		s.filters[key[0]].next.add(key)
+	}
+}
+
+// countMiss notes a miss that reached the database, and starts a build if a filter is absent or full.
+func (s *shardState) countMiss(key []byte) {
+	if len(key) == 0 {
+		return
+	}
+	filter := &s.filters[key[0]]
+	if filter.missCount.Add(1)%missesBeforeFilter != 0 {
+		return
+	}
+	active := filter.active.Load()
+	if active != nil && float64(active.keyCount.Load()) < maxKeysPerWord*float64(len(active.words)) {
+		return
+	}
+	if filter.isBuilding.CompareAndSwap(false, true) {
+		go s.buildFilter(key[0])
+	}
+}
+
+// buildFilter replaces the filter of keyType with one that fits its keys. If the budget or a read
+// error prevents that, isBuilding stays set, so that the scan is not repeated.
+func (s *shardState) buildFilter(keyType byte) {
+	filter, budget := &s.filters[keyType], &s.store.filterBudget
+	budget.buildMutex.Lock()
+	defer budget.buildMutex.Unlock()
+
+	previous := filter.active.Load()
+	var keyCount int64
+	if previous != nil {
+		keyCount = previous.keyCount.Load()
+	} else if s.scanKeyType(keyType, func([]byte) { keyCount++ }) != nil {
+		return
+	}
+	// One filter takes at most an eighth of what is left, so that a busy shard leaves room for others.
+	wordCount := min(max(keyCount/initialKeysPerWord, minFilterWords), (budget.freeBytes.Load()/8+previous.getSize())/filterWordSize)
+	if wordCount*filterWordSize <= previous.getSize()*5/4 || keyCount > 32*wordCount {
+		return
+	}
+	next := &bloomFilter{words: make([]atomic.Uint64, wordCount)}
+
+	// A key is either committed before this point, and the scan finds it, or added by its commit.
+	s.commitMutex.Lock()
+	filter.next = next
+	s.commitMutex.Unlock()
+	err := s.scanKeyType(keyType, next.add)
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if filter.next = nil; err == nil && s.gate.enter() {
+		defer s.gate.leave()
+		filter.active.Store(next)
+		budget.freeBytes.Add(previous.getSize() - next.getSize())
+		filter.isBuilding.Store(false)
+	}
+}
+
+// scanKeyType visits the keys that start with keyType, without reading their values.
+func (s *shardState) scanKeyType(keyType byte, visit func(key []byte)) error {
+	lower, upper := []byte{keyType}, []byte{keyType + 1}
+	if keyType == 0xff {
+		upper = nil
+	}
+	for lower != nil {
+		start, visitedCount := lower, 0
+		lower = nil
+		if err := s.iterate(s.store.database, start, upper, func(iterator *pebble.Iterator) {
+			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+				key := iterator.Key()[generationSize:]
+				if visitedCount++; visitedCount > keysPerScan {
+					lower = slices.Clone(key)
+					return
+				}
+				visit(key)
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
