@@ -7,17 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-// gcPercent trades memory for fewer collections, each of which delays requests in flight.
-const gcPercent = 200
-
 func main() {
-	debug.SetGCPercent(gcPercent)
 	// The first signal cancels the command's context, and a second one terminates the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
@@ -38,6 +33,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newSearchCommand(), newPlanCommand())
+	root.AddCommand(newRunCommand(), newSearchCommand(), newPlanCommand(), newSkewedNodeCommand())
 	return root
 }
