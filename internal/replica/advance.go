@@ -16,6 +16,8 @@ type writeQueue struct {
 	// queuedBytes is the cost of writes, plus that of the entries stepped since the last Advance.
 	queuedBytes, writeBytes int
 	durableIndex            uint64
+	// durableResponses are those of the writes that completed since the last Advance.
+	durableResponses []*raftpb.Message
 }
 
 type pendingWrite struct {
@@ -52,20 +54,25 @@ func (r *Replica) advance() (more bool) {
 	defer r.recoverPanic()
 	if r.isMetadataDirty {
 		r.isMetadataDirty = false
-		r.persist(disk.LogWrite{Metadata: r.metadata.encode()})
+		r.persist(disk.LogWrite{Metadata: r.encodeMetadata()})
 	}
+	r.deliverResponses(r.durableResponses)
+	clear(r.durableResponses)
+	r.durableResponses = r.durableResponses[:0]
 	if r.node.HasReady() {
 		r.handleReady(r.node.Ready())
+	} else {
+		r.acceptCommitClaim()
 	}
 	r.queuedBytes = r.writeBytes
-	r.applyCommitted()
+	more = r.applyCommitted()
 	r.log.trimCache(r.applied)
 	if !r.hasCaughtUp {
 		r.updateCaughtUp()
 		r.pollPeers()
 	}
-	more = r.node.HasReady()
-	if r.needsNewID && !more && len(r.writes) == 0 && len(r.applyQueue) == 0 && r.failure == nil {
+	more = more || r.node.HasReady()
+	if r.needsNewID && !more && len(r.writes) == 0 && r.stagedChange == nil && len(r.applyQueue) == 0 && r.failure == nil {
 		r.id = 0
 		r.startNode()
 		return true
@@ -75,11 +82,13 @@ func (r *Replica) advance() (more bool) {
 
 func (r *Replica) handleReady(ready raft.Ready) {
 	if ready.HardState != nil {
-		r.log.hardState = disk.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
+		r.log.hardState = disk.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: max(ready.GetCommit(), r.log.hardState.Commit)}
 	}
 	if len(ready.Entries) != 0 {
+		r.truncateDurable(ready.Entries[0].GetIndex() - 1)
 		r.log.appendEntries(ready.Entries)
 	}
+	r.acceptCommitClaim()
 	r.commitLimit = r.log.lastIndex
 	var responses []*raftpb.Message
 	for _, m := range ready.Messages {
@@ -105,6 +114,16 @@ func (r *Replica) handleReady(ready raft.Ready) {
 	for _, state := range ready.ReadStates {
 		_, id := decodeReadContext(state.RequestCtx)
 		r.host.HandleReadIndex(id, state.Index)
+	}
+}
+
+// truncateDurable records that the entries after index are being replaced, if there are any.
+func (r *Replica) truncateDurable(index uint64) {
+	if index < r.log.lastIndex {
+		r.durableIndex = min(r.durableIndex, index)
+		for i := range r.writes {
+			r.writes[i].lastIndex = min(r.writes[i].lastIndex, index)
+		}
 	}
 }
 
@@ -160,28 +179,21 @@ func isAck(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && 
 
 // HandlePersisted reports that the oldest count writes given to Host.Persist are durable.
 func (r *Replica) HandlePersisted(count int) {
-	defer r.recoverPanic()
 	if count < 0 || count > len(r.writes) {
 		r.failure = fmt.Errorf("count %d in HandlePersisted exceeds the %d pending writes", count, len(r.writes))
 	}
 	if r.failure != nil {
 		return
 	}
-	var responses []*raftpb.Message
 	for _, write := range r.writes[:count] {
 		r.durableIndex = write.lastIndex
 		r.writeBytes -= write.cost
 		if write.change != nil {
 			write.change.isDurable = true
 		}
-		if responses == nil {
-			responses = write.responses
-		} else {
-			responses = append(responses, write.responses...)
-		}
+		r.durableResponses = append(r.durableResponses, write.responses...)
 	}
 	r.writes = slices.Delete(r.writes, 0, count)
-	r.deliverResponses(responses)
 }
 
 // deliverResponses sends or steps responses in order, and of consecutive acknowledgements to one

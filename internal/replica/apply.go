@@ -12,22 +12,44 @@ import (
 // stagedChange is a committed membership change whose metadata is being written. Applying waits
 // for that write: otherwise the host's state could pass the entry, and a restart would skip it.
 type stagedChange struct {
+	entry     *raftpb.Entry
 	result    metadata
 	isDurable bool
 }
 
-func (r *Replica) applyCommitted() {
+// applyCommitted applies the library's batches or, if they hold nothing new, cached entries whose
+// commit the library has not been told of. It reports whether more of the latter remain.
+func (r *Replica) applyCommitted() (more bool) {
+	if r.stagedChange != nil && !r.applyEntry(r.stagedChange.entry) {
+		return false
+	}
+	previous := r.applied
 	for len(r.applyQueue) != 0 {
 		batch := r.applyQueue[0]
-		for _, entry := range batch.Entries {
-			if entry.GetIndex() > r.applied && !r.applyEntry(entry) {
-				return
-			}
+		if !r.applyEntries(batch.Entries) {
+			return false
 		}
 		r.applyQueue = slices.Delete(r.applyQueue, 0, 1)
 		// A storage response cannot be refused.
 		_ = r.node.Step(batch.Responses[0])
 	}
+	last := min(r.log.hardState.Commit, r.durableIndex)
+	if r.applied == previous && r.applied < last {
+		entries := r.log.getCachedEntries(r.applied+1, last+1, maxApplyBytes)
+		if len(entries) == 0 || !r.applyEntries(entries) {
+			return false
+		}
+	}
+	return r.applied < last
+}
+
+func (r *Replica) applyEntries(entries []*raftpb.Entry) (isComplete bool) {
+	for _, entry := range entries {
+		if entry.GetIndex() > r.applied && !r.applyEntry(entry) {
+			return false
+		}
+	}
+	return true
 }
 
 // applyEntry returns false if the entry must wait for a write, or if the host has failed.
@@ -58,7 +80,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 			r.logger.Warn("ignoring a membership entry", "index", entry.GetIndex(), "error", err)
 			return true
 		}
-		r.stageChange(next)
+		r.stageChange(entry, next)
 	}
 	if !r.stagedChange.isDurable {
 		return false
@@ -75,15 +97,15 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 	return true
 }
 
-func (r *Replica) stageChange(next membership) {
+func (r *Replica) stageChange(entry *raftpb.Entry, next membership) {
 	result := metadata{id: r.id, isRemoved: r.isRemoved, membership: next}
 	if r.membership.hasVoter(r.id) && !next.hasVoter(r.id) {
 		if result.isRemoved = r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isRemoved {
 			result.id = 0
 		}
 	}
-	r.stagedChange = &stagedChange{result: result}
-	r.persist(disk.LogWrite{Metadata: result.encode()})
+	r.stagedChange = &stagedChange{entry: entry, result: result}
+	r.persist(disk.LogWrite{Metadata: result.encodeMetadata()})
 	r.writes[len(r.writes)-1].change = r.stagedChange
 }
 

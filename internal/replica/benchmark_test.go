@@ -74,6 +74,15 @@ func (g *benchmarkGroup) deliverAll() {
 	g.messages, g.buffer = g.messages[:0], g.buffer[:0]
 }
 
+func (g *benchmarkGroup) tick() {
+	g.now += TickInterval
+	for _, host := range g.hosts {
+		host.replica.Tick(g.now)
+		host.advance()
+	}
+	g.deliverAll()
+}
+
 func newBenchmarkGroup(b *testing.B) *benchmarkGroup {
 	g := &benchmarkGroup{b: b}
 	for i, id := range genesisNodes {
@@ -91,12 +100,8 @@ func newBenchmarkGroup(b *testing.B) *benchmarkGroup {
 		}
 		g.hosts = append(g.hosts, host)
 	}
-	for ; g.now < time.Second; g.now += TickInterval {
-		for _, host := range g.hosts {
-			host.replica.Tick(g.now)
-			host.advance()
-		}
-		g.deliverAll()
+	for g.now < time.Second {
+		g.tick()
 	}
 	g.messageCount, g.syncCount = 0, 0
 	return g
@@ -105,6 +110,7 @@ func newBenchmarkGroup(b *testing.B) *benchmarkGroup {
 // BenchmarkCommit measures the CPU time of one entry, summed over the five replicas, with the given
 // number of entries in flight.
 func BenchmarkCommit(b *testing.B) {
+	const entriesPerTick = 32 // 100,000 entries/s over 64 shards.
 	for _, inflightCount := range []int{1, 4} {
 		b.Run(fmt.Sprintf("inflight=%d", inflightCount), func(b *testing.B) {
 			g := newBenchmarkGroup(b)
@@ -117,6 +123,9 @@ func BenchmarkCommit(b *testing.B) {
 				}
 				if leader.advance(); i%inflightCount == 0 {
 					g.deliverAll()
+				}
+				if i%entriesPerTick == 0 {
+					g.tick()
 				}
 			}
 			g.deliverAll()

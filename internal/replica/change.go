@@ -155,6 +155,6 @@ func buildCommittedChange(result metadata, change []byte) disk.LogWrite {
 	return disk.LogWrite{
 		Entries:   []disk.Entry{{Index: at.index, Term: at.term, Type: uint8(raftpb.EntryConfChangeV2), Data: change}},
 		HardState: disk.HardState{Term: at.term, Commit: at.index},
-		Metadata:  result.encode(),
+		Metadata:  result.encodeMetadata(),
 	}
 }

@@ -179,19 +179,19 @@ func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {
 
 func FuzzApplyChange(f *testing.F) {
 	scope, genesis := Scope{Manifest: getTestKeys().manifest}, getGenesisMembership(f)
-	f.Add(Bootstrap(genesisNodes, genesisNodes[0]).Entries[0].Data, new(membership).encode(nil))
-	f.Add(signPromotion(genesis, scope, newID(0x202, 5), 2), genesis.encode(nil))
-	f.Add(encodeChange(changeRecover, make([]byte, 328)), genesis.encode(nil))
+	f.Add(Bootstrap(genesisNodes, genesisNodes[0]).Entries[0].Data, new(membership).encode())
+	f.Add(signPromotion(genesis, scope, newID(0x202, 5), 2), genesis.encode())
+	f.Add(encodeChange(changeRecover, make([]byte, 328)), genesis.encode())
 	f.Fuzz(func(t *testing.T, change, encoded []byte) {
 		current, err := decodeMembership(encoded)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(current.encode(nil), encoded) {
+		if !bytes.Equal(current.encode(), encoded) {
 			t.Fatalf("membership %x is accepted but not canonical", encoded)
 		}
 		if next, err := current.applyChange(scope, position{1, current.changedAt.index + 1}, change); err == nil {
-			if decoded, err := decodeMembership(next.encode(nil)); err != nil || decoded != next {
+			if decoded, err := decodeMembership(next.encode()); err != nil || decoded != next {
 				t.Fatalf("change %x leads to invalid membership %+v: %v", change, next, err)
 			}
 		}

@@ -14,7 +14,7 @@ func (r *Replica) ExportMembership() (encoded []byte, term uint64, ok bool) {
 	if r.applied < r.membership.changedAt.index {
 		return nil, 0, false
 	}
-	return r.membership.encode(nil), r.appliedTerm, true
+	return r.membership.encode(), r.appliedTerm, true
 }
 
 // BuildCheckpointWrite returns the first write of a log whose base is a checkpoint at the given
@@ -30,6 +30,6 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64) (disk.LogWrite, er
 	}
 	return disk.LogWrite{
 		HardState: disk.HardState{Term: term, Commit: index},
-		Metadata:  metadata{membership: decoded}.encode(),
+		Metadata:  metadata{membership: decoded}.encodeMetadata(),
 	}, nil
 }

@@ -111,9 +111,8 @@ func (s *logStore) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	if low <= s.baseIndex {
 		return nil, raft.ErrCompacted
 	}
-	cacheStart := s.lastIndex + 1 - uint64(len(s.cache))
-	if low >= cacheStart {
-		return limitEntries(s.cache[low-cacheStart:high-cacheStart], maxBytes), nil
+	if cached := s.getCachedEntries(low, high, maxBytes); cached != nil {
+		return cached, nil
 	}
 	stored, err := s.disk.Entries(low, high, int(maxBytes))
 	if err != nil {
@@ -125,6 +124,15 @@ func (s *logStore) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 		entries[i] = boxes[i].fill(entry.Index, entry.Term, entry.Type != uint8(raftpb.EntryNormal), entry.Data)
 	}
 	return limitEntries(entries, maxBytes), nil
+}
+
+// getCachedEntries is like Entries, but returns nil if the entry at low is not cached.
+func (s *logStore) getCachedEntries(low, high, maxBytes uint64) []*raftpb.Entry {
+	cacheStart := s.lastIndex + 1 - uint64(len(s.cache))
+	if low < cacheStart {
+		return nil
+	}
+	return limitEntries(s.cache[low-cacheStart:high-cacheStart], maxBytes)
 }
 
 // limitEntries returns the first entry and as many more as fit maxBytes.

@@ -78,8 +78,8 @@ func (m *membership) toConfState() *raftpb.ConfState {
 
 const membershipBytes = 1 + 8*(4+2*cluster.OperatorCount)
 
-func (m *membership) encode(buffer []byte) []byte {
-	buffer = appendWords(append(buffer, formatVersion), m.changedAt.term, m.changedAt.index, m.recoveryIndex, uint64(m.incoming))
+func (m *membership) encode() []byte {
+	buffer := appendWords([]byte{formatVersion}, m.changedAt.term, m.changedAt.index, m.recoveryIndex, uint64(m.incoming))
 	for slot, voter := range m.voters {
 		buffer = appendWords(buffer, uint64(voter), m.generations[slot])
 	}
@@ -117,12 +117,12 @@ type metadata struct {
 	membership membership
 }
 
-func (m metadata) encode() []byte {
+func (m metadata) encodeMetadata() []byte {
 	var isRemoved uint64
 	if m.isRemoved {
 		isRemoved = 1
 	}
-	return appendWords(m.membership.encode(nil), uint64(m.id), isRemoved)
+	return appendWords(m.membership.encode(), uint64(m.id), isRemoved)
 }
 
 func decodeMetadata(data []byte) (metadata, error) {

@@ -86,7 +86,7 @@ func BuildRecoveryWrite(scope Scope, log disk.Log, plan RecoveryPlan, signatures
 		return disk.LogWrite{}, fmt.Errorf("log with term %d and commit index %d is past the plan's term %d or index %d",
 			store.hardState.Term, store.hardState.Commit, plan.Term, plan.Index)
 	case stored.id != plan.Source:
-		return disk.LogWrite{Metadata: metadata{membership: stored.membership}.encode()}, nil
+		return disk.LogWrite{Metadata: metadata{membership: stored.membership}.encodeMetadata()}, nil
 	case store.lastIndex+1 != plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log ends at index %d, but the plan expects %d", store.lastIndex, plan.Index-1)
 	}

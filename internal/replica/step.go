@@ -15,10 +15,18 @@ type followerState struct {
 	// commitLimit is a lower bound of the library's last index, which Replica.log reflects only
 	// after Advance. The library panics on a commit index past its log.
 	commitLimit uint64
+	// claim is the commit index of the latest append, which Advance accepts if the log matches.
+	claim commitClaim
 	// isAckRequested is set if a message since the last Advance needs an append response.
 	isAckRequested bool
 	// leaderBaseIndex is the leader's base index if the leader says that this log ends before it.
 	leaderBaseIndex uint64
+}
+
+// commitClaim is a leader's word that a log that contains the entry is committed up to commit.
+type commitClaim struct {
+	entry  position
+	commit uint64
 }
 
 // Step handles a message from the authenticated node from, and does not keep it. An error means
@@ -105,25 +113,57 @@ func (r *Replica) adoptTerm(term uint64) {
 	}
 }
 
+// handleAppend keeps the commit index of ordinary appends from the library, which learns it from
+// heartbeats instead. The follower applies from its own cache meanwhile, which saves it one of
+// two passes through the library for each entry.
 func (r *Replica) handleAppend(m *message) error {
-	if m.term >= r.term {
-		// The library would search the whole log for an entry of that term.
-		if m.index >= r.applied && m.logTerm < r.appliedTerm {
-			return fmt.Errorf("append after index %d of term %d conflicts with applied index %d of term %d", m.index, m.logTerm, r.applied, r.appliedTerm)
-		}
-		for _, entry := range m.entries {
-			if entry.GetType() == raftpb.EntryNormal && len(entry.Data) != 0 && !r.host.CheckEntry(entry.Data) {
-				return nil
-			}
-			r.queuedBytes += getEntryCost(entry)
-		}
-		if len(m.entries) != 0 {
-			r.commitLimit = min(r.commitLimit, m.index+uint64(len(m.entries)))
-		}
+	if m.term < r.term {
+		r.isAckRequested = true
+		r.stepLibrary(m)
+		return nil
 	}
-	r.isAckRequested = r.isAckRequested || !m.hasFlag(flagCommitOnly)
+	if commit := r.log.hardState.Commit; m.index < commit {
+		// No append may reach committed entries. This one makes the library answer with that index.
+		m.index, m.logTerm, m.commit, m.entries = commit, r.log.getTerm(commit), commit, nil
+	} else if m.logTerm < r.appliedTerm {
+		// The library would search the whole log for an entry of that term.
+		return fmt.Errorf("append after index %d of term %d conflicts with applied index %d of term %d", m.index, m.logTerm, r.applied, r.appliedTerm)
+	}
+	last, hasChange := position{m.logTerm, m.index}, false
+	for _, entry := range m.entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			hasChange = true
+		} else if len(entry.Data) != 0 && !r.host.CheckEntry(entry.Data) {
+			return nil
+		}
+		r.queuedBytes += getEntryCost(entry)
+		last = position{entry.GetTerm(), entry.GetIndex()}
+	}
+	if commit := min(m.commit, last.index); commit >= r.claim.commit {
+		r.claim = commitClaim{last, commit}
+	}
+	if len(m.entries) != 0 {
+		r.commitLimit = min(r.commitLimit, last.index)
+	}
+	if !m.hasFlag(flagCommitOnly) {
+		r.isAckRequested = true
+	} else if len(m.entries) == 0 && m.term == r.term && m.from == r.leader && r.log.contains(last) {
+		return nil
+	}
+	// The library must know that one membership change is committed before it holds the next.
+	if !hasChange {
+		m.commit = 0
+	}
 	r.stepLeaderMessage(m)
 	return nil
+}
+
+// acceptCommitClaim must run while Replica.log equals the library's log.
+func (r *Replica) acceptCommitClaim() {
+	if r.claim.commit > r.log.hardState.Commit && r.log.contains(r.claim.entry) {
+		r.log.hardState.Commit = r.claim.commit
+	}
+	r.claim = commitClaim{}
 }
 
 // handleHeartbeat accepts a commit index only up to an entry that this log shares with the
