@@ -98,9 +98,8 @@ func (l *Ledger) Screen(request *wire.Request) (outcome Outcome, done bool, err 
 func (l *Ledger) AppendRequest(commands []byte, request *wire.Request) []byte {
 	if request.IsCanonical() {
 		if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
-			var buffer [128]byte
-			compact := w.chain.Compact(buffer[:0], request.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
-			return wire.AppendCompactPayment(commands, wire.CompactPayment{Request: request, Transaction: compact})
+			l.compactBuffer = w.chain.Compact(l.compactBuffer[:0], request.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
+			return wire.AppendCompactPayment(commands, wire.CompactPayment{Request: request, Transaction: l.compactBuffer})
 		}
 	}
 	return wire.AppendRequest(commands, request)
@@ -113,6 +112,12 @@ func (l *Ledger) checkTimestamp(request *wire.Request) *api.Problem {
 			api.HeaderTimestamp, request.Timestamp, api.MaxClockSkew, l.head.Time)
 	}
 	return nil
+}
+
+// getRequestTime returns the earliest time that it can be, given request's timestamp. In Apply that
+// is log time. In Screen it may be later, because log time stands still in an idle shard.
+func (l *Ledger) getRequestTime(request *wire.Request) int64 {
+	return max(l.head.Time, request.Timestamp-api.MaxClockSkew.Milliseconds())
 }
 
 func (l applier) HandleRequest(call wire.SignedCall) {

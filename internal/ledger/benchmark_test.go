@@ -139,7 +139,7 @@ func BenchmarkLargeEntries(b *testing.B) {
 		body               any
 	}{
 		{"create=1000/payees=8", "POST", "/wallets", newCreation(newBenchmarkPolicy(8), listIDs("x", 1000)...)},
-		{"create=1000/payees=100", "POST", "/wallets", newCreation(newBenchmarkPolicy(100), listIDs("x", 1000)...)},
+		{"create=1000/payees=59", "POST", "/wallets", newCreation(newBenchmarkPolicy(59), listIDs("x", 1000)...)},
 		{"edit/payees=10000", "PUT", "/wallets/w/policy", edit},
 	} {
 		b.Run(c.name, func(b *testing.B) {
@@ -174,6 +174,7 @@ func BenchmarkLargeBusiness(b *testing.B) {
 		{"payments/until", listPayments(api.PaymentFilter{Until: convertTime(startTime + 100_000)})},
 		{"payments/refused", listPayments(api.PaymentFilter{Status: api.StatusRefused})},
 		{"payments/wallet", listPayments(api.PaymentFilter{Wallet: "wallet-00050"})},
+		{"payments/wallet-until", listPayments(api.PaymentFilter{Wallet: "wallet-00000", Until: convertTime(startTime + 100_000)})},
 		{"payments/no-match", listPayments(api.PaymentFilter{Payee: newPayee(99)})},
 		{"payments/wallet-no-match", listPayments(api.PaymentFilter{Wallet: "wallet-00010", Payee: newPayee(99)})},
 	} {

@@ -52,7 +52,9 @@ func newWalletChange(businessID, walletID string, document *api.WalletPolicy) *C
 
 func newCreationChange(businessID string, wallets []api.NewWallet) *ChangeRecord {
 	var hashes []byte
-	content := appendUvarints(nil, uint64(len(wallets)))
+	const typicalWalletSize, maxItemSize = 64, 40
+	content := make([]byte, 0, len(wallets)*typicalWalletSize+countItems(wallets)*maxItemSize)
+	content = appendUvarints(content, uint64(len(wallets)))
 	for i := range wallets {
 		w, hash := &wallets[i], policy.HashWallet(&wallets[i].Policy)
 		hashes = append(append(wire.AppendBytes(hashes, w.ID), byte(w.Chain)), hash[:]...)
@@ -92,6 +94,9 @@ func (s *store) describeChange(c *ChangeRecord, logTime int64) *api.Change {
 }
 
 func (c *ChangeRecord) append(data []byte) []byte {
+	if len(c.Calls) > 0 { // Growing in steps would copy a large change several times.
+		data = slices.Grow(data, len(c.content)+len(c.Calls[0].Body)+len(c.Calls)*1024)
+	}
 	data = append(append(data, c.ID[:]...), byte(slices.Index(changeKinds, c.Kind)))
 	data = appendUvarints(wire.AppendBytes(wire.AppendBytes(data, c.Wallet), c.content), uint64(c.Required))
 	data = wire.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)

@@ -12,10 +12,26 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
+// MaxItemsPerCreation bounds the payees and agents of all the wallets of one request. Each replica
+// decodes them in one step, which must stay well below an election timeout.
+const MaxItemsPerCreation = 60_000
+
+func countItems(wallets []api.NewWallet) (count int) {
+	for i := range wallets {
+		count += len(wallets[i].Policy.Payees) + len(wallets[i].Policy.Agents) + len(wallets[i].Policy.AgentExpiry)
+	}
+	return count
+}
+
 func (l *Ledger) checkCreation(request *wire.Request) changeCheck {
 	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
 	if problem != nil {
 		return changeCheck{problem: problem}
+	}
+	if count := countItems(request.Wallets); count > MaxItemsPerCreation {
+		return changeCheck{problem: api.NewProblem(api.ProblemInvalidRequest,
+			"wallets have %d payees and agents in all: expected at most %d; split the request, or share payee_lists",
+			count, MaxItemsPerCreation)}
 	}
 	check := changeCheck{business: b, isInEffect: true}
 	for i := range request.Wallets {
@@ -96,9 +112,8 @@ func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
 	}
 	wallets := make([]api.Wallet, len(request.Wallets))
 	for i := range wallets {
-		// Log time stands still in an idle shard, and the budget must not show an earlier day.
 		if w := l.loadWallet(b, request.Wallets[i].ID); w != nil {
-			wallets[i] = l.describeWallet(w, max(l.head.Time, request.Timestamp-api.MaxClockSkew.Milliseconds()))
+			wallets[i] = l.describeWallet(w, l.getRequestTime(request))
 		}
 	}
 	return Outcome{Wallets: wallets}

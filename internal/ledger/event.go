@@ -78,12 +78,14 @@ func StartEventChain(clusterID cluster.ID, business string) api.Hash {
 
 // ExtendEventChain returns the head after a stored event: SHA-256 of the previous head and the event.
 func ExtendEventChain(head api.Hash, event []byte) api.Hash {
-	var buffer [512]byte
-	return sha256.Sum256(append(append(buffer[:0], head[:]...), event...))
+	hasher := sha256.New()
+	hasher.Write(head[:])
+	hasher.Write(event)
+	return api.Hash(hasher.Sum(head[:0]))
 }
 
-// appendEvent stores event at the current log time and returns its sequence.
-func (l *Ledger) appendEvent(b *business, event Event) uint64 {
+// appendEvent stores event at the current log time, with the sequence b.eventCount+1.
+func (l *Ledger) appendEvent(b *business, event Event) {
 	event.Time = l.head.Time
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++
@@ -95,7 +97,6 @@ func (l *Ledger) appendEvent(b *business, event Event) uint64 {
 	if l.err == nil {
 		l.observer.HandleEvent(b.id)
 	}
-	return b.eventCount
 }
 
 // copyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.

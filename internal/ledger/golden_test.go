@@ -133,7 +133,7 @@ func TestUnknownVersionsStopTheLedger(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	baseDisk := memorydisk.New()
 	base, lines := openLedger(baseDisk.State(), &recorder{}, 0), readLines(goldenLogFile)
-	const unappliedCount = 12 // Later entries freeze the business.
+	const unappliedCount = 9 // This leaves three payments signing, and their seals among the seeds.
 	for i, line := range lines {
 		entry := must(hex.DecodeString(line))
 		if f.Add(entry[7:], uint16(0)); i < len(lines)-unappliedCount {

@@ -29,6 +29,9 @@ import (
 // DefaultCacheSize is the value of Config.CacheSize when it is zero.
 const DefaultCacheSize = 16384
 
+// maxIdleBufferSize keeps one large admin request from enlarging a ledger for good.
+const maxIdleBufferSize = 64 << 10
+
 // Config holds what a Ledger needs.
 type Config struct {
 	Manifest *cluster.Manifest
@@ -118,6 +121,8 @@ type Ledger struct {
 	hasher     hash.Hash
 	verdicts   []byte // those of the entry being applied
 	buffer     []byte
+	// compactBuffer is apart from buffer, so that an Observer may call AppendRequest.
+	compactBuffer []byte
 }
 
 // Open loads a ledger from config.State, which may be empty.
@@ -172,6 +177,9 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	l.hasher.Write(entry)
 	l.hasher.Write(l.verdicts)
 	l.hasher.Sum(l.head.Hash[:0])
+	if cap(l.buffer) > maxIdleBufferSize {
+		l.buffer = nil
+	}
 	return l.err
 }
 

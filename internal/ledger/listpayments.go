@@ -99,16 +99,21 @@ func (q *paymentQuery) listOpen(startID uint64) {
 	})
 }
 
+// findLastEvent returns the sequence of the last event before Until.
+func (q *paymentQuery) findLastEvent() uint64 {
+	if q.filter.Until.IsZero() {
+		return q.business.eventCount
+	}
+	return uint64(sort.Search(int(q.business.eventCount), func(index int) bool {
+		event, _ := q.loadEvent(q.business, uint64(index+1))
+		return event == nil || q.isTooNew(event.Time)
+	}))
+}
+
 // scanFinal reads the business's events backwards from start, or from the last one before Until.
 func (q *paymentQuery) scanFinal(start uint64) {
 	if start == 0 {
-		start = q.business.eventCount
-		if !q.filter.Until.IsZero() {
-			start = uint64(sort.Search(int(start), func(index int) bool {
-				event, _ := q.loadEvent(q.business, uint64(index+1))
-				return event == nil || q.isTooNew(event.Time)
-			}))
-		}
+		start = q.findLastEvent()
 	}
 	q.scanEvents(q.business, start, true, func(sequence uint64, event *Event) bool {
 		if q.isTooOld(event.Time) || q.endPageIfFull(cursorFinal, sequence) {
@@ -121,6 +126,25 @@ func (q *paymentQuery) scanFinal(start uint64) {
 	})
 }
 
+// isLinked reports whether event is a member of the linked list that the filter selects.
+func (q *paymentQuery) isLinked(event *Event) bool {
+	record := event.Payment
+	return record != nil && record.Status.IsFinal() && (q.wallet == nil || record.Wallet == q.wallet.id) &&
+		(!q.selectsUnsigned() || record.Status != api.StatusSigned)
+}
+
+// seekLinked looks for a member of the list shortly before Until, which skips the newer members of a
+// dense list. It returns 0 if there is none; the list is then sparse, and quick to follow from its head.
+func (q *paymentQuery) seekLinked() (start uint64) {
+	q.scanEvents(q.business, q.findLastEvent(), true, func(sequence uint64, event *Event) bool {
+		if q.isLinked(event) {
+			start = sequence
+		}
+		return start == 0 && q.budget > pageBudget/2
+	})
+	return start
+}
+
 // followFinal follows the shortest linked list that holds all matches. It returns false if start
 // is not a member of that list.
 func (q *paymentQuery) followFinal(start uint64) bool {
@@ -130,6 +154,9 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 	} else if q.wallet != nil {
 		sequence, getNext = q.wallet.lastPayment, func(links eventLinks) uint64 { return links.inWallet }
 	}
+	if start == 0 && !q.filter.Until.IsZero() {
+		start = q.seekLinked()
+	}
 	if start != 0 {
 		sequence = start
 	}
@@ -138,14 +165,13 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 		if event == nil {
 			break
 		}
-		record := event.Payment
-		if record == nil || !record.Status.IsFinal() || q.wallet != nil && record.Wallet != q.wallet.id {
+		if !q.isLinked(event) {
 			return false
 		}
 		if q.isTooOld(event.Time) {
 			break
 		}
-		q.addIfMatching(record, event.Time)
+		q.addIfMatching(event.Payment, event.Time)
 		sequence = getNext(event.links)
 	}
 	return true

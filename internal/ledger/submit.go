@@ -29,7 +29,7 @@ func (l *Ledger) resolveSubmission(request *wire.Request, mayExpire bool) (s sub
 	p := l.findPayment(b, w, s.requestKey)
 	// A revoked agent may still retry its own payment, so that it can learn the outcome.
 	isOwn := p != nil && (request.Key == p.record.Agent || request.Key == p.record.Submitter)
-	if !isOwn && !w.policy.IsAgent(request.Key, l.head.Time) {
+	if !isOwn && !w.policy.IsAgent(request.Key, l.getRequestTime(request)) {
 		return s, answer{problem: newForbidden(request.Key, request.Business)}, true
 	}
 	if p == nil {
@@ -137,7 +137,7 @@ func (l *Ledger) resolveDecision(request *wire.Request) answer {
 	if request.Kind == wire.CancelPayment {
 		allowed = roleAdmin | roleAgent
 	}
-	p, problem := l.authorizePayment(request.Key, allowed, request.Business, request.Wallet, request.RequestID, l.head.Time)
+	p, problem := l.authorizePayment(request.Key, allowed, request.Business, request.Wallet, request.RequestID, l.getRequestTime(request))
 	switch {
 	case problem != nil || request.Kind == wire.CancelPayment:
 	case request.Key == p.record.Agent || request.Key == p.record.Submitter:

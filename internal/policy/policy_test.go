@@ -98,12 +98,12 @@ func TestValidationNamesTheField(t *testing.T) {
 		checkError(ValidateWallet(document, api.ChainSolana), expected)
 	}
 	for expected, edit := range map[string]func(*api.BusinessPolicy){
-		"admins is empty":         func(p *api.BusinessPolicy) { p.Admins = nil },
-		"admins contains 03":      func(p *api.BusinessPolicy) { p.Admins[1] = p.Admins[0] },
-		"approvers[0] 0000":       func(p *api.BusinessPolicy) { p.Approvers[0] = api.Key{} },
-		"admin_quorum is 3":       func(p *api.BusinessPolicy) { p.AdminQuorum = 3 },
-		`payee_lists name "a b"`:  func(p *api.BusinessPolicy) { p.PayeeLists["a b"] = nil },
-		"payee_lists hold 100002": func(p *api.BusinessPolicy) { p.PayeeLists["b"] = make([]api.Address, MaxListedPayees) },
+		"admins is empty":        func(p *api.BusinessPolicy) { p.Admins = nil },
+		"admins contains 03":     func(p *api.BusinessPolicy) { p.Admins[1] = p.Admins[0] },
+		"approvers[0] 0000":      func(p *api.BusinessPolicy) { p.Approvers[0] = api.Key{} },
+		"admin_quorum is 3":      func(p *api.BusinessPolicy) { p.AdminQuorum = 3 },
+		`payee_lists name "a b"`: func(p *api.BusinessPolicy) { p.PayeeLists["a b"] = nil },
+		"payee_lists hold 50002": func(p *api.BusinessPolicy) { p.PayeeLists["b"] = make([]api.Address, MaxListedPayees) },
 	} {
 		document := newFullBusiness()
 		edit(document)

@@ -20,7 +20,7 @@ const (
 	MaxApprovalTiers = 16
 	// MaxPayeeLists bounds the lists of a business, and MaxListedPayees the sum of their lengths.
 	MaxPayeeLists             = 100
-	MaxListedPayees           = 100_000
+	MaxListedPayees           = 50_000
 	MaxApprovalTimeoutSeconds = 30 * 24 * 60 * 60
 )
 
