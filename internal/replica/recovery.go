@@ -221,7 +221,7 @@ func (r *Replica) adoptReportedTerm() {
 // Without a leader to announce it, replicas could otherwise wait for votes of a replaced voter.
 func (r *Replica) commitReportedChange(p *report) {
 	change := p.membership.changedAt
-	if change.index > r.applied && change.index <= r.commitLimit && r.log.contains(change) {
+	if change.index > r.node.BasicStatus().GetCommit() && change.index <= r.commitLimit && r.log.contains(change) {
 		// A heartbeat is the library's only way to raise the commit index.
 		r.stepLibrary(&message{kind: kindHeartbeat, from: p.from, to: r.id, term: r.term, commit: change.index})
 		r.forgetLeader()
