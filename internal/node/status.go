@@ -1,11 +1,15 @@
 package node
 
 import (
+	"os"
+
 	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/bench/usage"
 )
 
 // Status is the body of GET /v1/status.
 type Status struct {
+	usage.Sample
 	Node        string         `json:"node"`
 	IsReady     bool           `json:"ready"`
 	Rounds      uint64         `json:"rounds"`
@@ -35,6 +39,8 @@ func (n *Node) getStatus() Status {
 		Rounds: counters.Rounds.Load(), Hedges: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
 		Signatures: counters.Signatures.Load(),
 	}
+	status.Sample = usage.ReadProcess(os.Getpid())
+	status.DiskBytes = usage.MeasureDirectory(n.settings.DataDir)
 	for node, size := range n.set.Pool.GetSizes() {
 		status.Pools[node.String()] = size
 	}
