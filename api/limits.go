@@ -9,7 +9,7 @@ const (
 	// MaxPaymentBodySize bounds the body of a payment, a decision or a check.
 	MaxPaymentBodySize = 16 << 10
 	// MaxNestingDepth bounds the number of objects and arrays that enclose a JSON value.
-	MaxNestingDepth = 8
+	MaxNestingDepth = 16
 	// MaxDescriptionSize bounds Intent.Description.
 	MaxDescriptionSize = 1024
 	// MaxWalletsPerRequest bounds the length of CreateWalletsRequest.Wallets.

@@ -88,7 +88,9 @@ func BenchmarkPayment(b *testing.B) {
 			nodes := servertest.Start(b)
 			signed := newSignedPayment()
 			nodes.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-				return func(context.Context, *wire.Request) (ledger.Outcome, error) { return ledger.Outcome{Payment: signed}, nil }
+				return func(context.Context, *wire.Request) (ledger.Outcome, error) {
+					return ledger.Outcome{Payment: signed}, nil
+				}
 			})
 			switch name {
 			case "forwarded":

@@ -25,7 +25,10 @@ const (
 	minOverloadQueue = 512
 	minLimit         = 256
 	minMemberLimit   = 32
-	minBaseLatency   = 10 * time.Millisecond
+	// maxMemberLimit applies at all times. It bounds the queue that one wallet builds before an
+	// overload is detected, and lets 10,000 payments a second wait for 400 ms.
+	maxMemberLimit = 4096
+	minBaseLatency = 10 * time.Millisecond
 )
 
 // interval holds what happened during one intervalDuration. Arrivals include the calls shed.
@@ -41,7 +44,9 @@ func (i *interval) getMeanLatency() time.Duration {
 }
 
 // isCongested is false during a pause, in which nothing completes.
-func (i *interval) isCongested() bool { return 2*i.slowCompletions > i.completions }
+func (i *interval) isCongested() bool {
+	return 2*i.slowCompletions > i.completions || i.completions > 0 && i.maxMemberCount >= maxMemberLimit
+}
 
 // controller detects an overload and sets the in-flight limits while it lasts.
 //
@@ -159,10 +164,10 @@ func (c *controller) isQueueStanding() bool {
 }
 
 // computeLimits allows all wallets a queue of slowLatency, which batching needs for the peak rate,
-// and one wallet only as much as doubles the base latency.
+// and one wallet only as much as adds half the base latency.
 func (c *controller) computeLimits() (limit, memberLimit int) {
 	base := c.getBaseLatency()
 	limit = int(c.capacity * (base + max(base, slowLatency)).Seconds())
-	memberLimit = int(c.capacity * (2 * base).Seconds())
-	return max(limit, minLimit), max(memberLimit, minMemberLimit)
+	memberLimit = int(c.capacity * (3 * base / 2).Seconds())
+	return max(limit, minLimit), min(max(memberLimit, minMemberLimit), maxMemberLimit)
 }

@@ -46,6 +46,8 @@ type leaderSearch struct {
 	forward *forward
 	// direct is the link to the leader that holds a copy now. Its peer is 0 if there is none.
 	direct link
+	// lastLeader is the node that got the latest direct copy.
+	lastLeader cluster.NodeID
 	// resendAt and relayAt are the earliest times for the next direct copy and the next relayed one.
 	resendAt, relayAt time.Time
 	// giveUpAt ends the search unless a leader holds a copy; then the call's deadline ends it.
@@ -91,7 +93,9 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 	if leader != 0 && l.direct.peer == 0 && !now.Before(l.resendAt) {
 		if direct, isSent := s.sendCall(c, l.forward, leader, false); isSent {
 			l.direct, l.resendAt = direct, now.Add(routeInterval+transferTime)
-			l.relayAt = now.Add(silenceTimeout + transferTime + c.getRoute().timeout)
+			if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
+				l.lastLeader, l.relayAt = leader, now.Add(silenceTimeout+transferTime+c.getRoute().timeout)
+			}
 		} else if !l.hasRelayed {
 			l.relayAt = now
 		}

@@ -1,5 +1,7 @@
 package server
 
+import "strings"
+
 // The names that the external tests need.
 var AppendSignedPayment = appendSignedPayment
 
@@ -21,3 +23,20 @@ func (s *Server) SetPaymentLimit(limit int) {
 }
 
 func (s *Server) GetLargeBodyBytes() int64 { return s.largeBodyBytes.Load() }
+
+func (s *Server) CountHeldPolls() int {
+	gate := &s.gates[classHold]
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	return gate.inFlight
+}
+
+// ListSeedMessages returns a reply, and a forwarded call for each route.
+func ListSeedMessages() [][]byte {
+	messages := [][]byte{appendReply(nil, 1, &overloadedResponse)}
+	for i := range routes {
+		target := strings.NewReplacer("{", "", "}", "").Replace(routes[i].path)
+		messages = append(messages, appendCall(nil, 1, true, callTimeout, &call{method: routes[i].method, target: target}))
+	}
+	return messages
+}

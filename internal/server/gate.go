@@ -37,6 +37,7 @@ type gate struct {
 	mutex               sync.Mutex
 	inFlight            int
 	businesses, members [flowSlotCount]int32
+	heaviestMember      uint16
 }
 
 // ticket is one admitted call.
@@ -54,19 +55,23 @@ func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
 		g.controller.recordArrival(now, g.inFlight, memberCount)
 	}
 	limit, memberLimit := g.getLimitsLocked()
-	businessRoom := shareFactor*(limit-g.inFlight) - int(g.businesses[f.business])
+	// When the limits fall, one runaway wallet's backlog must not shut out the others while it drains.
+	excess := max(int(g.members[g.heaviestMember])-memberLimit, 0)
+	businessRoom := shareFactor*(limit-g.inFlight+excess) - int(g.businesses[f.business])
 	if memberCount >= min(shareFactor*businessRoom, memberLimit) {
 		return ticket{}, false
 	}
 	g.inFlight++
 	g.businesses[f.business]++
-	g.members[f.member]++
+	if g.members[f.member]++; g.members[f.member] > g.members[g.heaviestMember] {
+		g.heaviestMember = f.member
+	}
 	return ticket{g, f, now}, true
 }
 
 func (g *gate) getLimitsLocked() (limit, memberLimit int) {
 	if g.controller == nil || !g.controller.isOverloaded {
-		return g.limit, g.limit
+		return g.limit, maxMemberLimit
 	}
 	limit, memberLimit = g.controller.computeLimits()
 	return min(limit, g.limit), memberLimit

@@ -1,0 +1,720 @@
+openapi: 3.0.3
+info:
+  title: Cuvane API
+  version: "1"
+  description: |
+    A 3-of-5 threshold signer that enforces spending policies on agents' USDC payments.
+
+    Any node accepts any call. Reads are linearizable. JSON keys are case-sensitive, and an unknown
+    or duplicate key, or an unknown query parameter of a read, is a 400. After a 429, a 503 or a
+    timeout the outcome is unknown: repeat the call unchanged.
+security:
+  - {key: [], timestamp: [], signature: []}
+tags:
+  - {name: cluster, description: Public information about the cluster.}
+  - {name: businesses, description: "Businesses, their policies and their history."}
+  - {name: wallets, description: Wallets and their policies.}
+  - {name: payments, description: Payments and approvals.}
+
+paths:
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [cluster]
+      summary: Check that the process serves HTTP
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [cluster]
+      summary: Check that the node is a caught-up voter that can sign
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [cluster]
+      summary: Get the manifest, the nodes and the shards' leaders
+      security: []
+      responses:
+        "200":
+          description: The cluster as this node sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [cluster]
+      summary: Get the node's health report
+      security: []
+      responses:
+        "200":
+          description: The report that `cuvane status` shows.
+          content: {application/json: {schema: {type: object}}}
+
+  /v1/businesses/{business}:
+    parameters: [$ref: "#/components/parameters/business"]
+    put:
+      operationId: putBusiness
+      tags: [businesses]
+      summary: Create a business or replace its policy
+      description: >
+        A platform key sends version 1, and admins send each later one. The version must be the
+        current one plus one; sending the current policy again is a 200.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BusinessPolicy"}}}
+      responses:
+        "200": {$ref: "#/components/responses/BusinessPolicy"}
+        "202": {$ref: "#/components/responses/PendingChange"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getBusiness
+      tags: [businesses]
+      summary: Get a business's policy (admins)
+      responses:
+        "200": {$ref: "#/components/responses/BusinessPolicy"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/freeze:
+    parameters: [$ref: "#/components/parameters/business"]
+    post:
+      operationId: freezeBusiness
+      tags: [businesses]
+      summary: Freeze all of a business's wallets (any one admin)
+      description: The body is empty. Lifting the freeze is a policy change, and needs the quorum.
+      responses:
+        "200": {$ref: "#/components/responses/BusinessPolicy"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/budget:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: getBusinessBudget
+      tags: [businesses]
+      summary: Get today's use of the business's daily cap
+      responses:
+        "200":
+          description: The budget.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Budget"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/changes:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listChanges
+      tags: [businesses]
+      summary: List the admin changes that wait for a quorum, oldest first (admins)
+      parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
+      responses:
+        "200": {$ref: "#/components/responses/ChangePage"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/history:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listHistory
+      tags: [businesses]
+      summary: List the admin changes that took effect, newest first (admins)
+      parameters:
+        - $ref: "#/components/parameters/walletFilter"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/ChangePage"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/events:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listEvents
+      tags: [businesses]
+      summary: Follow a business's events, oldest first
+      description: >
+        Admins get all events, and approvers those of payments. `wait` holds the call until there is
+        an event. `next_cursor` is always set, and is the `after` of the next call.
+      parameters:
+        - {name: after, in: query, description: The last sequence number seen., schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of events.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items, next_cursor]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next_cursor: {type: string, pattern: "^[0-9]+$"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/payments:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listBusinessPayments
+      tags: [payments]
+      summary: List a business's payments (admins and approvers)
+      description: >
+        Open payments come first and then final ones, each newest first. `status=pending_approval`
+        is the approvers' inbox. A payment that becomes final between two pages may appear in both.
+      parameters:
+        - $ref: "#/components/parameters/walletFilter"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/payee"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/PaymentPage"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/businesses/{business}/wallets:
+    parameters: [$ref: "#/components/parameters/business"]
+    post:
+      operationId: createWallets
+      tags: [wallets]
+      summary: Create wallets, all or none (admins)
+      description: >
+        A repeat returns the same wallets. Another first policy for an existing ID is a 409. Key
+        generation may hold the call for up to 12 s.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CreateWalletsRequest"}}}
+      responses:
+        "200":
+          description: The wallets, in the order of the request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreateWalletsResponse"}}}
+        "202": {$ref: "#/components/responses/PendingChange"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listWallets
+      tags: [wallets]
+      summary: List wallets by ID (admins)
+      parameters:
+        - {name: prefix, in: query, description: Selects the IDs that start with it., schema: {type: string}}
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of wallets.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Wallet"}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+    get:
+      operationId: getWallet
+      tags: [wallets]
+      summary: Get a wallet (admins and its agents)
+      responses:
+        "200":
+          description: The wallet.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Wallet"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/policy:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+    put:
+      operationId: putWalletPolicy
+      tags: [wallets]
+      summary: Replace a wallet's policy (admins)
+      description: After the 200, no later request is signed under an older version.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WalletPolicy"}}}
+      responses:
+        "200": {$ref: "#/components/responses/WalletPolicy"}
+        "202": {$ref: "#/components/responses/PendingChange"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/freeze:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+    post:
+      operationId: freezeWallet
+      tags: [wallets]
+      summary: Freeze a wallet (any one admin)
+      description: The body is empty. Lifting the freeze is a policy change, and needs the quorum.
+      responses:
+        "200": {$ref: "#/components/responses/WalletPolicy"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/check:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+    post:
+      operationId: checkPayment
+      tags: [payments]
+      summary: Try the policy on a payment without reserving anything (admins and the wallet's agents)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CheckRequest"}}}
+      responses:
+        "200":
+          description: What the policy says now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckResult"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/payments:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+    get:
+      operationId: listWalletPayments
+      tags: [payments]
+      summary: List a wallet's payments (admins, approvers and its agents)
+      parameters:
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/payee"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/PaymentPage"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/payments/{request_id}:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+      - $ref: "#/components/parameters/requestID"
+    put:
+      operationId: putPayment
+      tags: [payments]
+      summary: Have a payment signed (the wallet's agents)
+      description: >
+        Every retry returns the same signature. The same request ID with another intent or other bytes
+        is a 409, except that an `approved` payment takes new bytes, in a request with a later
+        timestamp. The response omits `transaction`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PaymentRequest"}}}
+      responses:
+        "200":
+          description: The payment is `signed`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+        "202":
+          description: The amount is reserved, and the payment is `pending_approval` or `approved`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+        "422":
+          description: The payment is `refused` or `failed`. Both are final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getPayment
+      tags: [payments]
+      summary: Get a payment (admins, approvers and the wallet's agents)
+      description: "`wait` holds the call while the payment is `pending_approval` or `signing`."
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelPayment
+      tags: [payments]
+      summary: Cancel a payment (admins and the agent)
+      description: Only a `pending_approval` or `approved` payment is canceled. Any other is returned unchanged.
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/wallets/{wallet}/payments/{request_id}/approvals:
+    parameters:
+      - $ref: "#/components/parameters/business"
+      - $ref: "#/components/parameters/wallet"
+      - $ref: "#/components/parameters/requestID"
+    post:
+      operationId: decidePayment
+      tags: [payments]
+      summary: Approve or reject a payment (approvers)
+      description: An approver counts once, one rejection is final, and another intent is a 409.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    key: {type: apiKey, in: header, name: Cuvane-Key, description: "The caller's Ed25519 public key, in hex."}
+    timestamp: {type: apiKey, in: header, name: Cuvane-Timestamp, description: "Unix time in milliseconds, at most 5 minutes off."}
+    signature:
+      type: apiKey
+      in: header
+      name: Cuvane-Signature
+      description: >
+        The Ed25519 signature, in hex, of six lines joined by a line feed: `cuvane-v1`, the cluster ID,
+        the method, the path and query as sent, the timestamp, and the hex SHA-256 of the body.
+
+  parameters:
+    business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    requestID: {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    cursor: {name: cursor, in: query, description: The previous page's `next_cursor`., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    wait: {name: wait, in: query, description: A duration such as `30s` or `500ms`. More than 60 s counts as 60 s., schema: {type: string}}
+    walletFilter: {name: wallet, in: query, schema: {$ref: "#/components/schemas/ID"}}
+    status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+    payee: {name: payee, in: query, schema: {$ref: "#/components/schemas/Address"}}
+    since:
+      name: since
+      in: query
+      description: Inclusive bound on the time at which a payment became final, or an open one was created.
+      schema: {$ref: "#/components/schemas/Time"}
+    until: {name: until, in: query, description: Exclusive bound on the same time., schema: {$ref: "#/components/schemas/Time"}}
+
+  responses:
+    Health:
+      description: The check passed.
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
+    BusinessPolicy:
+      description: The policy in force.
+      content: {application/json: {schema: {$ref: "#/components/schemas/BusinessPolicy"}}}
+    WalletPolicy:
+      description: The policy in force.
+      content: {application/json: {schema: {$ref: "#/components/schemas/WalletPolicy"}}}
+    PendingChange:
+      description: The change waits for more admins to send the same request.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
+    Payment:
+      description: The payment, whatever its status.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+    PaymentPage:
+      description: A page of payments.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [items]
+            properties:
+              items: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+              next_cursor: {$ref: "#/components/schemas/Cursor"}
+    ChangePage:
+      description: A page of admin changes.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [items]
+            properties:
+              items: {type: array, items: {$ref: "#/components/schemas/Change"}}
+              next_cursor: {$ref: "#/components/schemas/Cursor"}
+    Problem:
+      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and changed nothing.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    RetryLater:
+      description: The node is overloaded (429) or reached no quorum (503). The outcome is unknown.
+      headers:
+        Retry-After: {required: true, description: Seconds., schema: {type: integer, minimum: 1}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    ID: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    Key: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: An Ed25519 public key.}
+    Keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Amount: {type: string, pattern: '^[0-9]+(\.[0-9]{1,6})?$', description: Dollars. Responses give six decimals., example: "12.50"}
+    Address: {type: string, pattern: "^([1-9A-HJ-NP-Za-km-z]{32,44}|0[xX][0-9a-fA-F]{40})$", description: Base58 on Solana and hex on Base.}
+    Chain: {type: string, enum: [solana, base]}
+    Time: {type: string, format: date-time}
+    Bytes: {type: string, format: byte, description: "Standard, padded base64."}
+    Cursor: {type: string, description: "The list continues while this is set, even after a short or empty page."}
+    Version: {type: integer, format: int64, minimum: 1}
+    Status: {type: string, enum: [pending_approval, approved, signing, signed, refused, failed]}
+
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [status, code, detail]
+      description: An RFC 9457 problem document.
+      properties:
+        status: {type: integer}
+        code:
+          type: string
+          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, too_large, overloaded, unavailable]
+        detail: {type: string, description: Names the field and the value.}
+
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [cluster_id, operator, threshold, nodes, manifest, leaders]
+      properties:
+        cluster_id: {$ref: "#/components/schemas/Hash"}
+        operator: {type: integer, description: The operator of the node that answers.}
+        threshold: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        manifest: {type: string, format: byte, description: "The canonical manifest, whose SHA-256 hash is `cluster_id`."}
+        leaders: {type: array, items: {type: integer}, description: "For each shard, the index of its leader in `nodes`, or -1."}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [operator, number, url]
+      properties:
+        operator: {type: integer, minimum: 1, maximum: 5}
+        number: {type: integer, minimum: 1}
+        url: {type: string}
+
+    BusinessPolicy:
+      type: object
+      additionalProperties: false
+      required: [version, admins]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        admins: {$ref: "#/components/schemas/Keys"}
+        admin_quorum: {type: integer, minimum: 1, default: 1}
+        approvers: {$ref: "#/components/schemas/Keys"}
+        daily_cap: {$ref: "#/components/schemas/Amount"}
+        payee_lists:
+          type: object
+          description: Named lists that wallet policies can refer to.
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Address"}}
+        frozen: {type: boolean, default: false}
+    WalletPolicy:
+      type: object
+      additionalProperties: false
+      required: [version, agents, payees, per_payment_limit, daily_cap]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        agents: {$ref: "#/components/schemas/Keys"}
+        payees: {type: array, items: {$ref: "#/components/schemas/Address"}, description: An empty list allows nobody.}
+        per_payment_limit: {$ref: "#/components/schemas/Amount"}
+        daily_cap: {$ref: "#/components/schemas/Amount"}
+        approvals: {type: array, items: {$ref: "#/components/schemas/ApprovalTier"}}
+        frozen: {type: boolean, default: false}
+        payee_lists: {type: array, items: {$ref: "#/components/schemas/ID"}, description: Lists of the business policy whose members are also allowed.}
+        payee_daily_cap: {$ref: "#/components/schemas/Amount"}
+        monthly_cap: {$ref: "#/components/schemas/Amount"}
+        rolling_24h_cap: {$ref: "#/components/schemas/Amount"}
+        payments_per_minute: {type: integer, minimum: 0}
+        agent_expiry:
+          type: object
+          description: For an agent's key, the time from which it is no longer an agent.
+          additionalProperties: {$ref: "#/components/schemas/Time"}
+        approval_timeout_seconds: {type: integer, minimum: 1, default: 86400}
+        max_fee_lamports: {type: integer, minimum: 0, default: 100000}
+        max_fee_wei: {type: integer, minimum: 0, default: 100000000000000}
+        max_authorization_seconds: {type: integer, minimum: 0, default: 3600}
+    ApprovalTier:
+      type: object
+      additionalProperties: false
+      required: [above, required]
+      description: A payment of more than `above` needs `required` approvers. Of several tiers, the largest requirement applies.
+      properties:
+        above: {$ref: "#/components/schemas/Amount"}
+        required: {type: integer, minimum: 1}
+    PolicyVersion:
+      type: object
+      additionalProperties: false
+      required: [business, wallet]
+      properties:
+        business: {$ref: "#/components/schemas/Version"}
+        wallet: {$ref: "#/components/schemas/Version"}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [id, kind, sent_by, required, time]
+      properties:
+        id: {$ref: "#/components/schemas/Hash"}
+        kind: {type: string, enum: [business_policy, wallet_policy, create_wallets]}
+        wallet: {$ref: "#/components/schemas/ID"}
+        business_policy: {$ref: "#/components/schemas/BusinessPolicy"}
+        wallet_policy: {$ref: "#/components/schemas/WalletPolicy"}
+        wallets: {type: array, items: {$ref: "#/components/schemas/NewWallet"}}
+        sent_by: {$ref: "#/components/schemas/Keys"}
+        required: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [sequence, time]
+      description: Has `payment` when one became final, `pending_approval` or `approved`, or `change` when one took effect.
+      properties:
+        sequence: {type: integer, format: int64, minimum: 1}
+        time: {$ref: "#/components/schemas/Time"}
+        payment: {$ref: "#/components/schemas/Payment"}
+        change: {$ref: "#/components/schemas/Change"}
+
+    NewWallet:
+      type: object
+      additionalProperties: false
+      required: [id, chain, policy]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        chain: {$ref: "#/components/schemas/Chain"}
+        policy: {$ref: "#/components/schemas/WalletPolicy"}
+    CreateWalletsRequest:
+      type: object
+      additionalProperties: false
+      required: [wallets]
+      properties:
+        wallets: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/NewWallet"}}
+    CreateWalletsResponse:
+      type: object
+      additionalProperties: false
+      required: [wallets]
+      properties:
+        wallets: {type: array, items: {$ref: "#/components/schemas/Wallet"}}
+    Wallet:
+      type: object
+      additionalProperties: false
+      required: [id, chain, address, policy, budget, address_proof]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        chain: {$ref: "#/components/schemas/Chain"}
+        address: {$ref: "#/components/schemas/Address"}
+        policy: {$ref: "#/components/schemas/WalletPolicy"}
+        budget: {$ref: "#/components/schemas/Budget"}
+        address_proof: {$ref: "#/components/schemas/AddressProof"}
+    Budget:
+      type: object
+      additionalProperties: false
+      required: [day, signed, reserved]
+      description: "`signed` and `reserved` are disjoint. `day` is the UTC date."
+      properties:
+        day: {type: string, format: date}
+        daily_cap: {$ref: "#/components/schemas/Amount"}
+        signed: {$ref: "#/components/schemas/Amount"}
+        reserved: {$ref: "#/components/schemas/Amount"}
+    AddressProof:
+      type: object
+      additionalProperties: false
+      required: [path, signatures]
+      description: Operators' signatures over the root of a Merkle tree of addresses. docs/api.md says how to check it.
+      properties:
+        path: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+        signatures: {type: array, minItems: 3, items: {$ref: "#/components/schemas/OperatorSignature"}}
+    OperatorSignature:
+      type: object
+      additionalProperties: false
+      required: [operator, signature]
+      properties:
+        operator: {type: integer, minimum: 1, maximum: 5}
+        signature: {$ref: "#/components/schemas/Bytes"}
+
+    Intent:
+      type: object
+      additionalProperties: false
+      required: [asset, payee, amount]
+      properties:
+        asset: {type: string, enum: [USDC]}
+        payee: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        description: {type: string, maxLength: 1024, description: "At most 1,024 bytes."}
+    PaymentRequest:
+      type: object
+      additionalProperties: false
+      required: [intent, transaction]
+      properties:
+        intent: {$ref: "#/components/schemas/Intent"}
+        transaction: {$ref: "#/components/schemas/Bytes"}
+    CheckRequest:
+      type: object
+      additionalProperties: false
+      required: [intent]
+      properties:
+        intent: {$ref: "#/components/schemas/Intent"}
+        transaction: {$ref: "#/components/schemas/Bytes"}
+    CheckResult:
+      type: object
+      additionalProperties: false
+      required: [allowed, approvals_required, policy_version]
+      properties:
+        allowed: {type: boolean}
+        approvals_required: {type: integer}
+        reason: {$ref: "#/components/schemas/Reason"}
+        policy_version: {$ref: "#/components/schemas/PolicyVersion"}
+    DecisionRequest:
+      type: object
+      additionalProperties: false
+      required: [decision, intent]
+      properties:
+        decision: {type: string, enum: [approve, reject]}
+        intent: {$ref: "#/components/schemas/Intent"}
+    Payment:
+      type: object
+      additionalProperties: false
+      required: [request_id, wallet, status, intent, agent, policy_version, created_at]
+      properties:
+        request_id: {$ref: "#/components/schemas/ID"}
+        wallet: {$ref: "#/components/schemas/ID"}
+        status: {$ref: "#/components/schemas/Status"}
+        intent: {$ref: "#/components/schemas/Intent"}
+        transaction: {$ref: "#/components/schemas/Bytes"}
+        agent: {$ref: "#/components/schemas/Key"}
+        reason: {$ref: "#/components/schemas/Reason"}
+        policy_version: {$ref: "#/components/schemas/PolicyVersion"}
+        signature: {$ref: "#/components/schemas/Bytes"}
+        day: {type: string, format: date, description: The UTC date that the amount was charged to.}
+        signers: {type: array, minItems: 3, maxItems: 3, items: {type: integer, minimum: 1, maximum: 5}}
+        approval_digest: {$ref: "#/components/schemas/Hash"}
+        approvals_required: {type: integer}
+        approved_by: {$ref: "#/components/schemas/Keys"}
+        created_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+        decided_at: {$ref: "#/components/schemas/Time"}
+    Reason:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum:
+            [payee_not_allowed, per_payment_limit_exceeded, daily_cap_exceeded, business_cap_exceeded, payee_cap_exceeded,
+             monthly_cap_exceeded, rolling_cap_exceeded, rate_limit_exceeded, transaction_mismatch, transaction_invalid,
+             fee_limit_exceeded, duplicate_transaction, wallet_frozen, business_frozen, agent_revoked, approval_rejected,
+             canceled, expired, signer_disagreement, bad_share]
+        message: {type: string}
+        limit: {$ref: "#/components/schemas/Amount"}
+        remaining: {$ref: "#/components/schemas/Amount"}
