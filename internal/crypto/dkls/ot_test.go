@@ -127,6 +127,20 @@ func TestExtensionCheckRejectsInconsistentChoices(t *testing.T) {
 	}
 }
 
+func TestExtensionChallengeBindsCorrectionsAndSetup(t *testing.T) {
+	edited := make([]byte, correctionsSize)
+	edited[correctionsSize-1] = 1
+	challenges := map[digest]bool{
+		new(extension).deriveChallenge(make([]byte, correctionsSize)): true,
+		new(extension).deriveChallenge(edited):                        true,
+		(&extension{batchCount: 1}).deriveChallenge(edited):           true,
+		(&extension{transcript: digest{1}}).deriveChallenge(edited):   true,
+	}
+	if len(challenges) != 4 {
+		t.Errorf("got %d distinct challenges, expected 4", len(challenges))
+	}
+}
+
 func TestEqualRowsGiveDistinctPads(t *testing.T) {
 	var pads rowPads
 	seenBlocks := map[block]bool{}
