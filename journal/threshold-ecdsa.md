@@ -79,7 +79,7 @@ The extension's check is GHASH from the standard library's GCM, so the package h
 
 What remains, in the idle profile: curve arithmetic about 38%, SHA-256 of the transcripts 14%, AES
 calls 10%. Not done: merging the two `Γ` checks into one departs from the paper; AES on eight blocks
-at a time needs assembly for at most 0.35 ms. 456 OTs would meet the 454 reported for ePrint 2026/654
+at a time needs assembly for at most 0.4 ms. 456 OTs would meet the 454 reported for ePrint 2026/654
 and save 11% of the bytes, but that figure is second-hand, so the count stays at 512.
 
 Wrong guess: I expected OT extension to be a main cost, as the design's estimate put 79% in it and the
