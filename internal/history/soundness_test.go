@@ -69,7 +69,7 @@ func (m *modelCluster) drawWalletPolicy(version uint64) *api.WalletPolicy {
 	policy.PerPaymentLimit, policy.DailyCap = api.Amount(4+m.random.IntN(3)), api.Amount(30+m.random.IntN(60))
 	policy.PayeeDailyCap, policy.MonthlyCap, policy.Rolling24HourCap = m.drawAmount(40), m.drawAmount(150), m.drawAmount(100)
 	policy.Approvals = []api.ApprovalTier{{Above: api.Amount(3 + m.random.IntN(3)), Required: 1}}
-	if count := m.drawAmount(60); count != nil {
+	if count := m.drawAmount(30); count != nil {
 		policy.PaymentsPerMinute = new(uint32(*count))
 	}
 	return policy

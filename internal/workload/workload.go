@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -179,7 +181,7 @@ func Read(reader io.Reader) (*Workload, error) {
 		ApprovalDelaySeconds: 1,
 		EditKinds:            []EditKind{EditPayee, EditPerPaymentLimit, EditDailyCap},
 	}
-	if err := json.Unmarshal(data, w, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(data, w, json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFromFunc(rejectNull))); err != nil {
 		return nil, describeJSONError(err)
 	}
 	var keys map[string]jsontext.Value
@@ -194,6 +196,17 @@ func Read(reader io.Reader) (*Workload, error) {
 	return w, w.Validate()
 }
 
+var errNull = errors.New("null is not a value; leave the key out to get its default")
+
+// rejectNull keeps a null from silently becoming 0. It leaves lists and optional values, for which
+// null means none, and all other input to the default decoding.
+func rejectNull(decoder *jsontext.Decoder, target any) error {
+	if kind := reflect.TypeOf(target).Elem().Kind(); decoder.PeekKind() == 'n' && kind != reflect.Slice && kind != reflect.Pointer {
+		return errNull
+	}
+	return errors.ErrUnsupported
+}
+
 // describeJSONError replaces the library's wording, which names Go types, with the key and value.
 func describeJSONError(err error) error {
 	semantic, ok := errors.AsType[*json.SemanticError](err)
@@ -202,8 +215,12 @@ func describeJSONError(err error) error {
 		return fmt.Errorf("invalid JSON: %w", err)
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown key %q", semantic.JSONPointer)
+	case errors.Is(err, errNull):
+		return fmt.Errorf("key %q: %w", semantic.JSONPointer, errNull)
+	case errors.Is(err, strconv.ErrSyntax):
+		return fmt.Errorf("key %q is %.80s, expected an integer without a fraction or an exponent", semantic.JSONPointer, semantic.JSONValue)
 	case semantic.Err != nil:
-		return fmt.Errorf("key %q has the invalid value %.80s: %w", semantic.JSONPointer, semantic.JSONValue, semantic.Err)
+		return fmt.Errorf("key %q is invalid: %w", semantic.JSONPointer, semantic.Err)
 	}
 	return fmt.Errorf("key %q cannot hold a JSON %s; amounts are strings, and counts and rates are numbers", semantic.JSONPointer, semantic.JSONKind)
 }
