@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -189,6 +190,69 @@ func offerLoad(b *testing.B, store *Store) {
 	running.Wait()
 }
 
+// measureReads reports the costs of reading the busiest shard of a store that was just opened.
+func measureReads(b *testing.B, store *Store) {
+	log, state := mustOpenShard(b, store, 1)
+	random := rand.New(rand.NewPCG(0, 0))
+	generateKey := func() []byte { return binary.BigEndian.AppendUint64([]byte{0}, random.Uint64()) }
+	var keys [2000][]byte
+	for i := range keys {
+		keys[i] = generateKey()
+		mustSucceed(b, state.Scan(keys[i], []byte{1}, false, func(key, _ []byte) bool {
+			keys[i] = slices.Clone(key)
+			return false
+		}))
+	}
+	random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	start := time.Now()
+	for _, key := range keys {
+		_, _, err := state.Get(key)
+		mustSucceed(b, err)
+	}
+	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(len(keys)), "hit-us")
+
+	missCount := 0
+	for start = time.Now(); state.(*shardState).filters[0].active.Load() == nil; missCount++ {
+		_, _, err := state.Get(generateKey())
+		mustSucceed(b, err)
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "filter-build-s")
+	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(max(missCount, 1)), "unfiltered-miss-us")
+
+	loaded, err := log.Load()
+	mustSucceed(b, err)
+	start = time.Now()
+	size := 0
+	for index := uint64(1); index <= loaded.LastIndex; {
+		entries, err := log.Entries(index, loaded.LastIndex+1, 1<<20)
+		mustSucceed(b, err)
+		for _, entry := range entries {
+			index, size = index+1, size+len(entry.Data)
+		}
+	}
+	b.ReportMetric(float64(size)/1e6/time.Since(start).Seconds(), "log-read-MB/s")
+}
+
+// BenchmarkInstallShard installs a state, with the three keys of one payment as one operation.
+func BenchmarkInstallShard(b *testing.B) {
+	store, err := Open(Options{DataDir: b.TempDir(), AnchorFile: filepath.Join(b.TempDir(), "anchor")})
+	mustSucceed(b, err)
+	b.ResetTimer()
+	installation, err := store.InstallShard(0)
+	mustSucceed(b, err)
+	source, key, value := rand.NewChaCha8([32]byte{}), make([]byte, 17), make([]byte, eventSize)
+	for keyType, valueSize := range []int{8, 0, eventSize} {
+		for i := range b.N {
+			_, _ = source.Read(key[5:])
+			_, _ = source.Read(value[:valueSize])
+			if err := installation.Set(binary.BigEndian.AppendUint32(append(key[:0], byte(keyType)), uint32(i))[:17], value[:valueSize]); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	mustSucceed(b, errors.Join(installation.Commit(disk.LogState{BaseIndex: 1}), store.Close()))
+}
+
 // BenchmarkNode imitates one node, with one payment as one operation. CPU time includes flushes,
 // compactions and the load generator. For a history of 20 million payments, which needs 15 GB:
 //
@@ -209,6 +273,7 @@ func BenchmarkNode(b *testing.B) {
 	store, err = openStore(options, environment)
 	mustSucceed(b, err)
 	b.ReportMetric(time.Since(after.time).Seconds(), "open-s")
+	measureReads(b, store)
 	mustSucceed(b, store.Close())
 	b.ReportMetric(float64((after.cpu-before.cpu).Microseconds())/float64(b.N), "cpu-us/op")
 	b.ReportMetric(float64(after.writtenBytes-before.writtenBytes)/float64(b.N), "written-B/op")

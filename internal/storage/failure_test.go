@@ -80,7 +80,7 @@ func checkRecovery(t *testing.T, fileSystem vfs.FS, acknowledged [2]uint64) {
 			t.Fatalf("shard %d has last index %d, expected at least %d", shard, state.LastIndex, expected)
 		}
 		if shard == 0 && state.BaseIndex > 0 {
-			if lastIndex, err := readArchivedRange(fileSystem, 0, 1); err != nil || lastIndex < state.BaseIndex {
+			if lastIndex, err := readArchivedRange(fileSystem, 1); err != nil || lastIndex < state.BaseIndex {
 				t.Fatalf("archives end at %d with error %v, expected %d", lastIndex, err, state.BaseIndex)
 			}
 		}

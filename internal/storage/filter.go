@@ -13,41 +13,48 @@ import (
 const (
 	// missesBeforeFilter is the number of Get misses after which a key type gets a filter.
 	missesBeforeFilter = 256
-	// A filter is built with 32 bits for each key, and built again when 12 are left.
-	initialKeysPerWord = 2
-	maxKeysPerWord     = 64.0 / 12
-	minFilterWords     = 1024
-	filterWordSize     = 8
+	// A filter is built with 43 bits for each key, and built again when 14 are left.
+	initialKeysPerBlock = 3
+	maxKeysPerBlock     = 9
+	// With more keys than this for each block, a filter passes most absent keys.
+	uselessKeysPerBlock = 64
+	minFilterBlocks     = 512
+	filterBlockSize     = 16
+	// minDiskBytesPerKey turns the size of a key range into a guess at its number of keys.
+	minDiskBytesPerKey = 24
 	// keysPerScan bounds how long a build pins memtables and delays the closing of a shard.
 	keysPerScan = 1 << 14
 )
 
 var filterSeed = maphash.MakeSeed()
 
-// A bloomFilter keeps all bits of a key in one word, so that a lookup costs one cache miss.
+// A bloomFilter keeps all bits of a key in one block, so that a lookup costs one cache miss.
 type bloomFilter struct {
-	words    []atomic.Uint64
+	blocks   [][2]atomic.Uint64
 	keyCount atomic.Int64
 }
 
-func (f *bloomFilter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
+// locate returns the block of key and four bits for each of its words.
+func (f *bloomFilter) locate(key []byte) (block *[2]atomic.Uint64, masks [2]uint64) {
 	hash := maphash.Bytes(filterSeed, key)
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
-	return &f.words[index], mask
+	index, _ := bits.Mul64(hash, uint64(len(f.blocks)))
+	for i := range 8 {
+		masks[i&1] |= 1 << (hash >> (6 * i) & 63)
+	}
+	return &f.blocks[index], masks
 }
 
 func (f *bloomFilter) mayContain(key []byte) bool {
-	word, mask := f.locate(key)
-	return word.Load()&mask == mask
+	block, masks := f.locate(key)
+	return block[0].Load()&masks[0] == masks[0] && block[1].Load()&masks[1] == masks[1]
 }
 
 func (f *bloomFilter) add(key []byte) {
 	if f == nil {
 		return
 	}
-	if word, mask := f.locate(key); word.Load()&mask != mask {
-		word.Or(mask)
+	block, masks := f.locate(key)
+	if addedBits := masks[0]&^block[0].Or(masks[0]) | masks[1]&^block[1].Or(masks[1]); addedBits != 0 {
 		f.keyCount.Add(1)
 	}
 }
@@ -56,7 +63,7 @@ func (f *bloomFilter) getSize() int64 {
 	if f == nil {
 		return 0
 	}
-	return int64(len(f.words)) * filterWordSize
+	return int64(len(f.blocks)) * filterBlockSize
 }
 
 // A filterBudget bounds the memory of all filters of a store. When it is spent, filters stop growing
@@ -106,7 +113,7 @@ func (s *shardState) countMiss(key []byte) {
 		return
 	}
 	active := filter.active.Load()
-	if active != nil && float64(active.keyCount.Load()) < maxKeysPerWord*float64(len(active.words)) {
+	if active != nil && active.keyCount.Load() < maxKeysPerBlock*int64(len(active.blocks)) {
 		return
 	}
 	if filter.isBuilding.CompareAndSwap(false, true) {
@@ -122,24 +129,19 @@ func (s *shardState) buildFilter(keyType byte) {
 	defer budget.buildMutex.Unlock()
 
 	previous := filter.active.Load()
-	var keyCount int64
-	if previous != nil {
-		keyCount = previous.keyCount.Load()
-	} else if s.scanKeyType(keyType, func([]byte) { keyCount++ }) != nil {
+	keyCount, err := s.estimateKeyCount(keyType, previous)
+	// One filter grows by at most an eighth of what is left, so that a busy shard leaves room for others.
+	blockCount := min(max(keyCount/initialKeysPerBlock, minFilterBlocks), (budget.freeBytes.Load()/8+previous.getSize())/filterBlockSize)
+	if err != nil || blockCount*filterBlockSize <= previous.getSize()*5/4 || keyCount > uselessKeysPerBlock*blockCount {
 		return
 	}
-	// One filter takes at most an eighth of what is left, so that a busy shard leaves room for others.
-	wordCount := min(max(keyCount/initialKeysPerWord, minFilterWords), (budget.freeBytes.Load()/8+previous.getSize())/filterWordSize)
-	if wordCount*filterWordSize <= previous.getSize()*5/4 || keyCount > 32*wordCount {
-		return
-	}
-	next := &bloomFilter{words: make([]atomic.Uint64, wordCount)}
+	next := &bloomFilter{blocks: make([][2]atomic.Uint64, blockCount)}
 
 	// A key is either committed before this point, and the scan finds it, or added by its commit.
 	s.commitMutex.Lock()
 	filter.next = next
 	s.commitMutex.Unlock()
-	err := s.scanKeyType(keyType, next.add)
+	err = s.scanKeyType(keyType, next.add)
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if filter.next = nil; err == nil && s.gate.enter() {
@@ -148,6 +150,19 @@ func (s *shardState) buildFilter(keyType byte) {
 		budget.freeBytes.Add(previous.getSize() - next.getSize())
 		filter.isBuilding.Store(false)
 	}
+}
+
+// estimateKeyCount need not be exact: a filter that is too small is soon built again.
+func (s *shardState) estimateKeyCount(keyType byte, previous *bloomFilter) (int64, error) {
+	if previous != nil {
+		return previous.keyCount.Load(), nil
+	}
+	if !s.gate.enter() {
+		return 0, ErrClosed
+	}
+	defer s.gate.leave()
+	size, err := s.store.database.EstimateDiskUsage(s.generation.encodeKey([]byte{keyType}), s.generation.encodeKey([]byte{keyType, 0xff, 0xff}))
+	return int64(size / minDiskBytesPerKey), err
 }
 
 // scanKeyType visits the keys that start with keyType, without reading their values.

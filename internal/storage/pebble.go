@@ -17,8 +17,6 @@ type sizes struct {
 
 var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 128 << 20, filters: 384 << 20}
 
-var tuneOptions = func(*pebble.Options) {}
-
 // newPebbleOptions returns the options of the state database. journal/storage.md has the
 // measurements behind them.
 func (s *Store) newPebbleOptions() *pebble.Options {
@@ -31,9 +29,13 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		CacheSize:                   int64(s.sizes.blockCache + (maxMemtables-1)*s.sizes.memtable),
 		MemTableSize:                s.sizes.memtable,
 		MemTableStopWritesThreshold: maxMemtables,
-		L0StopWritesThreshold:       40,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{s.options.Logger, s.failure},
+		// Hashed keys make every flush overlap all others. Pebble compacts level 0 at half this
+		// threshold, so it merges 16 flushes at once. The filters keep misses away from them.
+		L0CompactionThreshold:      32,
+		L0StopWritesThreshold:      100,
+		LBaseMaxBytes:              int64(16 * s.sizes.memtable),
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		Logger:                     pebbleLogger{s.options.Logger, s.failure},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush for ever, with all writes stalled.
 			BackgroundError: func(err error) { s.failure.halt(classifyError(err)) },
@@ -42,7 +44,11 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			},
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.TargetFileSizes[0] = int64(s.sizes.memtable / 4)
+	options.Experimental.L0CompactionConcurrency = options.L0CompactionThreshold
+	// Each level inherits the options of the one above. Get never reads the filters of the last one.
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	// An ingestion that is queued like a memtable relies on the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Large values are written once to blob files, and compactions move only references to them.
@@ -51,7 +57,6 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
 		}
 	}
-	tuneOptions(options)
 	options.EnsureDefaults()
 	return options
 }
@@ -73,4 +78,3 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.failure.halt(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
 }
-

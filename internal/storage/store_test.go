@@ -91,10 +91,10 @@ func TestInstallShard(t *testing.T) {
 	mustSucceed(t, errors.Join(store.Close(), restarted.Close()))
 }
 
-// readArchivedRange checks the archived entries from firstIndex and returns the last one's index.
-func readArchivedRange(fileSystem vfs.FS, shard cluster.Shard, firstIndex uint64) (uint64, error) {
+// readArchivedRange checks the archived entries of shard 0 from firstIndex and returns the last one's index.
+func readArchivedRange(fileSystem vfs.FS, firstIndex uint64) (uint64, error) {
 	lastIndex := firstIndex - 1
-	for entry, err := range readArchives(fileSystem, testArchiveDirectory, shard, firstIndex) {
+	for entry, err := range readArchives(fileSystem, testArchiveDirectory, 0, firstIndex) {
 		if err != nil {
 			return lastIndex, err
 		}
@@ -126,17 +126,17 @@ func TestArchiveLog(t *testing.T) {
 	}
 
 	for _, firstIndex := range []uint64{1, 77, 201} {
-		if lastIndex, err := readArchivedRange(fileSystem, 0, firstIndex); err != nil || lastIndex != 200 {
+		if lastIndex, err := readArchivedRange(fileSystem, firstIndex); err != nil || lastIndex != 200 {
 			t.Errorf("archives from %d end at %d with error %v, expected 200", firstIndex, lastIndex, err)
 		}
 	}
 	archives := listMatches(t, fileSystem, testArchiveDirectory, "shard-00000")
 	editFile(t, fileSystem, archives[1], flipMiddleBit)
-	if lastIndex, err := readArchivedRange(fileSystem, 0, 1); !errors.Is(err, ErrCorrupt) || lastIndex != 50 {
+	if lastIndex, err := readArchivedRange(fileSystem, 1); !errors.Is(err, ErrCorrupt) || lastIndex != 50 {
 		t.Errorf("damaged archives end at %d with error %v, expected 50 and ErrCorrupt", lastIndex, err)
 	}
 	mustSucceed(t, fileSystem.Remove(archives[1]))
-	if lastIndex, err := readArchivedRange(fileSystem, 0, 1); err == nil || lastIndex != 50 {
+	if lastIndex, err := readArchivedRange(fileSystem, 1); err == nil || lastIndex != 50 {
 		t.Errorf("archives with a gap end at %d with error %v, expected 50 and an error", lastIndex, err)
 	}
 }
