@@ -1,0 +1,50 @@
+# The HTTP library and the cost of a request
+
+**Problem.** The whole cluster has about 250 µs of CPU for a payment, and each payment is one HTTPS request on
+one of thousands of keep-alive connections. The design had assumed 200 µs for HTTP, Raft and storage together.
+
+**Method.** `go test ./internal/server -run '^$' -bench 'Payment$' -benchtime 100000x` with `GOMAXPROCS=4`. A child
+process keeps 2,000 TLS 1.3 connections busy with canonical payments; the backend answers at once. The figure is
+the server process's user and system CPU per request, so it includes TLS, the kernel's loopback TCP, parsing the
+body and encoding the answer, and no signature check. The machine was a shared 32-core AMD EPYC virtual machine
+that other jobs were using. The two builds ran alternately, three times each.
+
+| µs of CPU per request | net/http (commit b994265) | fasthttp v1.80.0 |
+| --- | --- | --- |
+| Answered by the leader | 65.3, 59.8, 69.5 | 44.9, 50.4, 53.0 |
+| Forwarded (two servers, no peer link) | 84.6, 84.2, 85.1 | 66.6, 64.1, 70.0 |
+| Shed with 429 | 51.5, 55.8, 57.9 | 37.4, 38.3, 40.5 |
+| Allocations, answered by the leader | 47 (4.2 KB) | 16 (1.3 KB) |
+| Allocations, shed | 36 (3.0 KB) | 4 (0.1 KB) |
+| Memory per connection | 28 KiB | 36 KiB |
+
+**Decision.** fasthttp, for 15 µs on each payment and 17 µs on each shed request. It costs HTTP/2, 8 KiB per
+connection, and notice of a client that hangs up: an abandoned long poll runs to its `wait`, at most 60 s. Only
+`internal/server/http.go` imports it.
+
+**The response encoder, by itself.** `api.Encode` takes 4.6 µs and 8 allocations for a signed payment, and appending
+it by hand 0.96 µs and 2 (both in base58). A property test holds the two equal. Every other response uses `Encode`.
+Both columns above include this change.
+
+**Wrong guess.** I expected about 10 µs per request, and a larger gap between the libraries. In a profile of the
+fasthttp build, system calls are 31% of all samples and the handler with all that it calls 18%; TLS handshakes, which
+the timed part excludes, are another 19%. A shed request, for which the handler does almost nothing, still costs
+three quarters of a signed one. So the remaining allocations (the parsed request, its context and its timer) are not
+worth removing, and the next real gain is fewer system calls per payment: a batch call or pipelining.
+
+**Sending straight to the leader** saves about 17 µs in the two servers, and all of the peer link's cost. The SDK does
+it.
+
+## Forwarding
+
+A forwarded call is the client's signed bytes. The first design wrapped it in a source-routed envelope for relays. That
+cannot help a node that hears no heartbeats and so knows no leader, and it was dropped before it was built. A relay now
+routes by its own knowledge, once, and does not wait for an election: waiting relays would each deliver a copy to the
+new leader.
+
+The transport takes 1.5 s to notice a silent link, which is too late for a 2 s promise. So a call also goes to a relay
+after 600 ms of silence, and to the new leader as soon as there is one. A test found that resending to an outdated
+leader restarted that timer each time, so the call never tried a relay and ended in 503.
+
+A long poll cannot tell a leader that holds it from one that has hung. It therefore alternates a plain read, which
+succeeds or fails within 2 s, with a hold of at most 10 s on the path that the read took.
