@@ -73,7 +73,7 @@ func (r *Replica) advance() (more bool) {
 	}
 	more = more || r.node.HasReady()
 	if r.needsNewID && !more && len(r.writes) == 0 && r.stagedChange == nil && len(r.applyQueue) == 0 && r.failure == nil {
-		r.id = 0
+		r.id, r.isReplaced = 0, false
 		r.startNode()
 		return true
 	}

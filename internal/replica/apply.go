@@ -17,7 +17,7 @@ type stagedChange struct {
 	isDurable bool
 }
 
-// applyCommitted applies the library's batches or, if they hold nothing new, cached entries whose
+// applyCommitted applies the library's batches or, if they hold nothing new, entries whose
 // commit the library has not been told of. It reports whether more of the latter remain.
 func (r *Replica) applyCommitted() (more bool) {
 	if r.stagedChange != nil && !r.applyEntry(r.stagedChange.entry) {
@@ -35,12 +35,24 @@ func (r *Replica) applyCommitted() (more bool) {
 	}
 	last := min(r.log.hardState.Commit, r.durableIndex)
 	if r.applied == previous && r.applied < last {
-		entries := r.log.getCachedEntries(r.applied+1, last+1, maxApplyBytes)
-		if len(entries) == 0 || !r.applyEntries(entries) {
+		if entries := r.readUnapplied(last); len(entries) == 0 || !r.applyEntries(entries) {
 			return false
 		}
 	}
 	return r.applied < last
+}
+
+// readUnapplied returns the next entries up to last. While there is a leader it leaves those that
+// are not cached to the library, which would read them a second time after the next heartbeat.
+func (r *Replica) readUnapplied(last uint64) []*raftpb.Entry {
+	if r.leader != 0 {
+		return r.log.getCachedEntries(r.applied+1, last+1, maxApplyBytes)
+	}
+	entries, err := r.log.Entries(r.applied+1, last+1, maxApplyBytes)
+	if err != nil {
+		panic(err) // See logStore.getTerm.
+	}
+	return entries
 }
 
 func (r *Replica) applyEntries(entries []*raftpb.Entry) (isComplete bool) {
@@ -89,7 +101,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 	r.stagedChange = nil
 	r.reconfigureLibrary(&r.membership, &result.membership)
 	r.membership = result.membership
-	r.isRemoved = r.isRemoved || result.isRemoved
+	r.isReplaced = result.isReplaced
 	r.needsNewID = r.needsNewID || result.id == 0
 	r.refreshRole()
 	r.refreshFollowers()
@@ -98,9 +110,9 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 }
 
 func (r *Replica) stageChange(entry *raftpb.Entry, next membership) {
-	result := metadata{id: r.id, isRemoved: r.isRemoved, membership: next}
+	result := metadata{id: r.id, isReplaced: r.isReplaced, membership: next}
 	if r.membership.hasVoter(r.id) && !next.hasVoter(r.id) {
-		if result.isRemoved = r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isRemoved {
+		if result.isReplaced = r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isReplaced {
 			result.id = 0
 		}
 	}

@@ -85,6 +85,34 @@ func TestReplicaLearnsOfReplacementThatItMissed(t *testing.T) {
 	}
 }
 
+// Nodes 1 and 2 hold the end of the joint configuration but do not know that it is committed, so
+// they would wait for three of the old voters. Node 4 knows, but its log is too short to win.
+func TestReportCommitsMembershipChange(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader, joiner := c.nodes[0], c.nodes[4]
+	joiner.wipe()
+	joiner.start(disk.TrustNone)
+	c.waitUntil(time.Second, "the leader proposes to leave the joint configuration", func() bool {
+		return leader.replica.membership.isJoint() && leader.replica.isChangePending
+	})
+	leaveIndex := leader.status.LastIndex
+	c.intercept = func(from, to cluster.NodeID, data []byte) []byte {
+		var m message
+		leader.checkError(m.decode(data, from, to))
+		if to != joiner.id {
+			m.commit = min(m.commit, leaveIndex-1)
+		}
+		return m.encode(nil)
+	}
+	c.waitUntil(time.Second, "node 4 is a voter", func() bool { return joiner.status.IsCaughtUp })
+	c.isCut[link{from: leader.id, to: joiner.id}] = true
+	c.commitEntries(1, 8)
+	leader.crash(true)
+	c.nodes[3].crash(true)
+	c.intercept = nil
+	c.waitForLeader()
+}
+
 func TestFollowerBehindBaseJoinsFromCheckpoint(t *testing.T) {
 	c := newSettledCluster(t, 1, 2*time.Millisecond)
 	c.nodes[8].start(disk.TrustProven)

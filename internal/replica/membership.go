@@ -112,17 +112,18 @@ func decodeMembership(data []byte) (membership, error) {
 // metadata is what a replica stores in disk.LogWrite.Metadata.
 type metadata struct {
 	// id is zero if the replica must draw a new one.
-	id         ID
-	isRemoved  bool
+	id ID
+	// isReplaced means that the replica has applied its replacement by one on another node.
+	isReplaced bool
 	membership membership
 }
 
 func (m metadata) encodeMetadata() []byte {
-	var isRemoved uint64
-	if m.isRemoved {
-		isRemoved = 1
+	var isReplaced uint64
+	if m.isReplaced {
+		isReplaced = 1
 	}
-	return appendWords(m.membership.encode(), uint64(m.id), isRemoved)
+	return appendWords(m.membership.encode(), uint64(m.id), isReplaced)
 }
 
 func decodeMetadata(data []byte) (metadata, error) {
@@ -132,7 +133,7 @@ func decodeMetadata(data []byte) (metadata, error) {
 	}
 	decoded, err := decodeMembership(data[:membershipBytes])
 	words := data[membershipBytes:]
-	return metadata{id: ID(getWord(words, 0)), isRemoved: getWord(words, 1) != 0, membership: decoded}, err
+	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded}, err
 }
 
 func appendWords(buffer []byte, words ...uint64) []byte {

@@ -21,6 +21,8 @@ type recoveryState struct {
 	startedAt, nextPollAt time.Duration
 	// reports holds the latest report of each operator's voter.
 	reports [cluster.OperatorCount]report
+	// heardUntil holds the expiry of each other operator's latest report, a learner's included.
+	heardUntil [cluster.OperatorCount]time.Duration
 
 	mayBeRolledBack bool
 	// hasAdoptedTerm is set once enough reports have arrived. No Raft message is stepped before.
@@ -36,6 +38,8 @@ type recoveryState struct {
 	// needsNewID is set if peers rely on something that this ID did and the disk does not record.
 	// The replica keeps its log, which is a valid Raft log, and joins again as a learner.
 	needsNewID bool
+	// isRemoved is set once peers confirm that a replica on another node has taken over.
+	isRemoved bool
 }
 
 // report is a peer's answer to a poll.
@@ -70,12 +74,13 @@ func (r *Replica) pollPeers() {
 	}
 	r.nextPollAt = max(r.nextPollAt+pollInterval, r.now+pollInterval/2)
 	poll := message{kind: kindPoll, token: r.nonce}
-	poll.setFlag(flagJoin, !isMember && r.hasAdoptedTerm)
+	isJoining := !isMember && !r.isReplaced
+	poll.setFlag(flagJoin, isJoining && r.hasAdoptedTerm)
 	for _, node := range r.listPeerNodes() {
 		poll.to = newID(node, 0)
 		r.send(&poll, false)
 	}
-	if r.hasCaughtUp && !isMember && r.leader != 0 && !r.membership.isJoint() {
+	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() {
 		r.send(&message{
 			kind: kindPromote, to: r.leader, index: r.membership.generations[r.id.getSlot()],
 			payload: ed25519.Sign(r.config.Identity, r.membership.buildPromotion(r.getScope(), r.id)),
@@ -121,6 +126,9 @@ func (r *Replica) handleReport(m *message) error {
 	if r.hasAdoptedTerm && r.leader == 0 {
 		r.commitReportedChange(&received)
 	}
+	if slot := m.from.getSlot(); slot != r.id.getSlot() {
+		r.heardUntil[slot] = r.now + reportLifetime
+	}
 	if !r.isFromVoter(&received) {
 		return nil
 	}
@@ -148,6 +156,15 @@ func (r *Replica) visitCurrentReports(visit func(*report)) (count int) {
 		p := &r.reports[slot]
 		if p.from != 0 && slot != r.id.getSlot() && r.now-p.receivedAt <= reportLifetime && r.isFromVoter(p) {
 			visit(p)
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) countHeardOperators() (count int) {
+	for _, expiry := range r.heardUntil {
+		if expiry != 0 && r.now <= expiry {
 			count++
 		}
 	}
@@ -184,8 +201,9 @@ func (r *Replica) getVoteMode() voteMode {
 	// Three reports of four include another member of every quorum that this replica was in.
 	case reportCount >= min(voterCount-majority+1, voterCount-1):
 		return voteMarked
-	// Two may not, so they suffice only if the anchor shows that nothing was rolled back.
-	case reportCount >= majority-1 && r.config.Trust == disk.TrustProven && r.now-r.startedAt >= reportLifetime:
+	// Two may not, so they suffice only if the anchor shows that nothing was rolled back. Then a
+	// learner's counts too: it may be a voter that has not heard of its promotion.
+	case r.countHeardOperators() >= majority-1 && r.config.Trust == disk.TrustProven && r.now-r.startedAt >= reportLifetime:
 		return voteUnmarked
 	default:
 		return voteWithheld
@@ -228,16 +246,20 @@ func (r *Replica) commitReportedChange(p *report) {
 	}
 }
 
-// detectReplacement handles a voter that missed its own replacement, and that no leader therefore
-// replicates to. It takes the word of cluster.Threshold operators.
+// detectReplacement retires this ID once cluster.Threshold operators report one successor. A voter
+// that missed its replacement learns of it this way. One that has applied it waits for the reports
+// too, because until then peers may need its vote in the joint configuration.
 func (r *Replica) detectReplacement() {
-	if !r.membership.hasMember(r.id) {
+	slot := r.id.getSlot()
+	minGeneration := r.membership.generations[slot]
+	if r.membership.hasMember(r.id) {
+		minGeneration++
+	} else if !r.isReplaced {
 		return
 	}
-	slot := r.id.getSlot()
 	var successors []ID
 	for i := range r.reports {
-		if reported := &r.reports[i].membership; reported.generations[slot] > r.membership.changedAt.index && !reported.hasMember(r.id) {
+		if reported := &r.reports[i].membership; reported.generations[slot] >= minGeneration && !reported.hasMember(r.id) {
 			successors = append(successors, reported.voters[slot])
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
@@ -81,6 +82,55 @@ func TestRollbackThatAnchorMissesIsSafeWithThreePeers(t *testing.T) {
 			c.fail("node 1 has the longest log, but does not lead")
 		}
 	})
+}
+
+func TestLearnerReportDoesNotCount(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	loseAcknowledgedEntries(c)
+	c.nodes[0].crash(false)
+	c.nodes[1].wipe()
+	clear(c.isCut)
+	c.nodes[1].start(disk.TrustNone)
+	c.nodes[2].start(disk.TrustUnproven)
+	if c.expectNoLeader(2 * time.Second); c.nodes[2].replica.hasAdoptedTerm {
+		c.fail("node 2 counted a learner's report as its third")
+	}
+}
+
+func TestRecoveringReplicaWithholdsVotes(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	loseAcknowledgedEntries(c)
+	c.nodes[0].crash(false)
+	clear(c.isCut)
+	var votes []message
+	c.intercept = func(from, to cluster.NodeID, data []byte) []byte {
+		var m message
+		c.nodes[0].checkError(m.decode(data, from, to))
+		if m.kind == kindVoteResponse && !m.hasFlag(flagReject) {
+			votes = append(votes, m)
+		}
+		if m.kind != kindPoll && m.kind != kindReport {
+			return nil
+		}
+		return data
+	}
+	voter, longest, stale := c.nodes[2], c.nodes[1].replica, c.nodes[3].replica
+	longest.adoptTerm(longest.term + 1) // A term in which node 2's disk shows no vote.
+	voter.start(disk.TrustUnproven)
+	c.waitUntil(time.Second, "node 2 holds three reports", func() bool { return voter.replica.hasAdoptedTerm })
+	spentTerm := voter.status.Term
+	requestVote := func(candidate *Replica, term uint64) {
+		last := candidate.log.getLastPosition()
+		m := message{kind: kindVote, from: candidate.id, to: voter.status.ID, term: term, index: last.index, logTerm: last.term}
+		voter.call(func(r *Replica) { voter.checkError(r.Step(c.now, candidate.id.Node(), m.encode(nil))) })
+		c.runFor(10 * time.Millisecond)
+	}
+	requestVote(longest, spentTerm)
+	requestVote(stale, spentTerm+1)
+	requestVote(longest, spentTerm+2)
+	if len(votes) != 1 || votes[0].term != spentTerm+2 || !votes[0].hasFlag(flagMarked) {
+		c.fail("votes are %+v, expected one marked vote in term %d", votes, spentTerm+2)
+	}
 }
 
 func TestUnelectableReporterDoesNotBlockProvenDisk(t *testing.T) {

@@ -76,7 +76,8 @@ type Status struct {
 	// IsCaughtUp means that the replica is a voter and has caught up with a leader since this
 	// start. Only then may the host sign or answer from its state.
 	IsCaughtUp bool
-	// IsRemoved means that another node of this operator has taken over. It is final.
+	// IsRemoved means that another node of this operator has taken over, and that three operators
+	// have recorded it. The host may then delete the data.
 	IsRemoved bool
 	// NeedsRebuild means that the leader's log starts after this replica's log ends. The host
 	// obtains a checkpoint, sets the data aside and calls New again. The flag is one peer's word,
