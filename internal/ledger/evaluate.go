@@ -41,8 +41,6 @@ type candidate struct {
 	skipsTransaction bool
 	// agents must all still be agents of the wallet.
 	agents []api.Key
-	// self is the payment if it is already open, which does not make it its own duplicate.
-	self *Payment
 }
 
 // evaluate changes no state.
@@ -84,10 +82,10 @@ func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 	}
 	key := makeWalletIndexKey(prefixPayload, w.walletKey, payload)
 	var duplicate *PaymentRecord
-	if other := l.openByPayload[key]; other == nil {
-		duplicate = l.loadIndexedPayment(c.business, key)
-	} else if other != c.self {
+	if other := l.openByPayload[key]; other != nil {
 		duplicate = &other.record
+	} else {
+		duplicate = l.loadIndexedPayment(c.business, key)
 	}
 	if duplicate != nil {
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.RequestID}}
@@ -127,7 +125,7 @@ func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api
 func (l *Ledger) reevaluatePayment(p *Payment, request *wire.Request) {
 	v := l.evaluate(candidate{
 		business: p.business, wallet: p.wallet, intent: &p.record.Intent, transaction: p.transaction,
-		agents: []api.Key{p.record.Agent, p.record.Submitter}, self: p,
+		agents: []api.Key{p.record.Agent, p.record.Submitter},
 	}, l.head.Time)
 	l.applyVerdict(p, request, &v)
 }
@@ -144,9 +142,7 @@ func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
 		l.lastPayment++
 		p.ID = l.lastPayment
 	}
-	if p.payloadKey != v.payloadKey {
-		l.indexPayment(p, v.payloadKey)
-	}
+	p.payloadKey = v.payloadKey
 	l.setEvaluation(p, request, v.payload)
 	if p.recountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout
@@ -219,7 +215,6 @@ func (l *Ledger) finishPayment(p *Payment) {
 	}
 	l.appendEvent(b, Event{Payment: &p.record, links: links})
 	if p.ID != 0 {
-		l.unindexPayment(p)
 		l.reportPayment(p)
 	}
 }

@@ -223,7 +223,7 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.seal.R, Masked: stored.seal.Masked,
 		}
 	}
-	l.indexPayment(p, makeWalletIndexKey(prefixPayload, w.walletKey, payload))
+	p.payloadKey = makeWalletIndexKey(prefixPayload, w.walletKey, payload)
 	l.attachPayment(p, stored.phase)
 	return nil
 }

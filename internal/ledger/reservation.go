@@ -12,25 +12,11 @@ import (
 // The rest expire in the next entries, or as soon as a command refers to them.
 const maxExpiriesPerEntry = 1000
 
-// indexPayment makes an open payment findable. It is repeated if the payload changes.
-func (l *Ledger) indexPayment(p *Payment, payloadKey indexKey) {
-	if p.payloadKey != (indexKey{}) {
-		delete(l.openByPayload, p.payloadKey)
-	}
-	p.payloadKey = payloadKey
-	l.open[p.ID], l.openByRequest[p.requestKey], l.openByPayload[payloadKey] = p, p, p
-}
-
-func (l *Ledger) unindexPayment(p *Payment) {
-	delete(l.open, p.ID)
-	delete(l.openByRequest, p.requestKey)
-	delete(l.openByPayload, p.payloadKey)
-}
-
-// attachPayment enters p, which must be detached, in every count and sum that phase calls for.
+// attachPayment enters p, which must be detached, in every index and sum that phase calls for.
 // It and detachPayment are the only functions that change those, so they cannot drift apart.
 func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 	p.Phase = phase
+	l.open[p.ID], l.openByRequest[p.requestKey], l.openByPayload[p.payloadKey] = p, p, p
 	l.countPayment(p, 1)
 	if phase.isReserved() {
 		p.wallet.reservations.Add(&p.record.Intent)
@@ -41,6 +27,9 @@ func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 
 // detachPayment undoes attachPayment. The caller then attaches p again or finishes it.
 func (l *Ledger) detachPayment(p *Payment) {
+	delete(l.open, p.ID)
+	delete(l.openByRequest, p.requestKey)
+	delete(l.openByPayload, p.payloadKey)
 	l.countPayment(p, -1)
 	if p.Phase.isReserved() {
 		p.wallet.reservations.Remove(&p.record.Intent)
