@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/history"
+	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/shard"
+)
+
+const (
+	faultDuration = 6 * time.Second
+	// recoveryTimeout bounds the time in which healed nodes become caught-up voters.
+	recoveryTimeout = 10 * time.Second
+	// completionTimeout bounds the wait for all payments, those that wait for an approver included.
+	// The history holds each call to the stricter limit of P5.
+	completionTimeout = 10 * time.Second
+)
+
+func (w *world) drawSettings() settings {
+	midnight := time.Date(2030, time.February, 1, 0, 0, 0, 0, time.UTC)
+	return settings{
+		shardCount:     drawItem(w, 1, 1, 2),
+		largeOperators: w.drawOperators(cluster.AllOperators, drawItem(w, 0, 0, 1, 2)),
+		tuning: shard.Tuning{
+			NoncePoolSize: drawItem(w, 2, 8, 32), CheckpointThreshold: drawItem[uint64](w, 1, 1, 60, 1<<20), ChunkSize: drawItem(w, 4<<10, 16<<10, 1<<20),
+		},
+		latency:         drawItem(w, 100*time.Microsecond, 5*time.Millisecond, 35*time.Millisecond),
+		syncLatency:     drawItem(w, time.Millisecond, 20*time.Millisecond),
+		schedulingDelay: drawItem(w, 50*time.Microsecond, 2*time.Millisecond),
+		startTime:       midnight.Add(-drawItem(w, time.Hour, w.drawDuration(faultDuration).Round(time.Millisecond))),
+	}
+}
+
+// runRandomFaults is the scenario of one seed. In one run of three, faults affect only two operators,
+// so P5 holds throughout. In the others they affect all five, until three are healed.
+func runRandomFaults(w *world) {
+	w.createCluster(w.drawSettings())
+	traffic := w.startWorkload()
+	if w.drawPercent(33) {
+		f := w.newInjector(w.drawOperators(cluster.AllOperators, maxDamagedOperators))
+		f.injectFaults(faultDuration)
+	} else {
+		w.runOutage()
+	}
+	w.runFor(time.Second)
+	traffic.isStopped = true
+	w.waitForCompletion()
+	w.healAll()
+	w.finishRun()
+}
+
+// runOutage injects faults into all operators, and then heals three and isolates the others.
+func (w *world) runOutage() {
+	start := w.getTime()
+	f := w.newInjector(cluster.AllOperators)
+	if w.drawPercent(30) {
+		dealer := drawItem(w, w.nodes...)
+		f.withoutShares = w.drawOperators(cluster.AllOperators.Without(dealer.id.Operator()), drawItem(w, 1, 1, 2))
+		dealer.corruptDealings(f.withoutShares)
+		w.createWallets(w.businesses[0], w.wallets[0].address.Chain, 1, *w.wallets[0].policy)
+	}
+	f.injectFaults(faultDuration)
+	if w.drawPercent(3) {
+		f.cutAllPower(nil)
+		w.runFor(ledger.SigningTimeout * time.Millisecond)
+	}
+	healed := w.drawOperators(cluster.AllOperators&^w.monitor.damaged&^f.withoutShares, cluster.Threshold)
+	w.healOperators(healed)
+	w.network.partition(w.listNodes(healed), w.listNodes(cluster.AllOperators&^healed))
+	w.waitUntil(recoveryTimeout, "the three healed operators are caught-up voters", func() bool { return w.areCaughtUp(healed) })
+	w.logger.Info("the outage has ended")
+	w.history.RecordOutage(start, w.getTime())
+}
+
+// healOperators ends the faults of some operators' nodes, and all faults of the network. Operators that
+// have kept their data vouch for it.
+func (w *world) healOperators(operators cluster.OperatorSet) {
+	w.logger.Info("healing", "operators", fmt.Sprint(slices.Collect(operators.All())))
+	w.network.heal()
+	for _, n := range w.listNodes(operators) {
+		isUnproven := n.storage.trust == disk.TrustUnproven && !w.monitor.damaged.Contains(n.id.Operator())
+		if isUnproven || n.storage.isFull || n.process != nil && n.process.isStopped {
+			n.kill()
+		}
+		if isUnproven {
+			n.storage.trust = disk.TrustProven
+		}
+		n.clockOffset = 0
+		n.start()
+		n.process.crashPoint = nil
+	}
+}
+
+// areCaughtUp reports whether each of operators has, in every shard, a running caught-up voter.
+func (w *world) areCaughtUp(operators cluster.OperatorSet) bool {
+	for id := range cluster.Shard(w.shardCount) {
+		missing := operators
+		for _, n := range w.nodes {
+			if status := n.getStatus(id); status.IsTrusted() && !status.IsRemoved && n.isResponsive() {
+				missing = missing.Without(n.id.Operator())
+			}
+		}
+		if missing != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) isResponsive() bool {
+	return n.process != nil && n.world.now >= max(n.process.pausedUntil, n.storage.stalledUntil)
+}
+
+func (w *world) waitForCompletion() {
+	w.waitUntil(completionTimeout, "every payment is final and every call has an answer", func() bool {
+		return w.openCallCount == 0 && w.arePaymentsFinal()
+	})
+}
+
+// healAll ends all faults, and waits until every honest operator has caught up.
+func (w *world) healAll() {
+	w.healOperators(cluster.AllOperators)
+	w.waitUntil(recoveryTimeout, "all replicas have converged", w.hasConverged)
+}
+
+// hasConverged reports whether each honest operator has confirmed its key shares, and has exactly one
+// replica of each shard, which has applied the whole log.
+func (w *world) hasConverged() bool {
+	honest := cluster.AllOperators
+	for _, n := range w.nodes {
+		if n.isDishonest {
+			honest = honest.Without(n.id.Operator())
+		} else if n.process == nil || !n.process.set.IsReady() {
+			return false
+		}
+	}
+	for _, committed := range w.monitor.references {
+		replicaCount := 0
+		for _, n := range w.listNodes(honest) {
+			if status := n.getStatus(committed.shard); status.IsHosted && !status.IsRemoved {
+				if replicaCount++; status.Applied != uint64(len(committed.entries)) {
+					return false
+				}
+			}
+		}
+		if replicaCount != honest.Len() || !committed.isSettled(honest) {
+			return false
+		}
+	}
+	return true
+}
+
+// finishRun sends the signed payments again, reads the wallets, and makes the final checks.
+func (w *world) finishRun() {
+	for _, p := range w.payments {
+		if w.history.GetState(p.id) == history.StateSigned && w.drawPercent(50) {
+			w.putPayment(p, nil)
+		}
+	}
+	w.waitForCalls(completionTimeout)
+	for _, read := range w.wallets {
+		w.readFinalWallet(read)
+	}
+	w.waitForCalls(completionTimeout)
+	w.waitUntil(recoveryTimeout, "all replicas have converged", w.hasConverged)
+	w.checkHistory()
+	w.monitor.checkUnsealedRounds()
+	w.checkAlarms()
+	w.monitor.checkStates()
+}
+
+// checkAlarms requires that no alarm accuses anyone of cheating, unless a node is dishonest.
+func (w *world) checkAlarms() {
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.isDishonest }) {
+		return
+	}
+	for _, n := range w.nodes {
+		for _, raised := range n.process.set.Alarms.GetAll() {
+			if raised.Kind != alarm.ReplicaRebuilt && raised.Kind != alarm.BadKeyShare {
+				w.fail("node %v raised alarm %s: %s", n.id, raised.Kind, raised.Message)
+			}
+		}
+	}
+}
