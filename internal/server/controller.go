@@ -13,6 +13,9 @@ const (
 	// excessiveLatency is more than any healthy deployment takes, a wide-area one included.
 	excessiveLatency = 600 * time.Millisecond
 
+	// saturatedDelay is a mean wait for a CPU that a process reaches only when it has too little.
+	saturatedDelay = time.Millisecond
+
 	// growthIntervals of a growing queue, or standingIntervals of a standing one, are an overload.
 	growthIntervals   = 4
 	standingIntervals = 10
@@ -21,10 +24,12 @@ const (
 	// baseWindowIntervals is half the time for which the base latency is remembered.
 	baseWindowIntervals = 300
 
-	// A queue shorter than minOverloadQueue is never an overload, however slow the machine is.
-	minOverloadQueue = 512
-	minLimit         = 256
-	minMemberLimit   = 32
+	// A queue shorter than minSaturatedQueue is never an overload, however slow the machine is, and
+	// one shorter than minOverloadQueue only if the CPUs are saturated.
+	minSaturatedQueue = 192
+	minOverloadQueue  = 512
+	minLimit          = 128
+	minMemberLimit    = 32
 	// maxMemberLimit applies at all times. It bounds the queue that one wallet builds before an
 	// overload is detected, and lets 10,000 payments a second wait for 400 ms.
 	maxMemberLimit = 4096
@@ -37,6 +42,7 @@ type interval struct {
 	latencySum                             time.Duration
 	// inFlight is the count at the interval's end, and maxMemberCount the most that one wallet held.
 	inFlight, maxMemberCount int
+	schedulerDelay           time.Duration
 }
 
 func (i *interval) getMeanLatency() time.Duration {
@@ -53,8 +59,11 @@ func (i *interval) isCongested() bool {
 // High latency alone is not an overload: a failover, a distant quorum and a slow machine cause it
 // too. An overload is a queue that does not shrink although calls complete. The rate of completions
 // is then the capacity, and by Little's law that rate times a latency target is the limit. The
-// overload ends when the arrivals fit into that capacity.
+// overload ends when the arrivals fit into that capacity and the CPUs are not saturated.
 type controller struct {
+	// measureSchedulerDelay returns the mean wait for a CPU since its previous call.
+	measureSchedulerDelay func() time.Duration
+
 	startedAt time.Time
 	current   interval
 	// history holds the finished intervals, newest first.
@@ -86,11 +95,15 @@ func (c *controller) recordCompletion(now time.Time, inFlight int, latency time.
 
 // advance finishes the intervals that ended before now.
 func (c *controller) advance(now time.Time, inFlight int) {
+	if now.Sub(c.startedAt) < intervalDuration {
+		return
+	}
+	schedulerDelay := c.measureSchedulerDelay()
 	if oldest := now.Add(-time.Duration(len(c.history)) * intervalDuration); c.startedAt.Before(oldest) {
 		c.startedAt = oldest
 	}
 	for ; now.Sub(c.startedAt) >= intervalDuration; c.startedAt = c.startedAt.Add(intervalDuration) {
-		c.current.inFlight = inFlight
+		c.current.inFlight, c.current.schedulerDelay = inFlight, schedulerDelay
 		copy(c.history[1:], c.history[:])
 		c.history[0], c.current = c.current, interval{}
 		c.updateBaseLatency()
@@ -118,7 +131,7 @@ func (c *controller) getBaseLatency() time.Duration {
 
 func (c *controller) updateState() {
 	if !c.isOverloaded {
-		if c.history[0].inFlight >= minOverloadQueue && (c.isQueueGrowing() || c.isQueueStanding()) {
+		if c.isQueueStarved() || c.history[0].inFlight >= minOverloadQueue && (c.isQueueGrowing() || c.isQueueStanding()) {
 			_, c.capacity = c.measureRates(growthIntervals)
 			c.isOverloaded = true
 		}
@@ -126,7 +139,7 @@ func (c *controller) updateState() {
 	}
 	arrivalRate, completionRate := c.measureRates(rateIntervals)
 	c.capacity = max(c.capacity, completionRate)
-	c.isOverloaded = arrivalRate >= 0.95*c.capacity
+	c.isOverloaded = arrivalRate >= 0.95*c.capacity || c.countSaturated(rateIntervals) > rateIntervals/2
 }
 
 func (c *controller) measureRates(intervalCount int) (arrivalRate, completionRate float64) {
@@ -136,6 +149,29 @@ func (c *controller) measureRates(intervalCount int) (arrivalRate, completionRat
 		completionRate += float64(past.completions) / seconds
 	}
 	return arrivalRate, completionRate
+}
+
+func (c *controller) countSaturated(intervalCount int) (count int) {
+	for _, past := range c.history[:intervalCount] {
+		if past.schedulerDelay > saturatedDelay {
+			count++
+		}
+	}
+	return count
+}
+
+// isQueueStarved detects a lack of CPU. Arrivals and completions are then erratic, and much of the
+// queue is outside the gate, in sockets and in clients that wait for a connection. So this rule
+// sums the intervals and asks for no growth.
+func (c *controller) isQueueStarved() bool {
+	var total interval
+	for _, past := range c.history[:growthIntervals] {
+		total.completions += past.completions
+		total.slowCompletions += past.slowCompletions
+	}
+	inFlight := c.history[0].inFlight
+	return c.countSaturated(growthIntervals) >= growthIntervals-1 && total.isCongested() &&
+		inFlight >= minSaturatedQueue && 10*inFlight >= 9*c.history[growthIntervals-1].inFlight
 }
 
 // isQueueGrowing detects a sudden overload. The few completions of a failover do not count as

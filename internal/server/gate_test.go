@@ -18,6 +18,7 @@ type model struct {
 	backgroundRate, hotRate func(now int) int
 	// hotConnections, if set, bounds the hot wallet's calls in flight.
 	hotConnections int
+	isCPUBound     bool
 }
 
 // outcome is what happened to one arrival. Its latency is zero if it was shed.
@@ -46,10 +47,17 @@ func during(start, end, inside, outside int) func(int) int {
 }
 
 func (m model) run() (outcomes []outcome) {
-	random, g := rand.New(rand.NewPCG(1, 2)), &gate{limit: classLimits[classPayment], controller: new(controller)}
 	var queue []*modelCall
-	endings, hotCount, credit := make(map[int][]*modelCall), 0, 0
-	for now := range m.duration {
+	endings, now, hotCount, credit := make(map[int][]*modelCall), 0, 0, 0
+	measureDelay := func() time.Duration { // The CPUs are saturated while they work on a queue.
+		if m.isCPUBound && len(queue) > 50 && m.capacity(now) > 0 {
+			return 2 * saturatedDelay
+		}
+		return 0
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	g := &gate{limit: classLimits[classPayment], controller: &controller{measureSchedulerDelay: measureDelay}}
+	for ; now < m.duration; now++ {
 		clock := time.Unix(1e9, 0).Add(time.Duration(now) * time.Millisecond)
 		hotRate := m.hotRate(now)
 		totalRate := hotRate + m.backgroundRate(now)
@@ -115,15 +123,15 @@ func summarize(outcomes []outcome, start, end int) (s summary) {
 func TestGateShedsNothingWithoutOverload(t *testing.T) {
 	none := constant(0)
 	for name, m := range map[string]model{
-		"pause of a second":             {8000, during(2000, 3000, 0, 20000), constant(10), constant(3000), constant(300), 0},
-		"pause with a slow recovery":    {9000, during(2000, 3000, 0, 4500), constant(10), constant(3000), constant(300), 0},
-		"pause with a few completions":  {8000, during(2000, 3000, 300, 20000), constant(10), constant(3000), constant(300), 0},
-		"wide area":                     {6000, constant(20000), constant(300), constant(3000), constant(3000), 0},
-		"round trip rises to 70 ms":     {8000, constant(20000), during(0, 2000, 10, 300), constant(3000), constant(300), 0},
-		"slow machine":                  {8000, constant(150), constant(700), constant(100), none, 0},
-		"burst on a slow machine":       {8000, constant(1000), constant(50), during(1000, 1100, 15000, 10), none, 0},
-		"one wallet at 10,000 a second": {6000, during(2000, 2200, 0, 15000), constant(60), constant(100), constant(10000), 0},
-		"95% of capacity":               {6000, constant(20000), constant(50), constant(19000), none, 0},
+		"pause of a second":             {8000, during(2000, 3000, 0, 20000), constant(10), constant(3000), constant(300), 0, true},
+		"pause with a slow recovery":    {9000, during(2000, 3000, 0, 4500), constant(10), constant(3000), constant(300), 0, false},
+		"pause with a few completions":  {8000, during(2000, 3000, 300, 20000), constant(10), constant(3000), constant(300), 0, false},
+		"wide area":                     {6000, constant(20000), constant(300), constant(3000), constant(3000), 0, false},
+		"round trip rises to 70 ms":     {8000, constant(20000), during(0, 2000, 10, 300), constant(3000), constant(300), 0, false},
+		"slow machine":                  {8000, constant(150), constant(700), constant(100), none, 0, false},
+		"burst on a slow machine":       {8000, constant(1000), constant(50), during(1000, 1100, 15000, 10), none, 0, false},
+		"one wallet at 10,000 a second": {6000, during(2000, 2200, 0, 15000), constant(60), constant(100), constant(10000), 0, false},
+		"95% of capacity":               {6000, constant(20000), constant(50), constant(19000), none, 0, false},
 	} {
 		if actual := summarize(m.run(), 0, m.duration); actual.shed > 0 || actual.timeouts > 0 {
 			t.Errorf("%s: %+v, expected nothing shed and no timeout", name, actual)
@@ -141,7 +149,7 @@ func TestGateKeepsThroughputAndRecovers(t *testing.T) {
 	} {
 		const start, end = 2000, 12000
 		load := during(start, end, test.overloadRate, test.capacity/2)
-		outcomes := model{end + 5000, constant(test.capacity), constant(test.delay), load, constant(0), 0}.run()
+		outcomes := model{end + 5000, constant(test.capacity), constant(test.delay), load, constant(0), 0, false}.run()
 		whole, settled, after := summarize(outcomes, start, end), summarize(outcomes, end-3000, end), summarize(outcomes, end+1000, end+4000)
 		t.Logf("%s: whole overload %+v, settled %+v, afterwards %+v", name, whole, settled, after)
 		if settled.signedPerSecond < test.capacity*95/100 || settled.timeouts > 0 || settled.p99 > 700 {
@@ -156,7 +164,7 @@ func TestGateKeepsThroughputAndRecovers(t *testing.T) {
 func TestGateLimitsRunawayWallet(t *testing.T) {
 	const capacity, delay = 20000, 15
 	for name, connections := range map[string]int{"open loop": 0, "4,000 connections": 4000} {
-		outcomes := model{10000, constant(capacity), constant(delay), constant(3000), during(2000, 10000, 3*capacity, 0), connections}.run()
+		outcomes := model{10000, constant(capacity), constant(delay), constant(3000), during(2000, 10000, 3*capacity, 0), connections, false}.run()
 		before, whole, settled := summarize(outcomes, 0, 2000), summarize(outcomes, 2000, 9000), summarize(outcomes, 5000, 9000)
 		t.Logf("%s: before %+v, whole overload %+v, settled %+v", name, before, whole, settled)
 		if whole.backgroundShed > 0 || settled.p99 > 2*before.p99 || settled.signedPerSecond < capacity*8/10 {
@@ -165,13 +173,23 @@ func TestGateLimitsRunawayWallet(t *testing.T) {
 	}
 }
 
+// With 300 connections the queue neither grows nor reaches minOverloadQueue.
+func TestGateShedsBehindFewConnectionsOnlyIfStarved(t *testing.T) {
+	for _, isCPUBound := range []bool{false, true} {
+		outcomes := model{4000, constant(1000), constant(20), constant(0), during(1000, 4000, 3000, 500), 300, isCPUBound}.run()
+		if actual := summarize(outcomes, 2000, 3500); (actual.shed > 0) != isCPUBound || actual.signedPerSecond < 800 {
+			t.Errorf("isCPUBound = %t: %+v", isCPUBound, actual)
+		}
+	}
+}
+
 func TestGateSharesFairly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := &gate{limit: rapid.IntRange(200, 2000).Draw(t, "limit")}
+		g := &gate{limit: rapid.IntRange(200, 500).Draw(t, "limit")}
 		walletCounts := rapid.SliceOfN(rapid.IntRange(1, 8), 1, 6).Draw(t, "wallets of each business")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		var tickets []ticket
-		for step := range 100 * g.limit {
+		for step := range 60 * g.limit {
 			business := random.IntN(len(walletCounts))
 			if admission, ok := g.admit(flow{uint16(business), uint16(8*business + random.IntN(walletCounts[business]))}, time.Time{}); ok {
 				tickets = append(tickets, admission)

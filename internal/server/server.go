@@ -95,7 +95,7 @@ func New(config Config) *Server {
 	for class := range s.gates {
 		s.gates[class].limit = classLimits[class]
 	}
-	s.gates[classPayment].controller = new(controller)
+	s.gates[classPayment].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
 	s.initializeHTTP()
