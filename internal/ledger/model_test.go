@@ -73,8 +73,13 @@ func (m *model) sumAmounts(matches func(*modelPayment) bool) (total api.Amount) 
 	return total
 }
 
-func (m *model) isSealedIn(p *modelPayment, layout string) bool {
-	return p.sealedAt != 0 && convertTime(p.sealedAt).Format(layout) == convertTime(m.now).Format(layout)
+func (m *model) isSealedThisMonth(p *modelPayment) bool {
+	sealedAt, now := convertTime(p.sealedAt), convertTime(m.now)
+	return sealedAt.Year() == now.Year() && sealedAt.Month() == now.Month()
+}
+
+func (m *model) isSealedToday(p *modelPayment) bool {
+	return m.isSealedThisMonth(p) && convertTime(p.sealedAt).Day() == convertTime(m.now).Day()
 }
 
 func (m *model) findBrokenRule(p *modelPayment) string {
@@ -85,7 +90,6 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 	}
 	inWallet := func(q *modelPayment) bool { return q.request.Wallet == r.Wallet }
 	toPayee := func(q *modelPayment) bool { return inWallet(q) && q.request.Intent.Payee == r.Intent.Payee }
-	today := func(q *modelPayment) bool { return m.isSealedIn(q, time.DateOnly) }
 	rate, maxRate, isDuplicate := 0, math.MaxInt, false
 	if w.PaymentsPerMinute != nil {
 		maxRate = int(*w.PaymentsPerMinute)
@@ -108,10 +112,10 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 		{"duplicate_transaction", isDuplicate},
 		{"payee_not_allowed", !slices.Contains(w.Payees, r.Intent.Payee)},
 		{"per_payment_limit_exceeded", r.Intent.Amount > w.PerPaymentLimit},
-		{"daily_cap_exceeded", exceeds(&w.DailyCap, inWallet, today)},
-		{"business_cap_exceeded", exceeds(m.business.DailyCap, func(*modelPayment) bool { return true }, today)},
-		{"payee_cap_exceeded", exceeds(w.PayeeDailyCap, toPayee, today)},
-		{"monthly_cap_exceeded", exceeds(w.MonthlyCap, inWallet, func(q *modelPayment) bool { return m.isSealedIn(q, "2006-01") })},
+		{"daily_cap_exceeded", exceeds(&w.DailyCap, inWallet, m.isSealedToday)},
+		{"business_cap_exceeded", exceeds(m.business.DailyCap, func(*modelPayment) bool { return true }, m.isSealedToday)},
+		{"payee_cap_exceeded", exceeds(w.PayeeDailyCap, toPayee, m.isSealedToday)},
+		{"monthly_cap_exceeded", exceeds(w.MonthlyCap, inWallet, m.isSealedThisMonth)},
 		{"rolling_cap_exceeded", exceeds(w.Rolling24HourCap, inWallet, func(q *modelPayment) bool {
 			return q.sealedAt > m.now-24*time.Hour.Milliseconds()
 		})},

@@ -128,7 +128,7 @@ func (s *simulation) applyCommands() {
 	for _, id := range modelWallets {
 		budget := s.getWallet(id).Budget
 		expectEqual(s.t, "signed", budget.Signed, s.model.sumAmounts(func(p *modelPayment) bool {
-			return p.request.Wallet == id && s.model.isSealedIn(p, time.DateOnly)
+			return p.request.Wallet == id && s.model.isSealedToday(p)
 		}))
 		expectEqual(s.t, "reserved", budget.Reserved, s.model.sumAmounts(func(p *modelPayment) bool {
 			return p.request.Wallet == id && p.isReserved()
