@@ -4,17 +4,18 @@ import (
 	"crypto/ed25519"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/evm"
 )
 
 // A signatureVerifier reports whether the chain would accept signature for transaction from address.
-type signatureVerifier func(manifest *cluster.Manifest, address api.Address, transaction, signature []byte) bool
+type signatureVerifier func(address api.Address, transaction, signature []byte) bool
 
 // signatureVerifiers and a [TransactionBuilder] are all that the SDK needs to know about a chain.
 var signatureVerifiers = map[api.Chain]signatureVerifier{
 	api.ChainSolana: verifySolanaSignature,
+	api.ChainBase:   evm.VerifySignature,
 }
 
-func verifySolanaSignature(_ *cluster.Manifest, address api.Address, message, signature []byte) bool {
+func verifySolanaSignature(address api.Address, message, signature []byte) bool {
 	return ed25519.Verify(address.Bytes[:], message, signature)
 }

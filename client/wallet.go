@@ -160,7 +160,7 @@ func (c *Client) VerifySignature(address api.Address, transaction, signature []b
 	if !isSupported {
 		return fmt.Errorf("this SDK cannot verify signatures on chain %s", address.Chain)
 	}
-	if !verify(c.manifest, address, transaction, signature) {
+	if !verify(address, transaction, signature) {
 		return fmt.Errorf("signature %.80x is not valid for address %s", signature, address)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
@@ -36,6 +37,8 @@ func (s frostScheme) prepare(round *round) cluster.OperatorSet {
 	}
 	return 0
 }
+
+func (frostScheme) reserveHedge(time.Duration) bool { return true }
 
 func (frostScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte {
 	r := replies[0].R

@@ -49,7 +49,7 @@ func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *wire.MaskS
 
 // advanceOpening queues an opening if there are untried mask shares, or asks for missing ones.
 func (c *Coordinator) advanceOpening(p *payment) {
-	if p.maskHolders.Len() >= cluster.Threshold && p.maskHolders != p.triedHolders && c.service.Openings.Push(c.newOpening(p)) {
+	if p.maskHolders.Len() >= cluster.Threshold && p.maskHolders != p.triedHolders && c.service.queueOpening(c.newOpening(p)) {
 		p.triedHolders = p.maskHolders
 		c.setPhase(p, phaseOpening)
 		return

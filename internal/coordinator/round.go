@@ -51,6 +51,9 @@ func (c *Coordinator) computeTimeout(p *payment) time.Duration {
 func (c *Coordinator) startRound(p *payment) {
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
+		if c.areResponsive(latest.signers[:]) && !c.getScheme(p).reserveHedge(c.now) {
+			return // the next tick tries again
+		}
 		for i, node := range latest.signers {
 			if latest.replies[i] == nil {
 				c.avoid(node)
@@ -76,6 +79,14 @@ func (c *Coordinator) startRound(p *payment) {
 		request.IsVerified = p.verified == p.evaluation.Request
 		c.service.config.Network.Send(node, c.config.Shard, request)
 	}
+}
+
+func (c *Coordinator) areResponsive(nodes []cluster.NodeID) bool {
+	view := c.service.config.Peers.GetView()
+	return !slices.ContainsFunc(nodes, func(node cluster.NodeID) bool {
+		peer := view.GetPeer(node)
+		return peer == nil || !peer.IsResponsive
+	})
 }
 
 // prepareRound picks the best three signers that hold a key share and have precomputed material.

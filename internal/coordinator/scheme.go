@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/ledger"
@@ -12,6 +14,8 @@ type scheme interface {
 	// prepare fills in the NonceID and Parameters of the round's requests. If it cannot, it returns
 	// the signers that have no precomputed material now.
 	prepare(round *round) (unready cluster.OperatorSet)
+	// reserveHedge reports whether a slow round whose signers all respond may be hedged now.
+	reserveHedge(now time.Duration) bool
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
 	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte
 	// assemble sets the signature of each candidate that verifies as the chain would verify it.

@@ -28,6 +28,8 @@ type ServiceConfig struct {
 type Service struct {
 	// Openings holds the seals that have enough mask shares to be opened and verified.
 	Openings *work.Queue[*opening]
+	// ECDSAOpenings holds those of ECDSA signatures, which take far longer to verify.
+	ECDSAOpenings *work.Queue[*opening]
 	// Counters count since the node started.
 	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
 
@@ -37,7 +39,16 @@ type Service struct {
 
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
-	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}}}
+	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}, group.Secp256k1: new(ecdsaScheme)}}
 	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
+	service.ECDSAOpenings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	return service
+}
+
+// queueOpening reports false if the queue is full.
+func (s *Service) queueOpening(job *opening) bool {
+	if job.keys.Batch.Group == group.Secp256k1 {
+		return s.ECDSAOpenings.Push(job)
+	}
+	return s.Openings.Push(job)
 }

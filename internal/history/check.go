@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/verifier"
 )
 
 // CheckOptions are the inputs of Check that the history does not hold.
@@ -127,16 +127,11 @@ func (c *checker) checkSignature(r *record) {
 	}
 	address := c.wallets[r.wallet].address
 	for _, transaction := range c.options.ListTransactions(r.id) {
-		if verifySignature(address, transaction, r.getSignature()) {
+		if verifier.VerifySignature(address, transaction, r.getSignature()) {
 			return
 		}
 	}
 	c.report(P1, r, "has signature %x, which is not valid for its transaction and address %s", r.getSignature(), address)
-}
-
-// verifySignature verifies as the address's chain would.
-func verifySignature(address api.Address, transaction, signature []byte) bool {
-	return address.Chain == api.ChainSolana && ed25519.Verify(address.Bytes[:], transaction, signature)
 }
 
 // checkConflict checks the payments that share one request ID: the cluster holds at most one of them,

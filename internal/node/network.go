@@ -48,8 +48,11 @@ func convertLink(link transport.Link) peers.Link {
 
 func (h linkHandler) HandleConnect(link transport.Link) {
 	<-h.node.hasTransport // a link's first event; the handlers below may send
-	if link.Lane == transport.LaneConsensus {
+	switch link.Lane {
+	case transport.LaneConsensus:
 		h.node.set.HandleConnect(convertLink(link))
+	case transport.LaneBulk:
+		h.node.set.HandleBulkConnect(convertLink(link))
 	}
 }
 
@@ -57,6 +60,8 @@ func (h linkHandler) HandleDisconnect(link transport.Link) {
 	switch link.Lane {
 	case transport.LaneConsensus:
 		h.node.set.HandleDisconnect(convertLink(link))
+	case transport.LaneBulk:
+		h.node.set.HandleBulkDisconnect(convertLink(link))
 	case transport.LaneForward:
 		h.node.server.HandlePeerDisconnect(link.Peer)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/config"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/evm"
 	"github.com/cuvane/cuvane/internal/keyfile"
 	"github.com/cuvane/cuvane/internal/server"
 	"github.com/cuvane/cuvane/internal/shard"
@@ -127,7 +128,7 @@ func (n *Node) buildCore(options Options) error {
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
-		Chains:  map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
+		Chains:  map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(n.manifest.Base)},
 		Clock:   clock{origin: time.Now(), now: options.Now}, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.getArchiveDirectory()},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})

@@ -29,8 +29,10 @@ const (
 	maxPace     = 2500 * time.Microsecond
 	// rateWindow is the period over which that rate is measured.
 	rateWindow = 100 * time.Millisecond
-	// passTimeout is the time after which a slow pass no longer delays the next.
-	passTimeout = 5 * time.Millisecond
+	// backgroundTimeSlice is how long a background worker stays with one queue, so that none starves.
+	backgroundTimeSlice = 2 * time.Millisecond
+	// A pass delays the next for at most the pace, or minPassTimeout if that is longer.
+	minPassTimeout = time.Millisecond
 )
 
 // scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
@@ -39,6 +41,8 @@ const (
 // and a pass costs at most two writes to each peer.
 type scheduler struct {
 	queues shard.Queues
+	// backgroundQueues holds those that run outside the passes.
+	backgroundQueues []work.Runner
 	// flush sends the queued peer messages, and fail stops the node.
 	flush func()
 	fail  func(error)
@@ -80,6 +84,7 @@ func (s *scheduler) ScheduleWork() {
 
 func (s *scheduler) start(set *shard.Set, flush func()) {
 	s.queues, s.flush = set.Queues, flush
+	s.backgroundQueues = []work.Runner{s.queues.ECDSAOpenings, s.queues.ECDSASteps, s.queues.Background}
 	s.running.Go(s.runPasses)
 	s.running.Go(func() { s.runTicks(set) })
 }
@@ -125,7 +130,7 @@ func (s *scheduler) runPasses() {
 		}
 		start := time.Now()
 		s.running.Add(1) // for the successor
-		handover.Reset(passTimeout)
+		handover.Reset(max(minPassTimeout, time.Duration(s.pace.Load())))
 		s.runPass(&tasks)
 		if !handover.Stop() {
 			return
@@ -163,32 +168,41 @@ func (s *scheduler) runPass(tasks *stage) {
 	s.startBackgroundWorkers()
 }
 
-// startBackgroundWorkers gives background tasks up to half of the cores.
+// startBackgroundWorkers gives key generation and ECDSA up to half of the cores.
 func (s *scheduler) startBackgroundWorkers() {
-	for range s.queues.Background.Len() {
-		select {
-		case s.backgroundSlots <- struct{}{}:
-			s.running.Go(s.runBackgroundTasks)
-		default:
-			return
+	for _, queue := range s.backgroundQueues {
+		for range queue.Len() {
+			select {
+			case s.backgroundSlots <- struct{}{}:
+				s.running.Go(s.runBackgroundTasks)
+			default:
+				return
+			}
 		}
 	}
 }
 
+// runBackgroundTasks serves the background queues in turn, until all are empty.
 func (s *scheduler) runBackgroundTasks() {
 	defer func() { <-s.backgroundSlots }()
-	for {
+	for hasRun := true; hasRun; {
 		select {
 		case <-s.stopped:
 			return
 		default:
 		}
-		process, count := s.queues.Background.Take(1)
-		if count == 0 {
-			return
+		hasRun = false
+		for _, queue := range s.backgroundQueues {
+			for start := time.Now(); time.Since(start) < backgroundTimeSlice; hasRun = true {
+				process, count := queue.Take(1)
+				if count == 0 {
+					break
+				}
+				process()
+				s.flush()
+				s.startBackgroundWorkers() // for the tasks that this one queued
+			}
 		}
-		process()
-		s.flush()
 	}
 }
 

@@ -103,6 +103,9 @@ type Queues struct {
 	Nonces work.Runner
 	// Background holds tasks of milliseconds that no payment waits for, such as key generation.
 	Background work.Runner
+	// ECDSASteps and ECDSAOpenings hold the computation for Base payments. Like Background, they must
+	// not delay the other queues.
+	ECDSASteps, ECDSAOpenings work.Runner
 }
 
 type submission struct {
@@ -145,7 +148,8 @@ func NewSet(config Config) *Set {
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.signer = signer.New(signer.Config{
 		Self: config.Self, ClusterID: s.clusterID, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
-		Network: s.network, Random: config.Random, Alarms: s.Alarms, NoncePoolSize: config.Tuning.NoncePoolSize, Notify: notify,
+		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
+		NoncePoolSize: config.Tuning.NoncePoolSize, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
@@ -155,6 +159,7 @@ func NewSet(config Config) *Set {
 	s.Queues = Queues{
 		Submissions: s.submissions, Rounds: s.signer.Rounds, Openings: s.Coordinators.Openings,
 		Nonces: s.signer.NonceRequests, Background: s.background,
+		ECDSASteps: s.signer.ECDSASteps, ECDSAOpenings: s.Coordinators.ECDSAOpenings,
 	}
 	for id := range cluster.Shard(config.Manifest.ShardCount) {
 		s.shards = append(s.shards, &Shard{set: s, id: id})
@@ -201,6 +206,12 @@ func (s *Set) HandleDisconnect(link peers.Link) {
 	}
 }
 
+// HandleBulkConnect takes a new bulk connection, before any of its messages.
+func (s *Set) HandleBulkConnect(link peers.Link) { s.signer.HandleBulkConnect(link) }
+
+// HandleBulkDisconnect takes the end of a bulk connection, before the next one to the same peer.
+func (s *Set) HandleBulkDisconnect(link peers.Link) { s.signer.HandleBulkDisconnect(link) }
+
 // HandleMessage takes a message from the authenticated peer of link, and may retain it.
 func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.Message) {
 	switch message := message.(type) {
@@ -208,6 +219,8 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.M
 		s.Peers.HandleStatus(link.Peer, message)
 	case *wire.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)
+	case *wire.ECDSAMessage:
+		s.signer.HandleECDSAMessage(link.Peer, message)
 	case *wire.Commitments:
 		s.Pool.HandleCommitments(link, message)
 	default:
@@ -248,6 +261,7 @@ func (s *Set) Tick() {
 	}
 	s.Peers.Refresh()
 	s.Pool.Tick(now)
+	s.signer.Tick(now)
 	s.reviewPlacement(now)
 	if now >= s.nextBalance || s.isDraining.Load() {
 		s.nextBalance = now + balanceInterval

@@ -35,10 +35,12 @@ func (s *Signer) NewApprover(shard cluster.Shard, state *ledger.Ledger) *Approve
 	return &Approver{signer: s, shard: shard, ledger: state}
 }
 
-// HandleSignRequest queues a request for the next call to Process.
+// HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
+// banned operator coordinates or signs in.
 func (a *Approver) HandleSignRequest(now time.Duration, link peers.Link, request *wire.SignRequest) {
 	round := &Round{Link: link, Shard: a.shard, Request: request}
-	if len(a.waiting) >= maxWaitingRounds || !request.Signers.Contains(a.signer.config.Self.Operator()) {
+	involvesBanned := request.Signers.With(link.Peer.Operator())&a.signer.config.Bans.Get() != 0
+	if len(a.waiting) >= maxWaitingRounds || involvesBanned || !request.Signers.Contains(a.signer.config.Self.Operator()) {
 		a.signer.abstain(round)
 		return
 	}

@@ -53,6 +53,7 @@ type Config struct {
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Alarms *alarm.List
+	Bans   *peers.Bans
 	// NoncePoolSize is the number of commitments that a coordinator holds from this signer.
 	NoncePoolSize int
 	// Notify is called when a queue stops being empty.
@@ -77,7 +78,7 @@ func (r *Round) getKeyShare() group.Scalar { return r.shares[r.Evaluation.Key.In
 
 // protocol is the signer's side of a threshold signature scheme.
 type protocol interface {
-	// sign ends each round by Signer.sendShare or Signer.abstain, at once or later.
+	// sign ends each round with a reply, at once or later.
 	sign(rounds []*Round)
 }
 
@@ -86,10 +87,13 @@ type Signer struct {
 	// Rounds holds approved rounds, and NonceRequests the nonces to generate.
 	Rounds        *work.Queue[*Round]
 	NonceRequests *work.Queue[nonceRequest]
+	// ECDSASteps holds the steps of ECDSA sessions and of their precomputation.
+	ECDSASteps work.Runner
 
 	config    Config
 	nonces    *nonceStore
 	keyring   *keyring
+	ecdsa     *ecdsaProtocol
 	protocols map[group.ID]protocol
 }
 
@@ -97,7 +101,9 @@ type Signer struct {
 func New(config Config) *Signer {
 	signer := &Signer{config: config, keyring: newKeyring(config.Self.Operator(), config.Secrets.DecryptionKey)}
 	signer.nonces = newNonceStore(&signer.config)
-	signer.protocols = map[group.ID]protocol{group.Ed25519: frostProtocol{signer}}
+	signer.ecdsa = newECDSAProtocol(signer)
+	signer.ECDSASteps = signer.ecdsa.mailbox.tasks
+	signer.protocols = map[group.ID]protocol{group.Ed25519: frostProtocol{signer}, group.Secp256k1: signer.ecdsa}
 	signer.Rounds = work.NewQueue(maxQueuedRounds, config.Notify, signer.signRounds)
 	signer.NonceRequests = work.NewQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
 	return signer

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 
 	bin "github.com/gagliardetto/binary"
@@ -39,7 +40,7 @@ func (solanaNetwork) verifySignature(wallet api.Address, message, signature []by
 	return ed25519.Verify(wallet.Bytes[:], message, signature)
 }
 
-func (n solanaNetwork) decodeTransfer(encoding []byte) (transfer, error) {
+func (n solanaNetwork) decodeTransfer(encoding, _ []byte) (transfer, error) {
 	var message solana.Message
 	decoder := bin.NewBinDecoder(encoding)
 	if err := message.UnmarshalWithDecoder(decoder); err != nil {
@@ -73,6 +74,7 @@ func (n solanaNetwork) decodeTransfer(encoding []byte) (transfer, error) {
 	if len(transfers) != 1 {
 		return transfer{}, fmt.Errorf("message has %d transfers, expected 1", len(transfers))
 	}
+	transfers[0].id = sha256.Sum256(encoding)
 	return transfers[0], nil
 }
 
@@ -98,7 +100,9 @@ func (n solanaNetwork) decodeTokenInstruction(accounts []*solana.AccountMeta, da
 		}
 		source, destination, owner, amount = call.GetSourceAccount(), call.GetDestinationAccount(), call.GetOwnerAccount(), *call.Amount
 	}
-	decoded := transfer{convertKey(owner.PublicKey), convertKey(source.PublicKey), convertKey(destination.PublicKey), api.Amount(amount)}
+	decoded := transfer{
+		wallet: convertKey(owner.PublicKey), source: convertKey(source.PublicKey), destination: convertKey(destination.PublicKey), amount: api.Amount(amount),
+	}
 	ownedAccount, err := n.findAccount(decoded.wallet)
 	switch {
 	case err != nil:

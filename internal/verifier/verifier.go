@@ -2,8 +2,8 @@
 // each signed transfer once, and records a bad signature or a second signature for one transaction
 // as a violation.
 //
-// It is an independent check of the cluster, so it parses transactions with a third-party library
-// and verifies signatures with the standard library. It charges no fees and accepts any blockhash,
+// It is an independent check of the cluster, so it parses transactions with third-party libraries
+// and verifies signatures with the standard library and go-ethereum. It charges no fees and accepts any blockhash,
 // and it stands in for a separate fee payer, whose signature it does not ask for.
 package verifier
 
@@ -33,7 +33,8 @@ const (
 	StatusExecuted Status = "executed"
 	// StatusDuplicate means that the transaction was executed earlier, with the same signature.
 	StatusDuplicate Status = "duplicate"
-	// StatusRejected means that the transaction is malformed or unsupported, or lacks funds.
+	// StatusRejected means that the transaction is malformed, unsupported or expired, reuses a nonce,
+	// or lacks funds.
 	StatusRejected Status = "rejected"
 	// StatusBadSignature is a violation: the signature does not verify.
 	StatusBadSignature Status = "bad_signature"
@@ -73,21 +74,39 @@ type Violations struct {
 type transfer struct {
 	wallet, source, destination api.Address
 	amount                      api.Amount
+	// id identifies what was signed.
+	id [sha256.Size]byte
+	// nonce, unless empty, names a value that the wallet can spend once.
+	nonce string
+}
+
+type spentNonce struct {
+	wallet api.Address
+	nonce  string
 }
 
 // A network holds all that differs between chains.
 type network interface {
-	decodeTransfer(message []byte) (transfer, error)
+	decodeTransfer(message, signature []byte) (transfer, error)
 	verifySignature(wallet api.Address, message, signature []byte) bool
 	// findAccount returns the account that holds the owner's USDC.
 	findAccount(owner api.Address) (api.Address, error)
 }
 
 func findNetwork(chain api.Chain) (network, error) {
-	if chain != api.ChainSolana {
-		return nil, fmt.Errorf("chain is %s, expected solana", chain)
+	switch chain {
+	case api.ChainSolana:
+		return solanaNetwork{}, nil
+	case api.ChainBase:
+		return baseNetwork{}, nil
 	}
-	return solanaNetwork{}, nil
+	return nil, fmt.Errorf("chain is %s, expected solana or base", chain)
+}
+
+// VerifySignature reports whether the chain of wallet accepts signature for message from that wallet.
+func VerifySignature(wallet api.Address, message, signature []byte) bool {
+	network, err := findNetwork(wallet.Chain)
+	return err == nil && network.verifySignature(wallet, message, signature)
 }
 
 type seenTransaction struct {
@@ -100,12 +119,13 @@ type Verifier struct {
 	mutex        sync.Mutex
 	balances     map[api.Address]api.Amount
 	transactions map[[sha256.Size]byte]seenTransaction
+	spentNonces  map[spentNonce]bool
 	violations   Violations
 }
 
 // New returns a Verifier on which every balance is zero.
 func New() *Verifier {
-	return &Verifier{balances: map[api.Address]api.Amount{}, transactions: map[[sha256.Size]byte]seenTransaction{}}
+	return &Verifier{balances: map[api.Address]api.Amount{}, transactions: map[[sha256.Size]byte]seenTransaction{}, spentNonces: map[spentNonce]bool{}}
 }
 
 func findAccount(owner api.Address) (api.Address, error) {
@@ -162,7 +182,7 @@ func (v *Verifier) Submit(submission Submission) Receipt {
 	if err != nil {
 		return Receipt{Status: StatusRejected, Detail: err.Error()}
 	}
-	decoded, err := network.decodeTransfer(submission.Message)
+	decoded, err := network.decodeTransfer(submission.Message, submission.Signature)
 	if err != nil {
 		return Receipt{Status: StatusRejected, Detail: err.Error()}
 	}
@@ -187,8 +207,7 @@ func (v *Verifier) Submit(submission Submission) Receipt {
 
 // executeOnce remembers the signature even if the transfer lacks funds, so that a second one shows.
 func (v *Verifier) executeOnce(decoded transfer, submission Submission) (Status, string) {
-	id := sha256.Sum256(submission.Message)
-	seen, wasSeen := v.transactions[id]
+	seen, wasSeen := v.transactions[decoded.id]
 	switch {
 	case wasSeen && !bytes.Equal(seen.signature, submission.Signature):
 		return StatusSecondSignature, fmt.Sprintf("transaction already has the signature %x", seen.signature)
@@ -198,7 +217,7 @@ func (v *Verifier) executeOnce(decoded transfer, submission Submission) (Status,
 		return StatusRejected, fmt.Sprintf("verifier holds its maximum of %d transactions", maxTransactions)
 	}
 	err := v.moveFunds(decoded)
-	v.transactions[id] = seenTransaction{slices.Clone(submission.Signature), err == nil}
+	v.transactions[decoded.id] = seenTransaction{slices.Clone(submission.Signature), err == nil}
 	if err != nil {
 		return StatusRejected, err.Error()
 	}
@@ -206,6 +225,10 @@ func (v *Verifier) executeOnce(decoded transfer, submission Submission) (Status,
 }
 
 func (v *Verifier) moveFunds(decoded transfer) error {
+	nonce := spentNonce{decoded.wallet, decoded.nonce}
+	if v.spentNonces[nonce] {
+		return fmt.Errorf("wallet %s has already used its %s", decoded.wallet, decoded.nonce)
+	}
 	if balance := v.balances[decoded.source]; balance < decoded.amount {
 		return fmt.Errorf("wallet %s has a balance of %s, expected at least %s", decoded.wallet, balance, decoded.amount)
 	}
@@ -213,5 +236,8 @@ func (v *Verifier) moveFunds(decoded transfer) error {
 		return err
 	}
 	v.balances[decoded.source] -= decoded.amount
+	if decoded.nonce != "" {
+		v.spentNonces[nonce] = true
+	}
 	return nil
 }

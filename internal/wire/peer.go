@@ -33,6 +33,7 @@ const (
 	kindCheckpointOffer
 	kindChunkRequest
 	kindChunk
+	kindECDSA
 )
 
 func newMessage(kind messageKind) Message {
@@ -65,6 +66,8 @@ func newMessage(kind messageKind) Message {
 		return new(CheckpointOffer)
 	case kindChunkRequest:
 		return new(ChunkRequest)
+	case kindECDSA:
+		return new(ECDSAMessage)
 	case kindChunk:
 		return new(Chunk)
 	}
@@ -102,6 +105,8 @@ func readUint16[T ~uint16](decoder *Decoder) T {
 func IsBulk(message Message) bool {
 	switch message := message.(type) {
 	case *ReplicaMessage:
+		return message.IsBulk
+	case *ECDSAMessage:
 		return message.IsBulk
 	case *KeyProposal, *Chunk:
 		return true

@@ -54,7 +54,8 @@ type SignRequest struct {
 	Signers cluster.OperatorSet
 	// NonceID names the recipient's precomputed nonce.
 	NonceID uint64
-	// Parameters belong to the signature scheme. For FROST they are the three commitments.
+	// Parameters belong to the signature scheme. For FROST they are the three commitments, and for
+	// ECDSA the numbers of the three nodes.
 	Parameters []byte
 	// IsVerified says that the coordinator has verified the agent's signature. It is not encoded, so
 	// it reaches only the signer in the coordinator's own process.

@@ -10,21 +10,38 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/evm"
 	"github.com/cuvane/cuvane/internal/history"
 	"github.com/cuvane/cuvane/internal/solana"
 )
 
 // chainAdapter builds the bytes of a payment on one chain. The bytes depend only on the arguments, so
 // they are rebuilt for retries and for the check instead of being stored. A further chain needs an
-// entry in chainAdapters and a case in package history's verifySignature.
+// entry in chainAdapters and a network in package verifier.
 type chainAdapter func(transfer chain.Transfer, requestID string, seed int64, sent history.Time) ([]byte, error)
 
-var chainAdapters = map[api.Chain]chainAdapter{api.ChainSolana: buildSolanaTransfer}
+var chainAdapters = map[api.Chain]chainAdapter{api.ChainSolana: buildSolanaTransfer, api.ChainBase: buildBaseTransfer}
 
 func buildSolanaTransfer(transfer chain.Transfer, requestID string, seed int64, sent history.Time) ([]byte, error) {
 	const slotDuration = 400 * time.Millisecond
 	blockhash := deriveBytes(seed, domainBlockhash, uint64(sent/history.Time(slotDuration)), 0)
 	return solana.BuildTransfer(transfer, solana.BuildOptions{Blockhash: blockhash, Memo: requestID})
+}
+
+var baseChain = evm.New(cluster.NewDefaultBaseSettings())
+
+// buildBaseTransfer returns an EIP-1559 transaction for one request ID in eight, and otherwise an
+// authorization with a nonce that the log cannot derive, as an x402 client sends.
+func buildBaseTransfer(transfer chain.Transfer, requestID string, _ int64, sent history.Time) ([]byte, error) {
+	const validity = 30 * time.Minute
+	nonce := sha256.Sum256([]byte(requestID))
+	if nonce[0]%8 == 0 {
+		return baseChain.BuildTransaction(transfer, evm.TransactionOptions{
+			Nonce: binary.BigEndian.Uint64(nonce[1:]) >> 1, GasLimit: 100_000, MaxFeePerGas: 50_000_000, MaxPriorityFeePerGas: 1_000_000,
+		})
+	}
+	return baseChain.BuildAuthorization(transfer, evm.AuthorizationOptions{ValidBefore: uint64(sent.Add(validity)) / uint64(time.Second), Nonce: nonce})
 }
 
 // domain separates the kinds of value that derive from the seed.

@@ -29,6 +29,10 @@ type Message struct {
 	Data []byte
 }
 
+// IsPrecomputation distinguishes the large messages of channels, which must arrive in order, from the
+// small ones of sessions, which may overtake those on another connection between the same two nodes.
+func (m Message) IsPrecomputation() bool { return packet(m.Data).getKind() < kindCommit }
+
 // Result ends a session. Err is nil, a *Fault, or wraps an error that bans nobody.
 type Result struct {
 	SessionID SessionID

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/evm"
+)
+
+const (
+	defaultAuthorizationValidity = 10 * time.Minute
+	// defaultGasLimit covers a USDC transfer to an account without a balance.
+	defaultGasLimit = 100_000
+)
+
+// BaseTransactionOptions holds what an EIP-1559 transaction needs from the chain. Fees are in wei.
+type BaseTransactionOptions struct {
+	// Nonce is the wallet's account nonce. Two payments with one nonce both count against the wallet's
+	// caps, although the chain executes only one.
+	Nonce                              uint64
+	MaxFeePerGas, MaxPriorityFeePerGas uint64
+	// GasLimit is 100,000 if zero. Its product with MaxFeePerGas must not exceed the policy's max_fee_wei.
+	GasLimit uint64
+}
+
+// builderFunc is a TransactionBuilder for a chain whose transactions depend on the cluster's settings.
+type builderFunc func(ctx context.Context, transfer chain.Transfer, requestID string) ([]byte, error)
+
+func (f builderFunc) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	return f(ctx, chain.Transfer{Wallet: wallet, Payee: intent.Payee, Amount: intent.Amount}, requestID)
+}
+
+// NewBaseAuthorizationBuilder returns the builder of EIP-3009 authorizations, as typed data in JSON, that
+// anyone can submit to the token until validity has passed: 10 minutes if it is zero. The nonce derives
+// from the request ID. The token contract expects the signature with 27 added to its last byte.
+func (c *Client) NewBaseAuthorizationBuilder(validity time.Duration) TransactionBuilder {
+	return builderFunc(func(_ context.Context, transfer chain.Transfer, requestID string) ([]byte, error) {
+		if validity < 0 {
+			return nil, fmt.Errorf("validity is %s, expected a positive duration", validity)
+		}
+		validBefore := time.Now().Add(cmp.Or(validity, defaultAuthorizationValidity)).Unix()
+		return evm.New(c.manifest.Base).BuildAuthorization(transfer, evm.AuthorizationOptions{
+			ValidBefore: uint64(validBefore), Nonce: evm.DeriveNonce(requestID),
+		})
+	})
+}
+
+// NewBaseTransferBuilder returns the builder of EIP-1559 transactions, whose gas the wallet pays. It
+// calls getOptions for each transaction. Pass the signed payment to [EncodeBaseTransaction].
+func (c *Client) NewBaseTransferBuilder(getOptions func(ctx context.Context, wallet api.Address) (BaseTransactionOptions, error)) TransactionBuilder {
+	return builderFunc(func(ctx context.Context, transfer chain.Transfer, _ string) ([]byte, error) {
+		if getOptions == nil {
+			return nil, errors.New("getOptions is nil")
+		}
+		options, err := getOptions(ctx, transfer.Wallet)
+		if err != nil {
+			return nil, fmt.Errorf("get the nonce and fees: %w", err)
+		}
+		return evm.New(c.manifest.Base).BuildTransaction(transfer, evm.TransactionOptions{
+			Nonce: options.Nonce, GasLimit: cmp.Or(options.GasLimit, defaultGasLimit),
+			MaxFeePerGas: options.MaxFeePerGas, MaxPriorityFeePerGas: options.MaxPriorityFeePerGas,
+		})
+	})
+}
+
+// EncodeBaseTransaction returns the argument of eth_sendRawTransaction for a signed EIP-1559 payment.
+func EncodeBaseTransaction(payment *api.Payment) ([]byte, error) {
+	return evm.AttachSignature(payment.Transaction, payment.Signature)
+}

@@ -1,0 +1,209 @@
+package signer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
+	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/wire"
+	"github.com/cuvane/cuvane/internal/work"
+)
+
+const (
+	// maxQueuedECDSABytes bounds the unprocessed messages from one operator, each of which counts for at
+	// least ecdsaMessageOverhead. An honest node has at most 13 MB in flight.
+	maxQueuedECDSABytes  = 256 << 20
+	ecdsaMessageOverhead = 1 << 10
+)
+
+// ecdsaProtocol drives the node's dkls.Engine. Precomputation with a peer belongs to the bulk connection
+// (I6), and starts with the first round or message that involves that peer, so a cluster without Base
+// payments does none.
+type ecdsaProtocol struct {
+	signer  *Signer
+	mailbox mailbox
+
+	queuedBytes [cluster.OperatorCount]atomic.Int64
+	// queuedRounds counts the rounds that the engine has not seen yet.
+	queuedRounds atomic.Int64
+	hasEngine    atomic.Bool
+	nextTick     time.Duration // used only by tick
+
+	// Only the mailbox's events use these. engine is nil until it is first needed.
+	engine *dkls.Engine
+	banned cluster.OperatorSet
+	links  map[cluster.NodeID]*bulkLink
+	rounds map[dkls.SessionID]*Round
+}
+
+type bulkLink struct {
+	peers.Link
+	// isInUse says that the engine has been told of the link.
+	isInUse bool
+}
+
+func newECDSAProtocol(signer *Signer) *ecdsaProtocol {
+	p := &ecdsaProtocol{signer: signer, links: make(map[cluster.NodeID]*bulkLink), rounds: make(map[dkls.SessionID]*Round)}
+	// The engine bounds its jobs, and must get every one back.
+	p.mailbox.tasks, p.mailbox.finishBatch = work.NewTaskQueue(math.MaxInt, signer.config.Notify), p.handleOutput
+	return p
+}
+
+// HandleBulkConnect takes a new bulk connection.
+func (s *Signer) HandleBulkConnect(link peers.Link) {
+	p := s.ecdsa
+	p.mailbox.post(func() { p.links[link.Peer] = &bulkLink{Link: link} })
+}
+
+// HandleBulkDisconnect discards all that was precomputed over link, and ends the rounds that need it (I6).
+func (s *Signer) HandleBulkDisconnect(link peers.Link) {
+	p := s.ecdsa
+	p.mailbox.post(func() {
+		if current := p.links[link.Peer]; current != nil && current.Link == link {
+			delete(p.links, link.Peer)
+			if current.isInUse {
+				p.engine.Disconnect(link.Peer)
+			}
+		}
+	})
+}
+
+// HandleECDSAMessage takes a message from another signer. The protocol recovers from a dropped one.
+func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMessage) {
+	p, size := s.ecdsa, int64(len(message.Data)+ecdsaMessageOverhead)
+	queuedBytes := &p.queuedBytes[from.Operator()-1]
+	if queuedBytes.Add(size) > maxQueuedECDSABytes {
+		queuedBytes.Add(-size)
+		return
+	}
+	p.mailbox.post(func() {
+		queuedBytes.Add(-size)
+		if p.useLink(from) {
+			_ = p.engine.HandleMessage(from, message.Data) // an error means that the message had no effect
+		}
+	})
+}
+
+// Tick advances the timeouts of ECDSA sessions. Calls must not overlap.
+func (s *Signer) Tick(now time.Duration) {
+	if p := s.ecdsa; p.hasEngine.Load() && now >= p.nextTick {
+		p.nextTick = now + dkls.TickInterval
+		p.mailbox.post(func() { p.engine.Tick() })
+	}
+}
+
+// useLink reports whether the engine can reach node, and starts precomputation with it on first use.
+func (p *ecdsaProtocol) useLink(node cluster.NodeID) bool {
+	config, link := &p.signer.config, p.links[node]
+	if link == nil {
+		return false
+	}
+	if p.engine == nil {
+		var err error
+		if p.engine, err = dkls.NewEngine(config.Self, config.Secrets.Seeds, config.Random); err != nil {
+			return false // the random source failed, and the coordinator turns to other signers
+		}
+		p.hasEngine.Store(true)
+	}
+	for operator := range (config.Bans.Get() &^ p.banned).All() {
+		p.banned = p.banned.With(operator)
+		p.engine.Ban(operator)
+	}
+	if !link.isInUse {
+		link.isInUse = true
+		p.engine.Connect(node)
+	}
+	return true
+}
+
+func (p *ecdsaProtocol) sign(rounds []*Round) {
+	for _, round := range rounds {
+		if p.queuedRounds.Load() >= dkls.MaxSessions {
+			p.signer.abstain(round)
+			continue
+		}
+		p.queuedRounds.Add(1)
+		p.mailbox.post(func() {
+			if p.queuedRounds.Add(-1); !p.startSession(round) {
+				p.signer.abstain(round)
+			}
+		})
+	}
+}
+
+// startSession takes the hash and the digest from this replica's own evaluation (I1). From the
+// coordinator it takes only the choice of nodes.
+func (p *ecdsaProtocol) startSession(round *Round) bool {
+	signers, evaluation := round.Request.Signers, round.Evaluation
+	if len(round.Request.Parameters) != cluster.Threshold {
+		return false
+	}
+	request := dkls.Request{
+		SessionID: deriveSessionID(round), PublicKey: [33]byte(round.Keys.PublicKeys[evaluation.Key.Index]),
+		KeyShare: round.getKeyShare(), Hash: [32]byte(evaluation.Payload), Digest: evaluation.Digest,
+	}
+	for operator := range signers.All() {
+		rank := signers.Rank(operator)
+		node := cluster.NewNodeID(operator, round.Request.Parameters[rank])
+		if request.Signers[rank] = node; node != p.signer.config.Self && !p.useLink(node) {
+			return false
+		}
+	}
+	if p.rounds[request.SessionID] != nil || p.engine.Start(request) != nil {
+		return false
+	}
+	p.rounds[request.SessionID] = round
+	return true
+}
+
+// deriveSessionID includes the coordinator, so that no node can disturb the sessions of another's rounds.
+func deriveSessionID(round *Round) dkls.SessionID {
+	input := []byte("cuvane-ecdsa-session-v1\n")
+	for _, value := range [...]uint64{
+		uint64(round.Link.Peer), uint64(round.Shard), uint64(round.Request.Payment), round.Request.Index, round.Request.Round,
+	} {
+		input = binary.BigEndian.AppendUint64(input, value)
+	}
+	return sha256.Sum256(input)
+}
+
+// handleOutput makes each ban durable before it sends anything that could tell the peer of the failure.
+func (p *ecdsaProtocol) handleOutput() {
+	if p.engine == nil {
+		return
+	}
+	config, output := &p.signer.config, p.engine.TakeOutput()
+	for _, fault := range output.Faults {
+		config.Bans.Add(fault.Peer.Operator())
+		config.Alarms.Raise(alarm.FaultySigner, 0, fmt.Sprintf("operator %d is banned: %v", fault.Peer.Operator(), fault))
+	}
+	for _, job := range output.Jobs {
+		p.mailbox.tasks.Push(func() {
+			job.Run()
+			p.mailbox.run(func() { p.engine.CompleteJob(job) })
+		})
+	}
+	for _, message := range output.Messages {
+		config.Network.Send(message.To, 0, &wire.ECDSAMessage{Data: message.Data, IsBulk: message.IsPrecomputation()})
+	}
+	for _, result := range output.Results {
+		round := p.rounds[result.SessionID]
+		delete(p.rounds, result.SessionID)
+		reply := &wire.SignReply{Verdict: wire.VerdictApprove, Digest: round.Evaluation.Digest}
+		switch share := result.Share; {
+		case result.Err == nil:
+			reply.R, reply.Masked = append(share.R[:], share.U[:]...), share.MaskedW
+		case !errors.Is(result.Err, dkls.ErrRequestMismatch): // else the digest alone shows who disagrees
+			reply = &wire.SignReply{Verdict: wire.VerdictAbstain}
+		}
+		p.signer.reply(round, reply)
+	}
+}
