@@ -19,7 +19,7 @@ import (
 )
 
 // warmLatency is the latency for which connections are opened before the first phase.
-const warmLatency = 50 * time.Millisecond
+const warmLatency = 150 * time.Millisecond
 
 // Options configures Run.
 type Options struct {

@@ -21,8 +21,8 @@ import (
 const (
 	// The ledger is flushed when it has flushDirtyCount changes, or flushInterval after the last flush.
 	// The log holds everything since, so the interval trades restart time for fewer writes.
-	flushDirtyCount = 1024
-	flushInterval   = 2 * time.Second
+	flushDirtyCount = 4096
+	flushInterval   = 4 * time.Second
 	// loadInterval is the period over which a leader measures its request rate.
 	loadInterval = time.Second
 	// checkpointInterval is the least time between two checkpoints that a leader proposes.

@@ -22,6 +22,8 @@ const (
 	attemptTimeout        = 5 * time.Second
 	minBackoff            = 20 * time.Millisecond
 	maxBackoff            = 320 * time.Millisecond
+	callsPerHedge         = 20
+	maxHedgeCredit        = 500 * callsPerHedge
 )
 
 // Route says where the first attempts of a call go.
@@ -82,6 +84,7 @@ type execution struct {
 	running    cluster.OperatorSet
 	// nextOperator is where the search for an operator without a running attempt starts.
 	nextOperator int
+	lastNode     *node
 }
 
 // Do sends call until a node answers with a status below 500. A 429 is returned only if no other
@@ -125,7 +128,7 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 				return Response{}, fmt.Errorf("%s %s: no answer in %s: %w",
 					e.call.Method, e.call.Target, e.call.Timeout, cmp.Or(lastError, context.DeadlineExceeded))
 			}
-			if isHedge := e.running != 0; e.startNextAttempt() && isHedge {
+			if isHedge := e.running != 0; (!isHedge || e.mayHedge(hedgeDelay)) && e.startNextAttempt() && isHedge {
 				e.client.hedgeCount.Add(1)
 			}
 			timer.Reset(min(hedgeDelay, time.Until(e.deadline)))
@@ -146,6 +149,16 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 		}
 	}
 	return overloaded, nil
+}
+
+// mayHedge keeps hedges from multiplying an overload: a node that answers other calls is only slow,
+// and it gets one hedge for each callsPerHedge answers.
+func (e *execution) mayHedge(hedgeDelay time.Duration) bool {
+	n := e.lastNode
+	if time.Since(time.Unix(0, n.lastAnswerTime.Load())) >= hedgeDelay/2 {
+		return true
+	}
+	return n.hedgeCredit.Load() >= callsPerHedge && n.hedgeCredit.Add(-callsPerHedge) >= 0
 }
 
 // computeBackoff returns no delay until a call can have failed on each operator.
@@ -175,13 +188,13 @@ func (e *execution) startNextAttempt() bool {
 func (e *execution) startAttempt(nodeIndex int) {
 	c := e.client
 	operator := cluster.Operator(c.config.Nodes[nodeIndex].Operator)
-	e.running = e.running.With(operator)
+	n := c.nodes[nodeIndex]
+	e.running, e.lastNode = e.running.With(operator), n
 	deadline := e.deadline
 	if !e.call.IsSlow {
 		deadline = time.Now().Add(min(attemptTimeout, e.call.Timeout))
 	}
 	c.attempts.Go(func() {
-		n := c.nodes[nodeIndex]
 		response, leaderURL, err := n.exchange(e.head, e.rest, deadline)
 		if err == nil && e.call.Observe != nil {
 			e.call.Observe(response)

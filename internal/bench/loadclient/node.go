@@ -41,6 +41,8 @@ type node struct {
 	idle  []*connection // a stack, so that the connections in use stay warm in the node's caches
 
 	lastDialFailure atomic.Pointer[dialFailure]
+	// lastAnswerTime is in Unix nanoseconds, and hedgeCredit counts answers that no hedge has used.
+	lastAnswerTime, hedgeCredit atomic.Int64
 }
 
 type dialFailure struct {
@@ -74,6 +76,10 @@ func (n *node) exchange(head, rest []byte, deadline time.Time) (response Respons
 			return Response{}, "", fmt.Errorf("%s: %w", n.url, err)
 		}
 		response.Received, response.Status = time.Now(), conn.response.StatusCode()
+		n.lastAnswerTime.Store(response.Received.UnixNano())
+		if n.hedgeCredit.Load() < maxHedgeCredit {
+			n.hedgeCredit.Add(1)
+		}
 		response.Body = bytes.Clone(conn.response.Body())
 		leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
 		if conn.response.ConnectionClose() {
