@@ -27,6 +27,8 @@ type supply struct {
 	// requestedCount commitments are on their way until deadline.
 	requestedCount int
 	deadline       time.Duration
+	// missCount is the number of rounds that have found no commitment since the last tick.
+	missCount int
 }
 
 // Pool holds precomputed nonce commitments from each connected signer, for all the shards that a
@@ -81,7 +83,7 @@ func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
 	for i, commitment := range message.Commitments {
 		supply.commitments = append(supply.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
 	}
-	supply.commitments = supply.commitments[max(0, len(supply.commitments)-p.size):]
+	supply.commitments = supply.commitments[max(0, len(supply.commitments)-p.size-signer.MaxNonceBurst):]
 	supply.requestedCount = max(0, supply.requestedCount-len(message.Commitments))
 	supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
 }
@@ -91,6 +93,7 @@ func (p *Pool) Tick(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, supply := range p.supplies {
+		supply.missCount = 0
 		if supply.requestedCount > 0 && now >= supply.deadline {
 			supply.requestedCount = 0
 			p.refill(supply)
@@ -110,9 +113,10 @@ func (p *Pool) GetSizes() map[cluster.NodeID]int {
 }
 
 // refill requests replacements in whole batches, which the signer generates at full vector width.
+// It adds one for each waiting round, or else a backlog would drain at one pool per round trip.
 func (p *Pool) refill(supply *supply) {
 	batchSize := min(signer.MaxNoncesPerRequest, (p.size+1)/2)
-	for len(supply.commitments)+supply.requestedCount+batchSize <= p.size {
+	for len(supply.commitments)+supply.requestedCount+batchSize <= p.size+min(supply.missCount, signer.MaxNonceBurst) {
 		if supply.requestedCount == 0 {
 			supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
 		}
@@ -129,6 +133,10 @@ func (p *Pool) take(signers *[cluster.Threshold]cluster.NodeID) (taken [cluster.
 	for i, node := range signers {
 		if supplies[i] = p.findSupply(node); supplies[i] == nil || len(supplies[i].commitments) == 0 {
 			empty = empty.With(node.Operator())
+		}
+		if supply := supplies[i]; supply != nil && len(supply.commitments) == 0 {
+			supply.missCount++
+			p.refill(supply)
 		}
 	}
 	if empty != 0 {

@@ -12,7 +12,9 @@ import (
 const (
 	// MaxNoncesPerRequest bounds the work that one wire.NonceRequest causes.
 	MaxNoncesPerRequest = 64
-	// nonceWindowFactor times the pool size is the number of a link's latest nonces that are kept.
+	// MaxNonceBurst bounds the commitments that a coordinator with a backlog holds beyond its pool size.
+	MaxNonceBurst = 2048
+	// nonceWindowFactor times the pool size, plus a burst, is the number of a link's latest nonces that are kept.
 	// Older ones belong to rounds that ended without a share.
 	nonceWindowFactor = 4
 )
@@ -111,6 +113,6 @@ func (s *nonceStore) publish(link peers.Link, nonces []frost.Nonce) {
 		message.Commitments[i] = nonces[i].Commitment()
 		window.nonces = append(window.nonces, &nonces[i])
 	}
-	window.discard(max(0, len(window.nonces)-nonceWindowFactor*s.config.NoncePoolSize))
+	window.discard(max(0, len(window.nonces)-nonceWindowFactor*s.config.NoncePoolSize-MaxNonceBurst))
 	s.config.Network.Send(link.Peer, 0, message)
 }
