@@ -87,7 +87,9 @@ func (f *faultInjector) updateDamage() {
 		return
 	}
 	for operator := range f.damaged.All() {
-		if f.isOperatorSettled(int(operator - 1)) {
+		slot := int(operator - 1)
+		voter := leader.replica.membership.voters[slot]
+		if f.isOperatorSettled(slot) && (voter == f.nodes[slot].status.ID || voter == f.nodes[slot+5].status.ID) {
 			f.damaged = f.damaged.Without(operator)
 		}
 	}
