@@ -12,8 +12,11 @@ import (
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
-// maxPooledBatchSize keeps a rare large batch from staying in the pool.
-const maxPooledBatchSize = 1 << 20
+// The bounds of the batches that are kept for reuse. A sync.Pool would drop them at each collection.
+const (
+	maxIdleBatches   = 64
+	maxIdleBatchSize = 1 << 20
+)
 
 // A batch collects writes and hands them to Pebble in key order. Pebble resumes each search of its
 // skip list from the previous insertion, so sorted keys take far fewer cache misses.
@@ -21,6 +24,8 @@ type batch struct {
 	state      *shardState
 	data       []byte // the keys and values of the operations
 	operations []batchOperation
+	order      []int32 // indexes into operations
+	writes     *pebble.Batch
 }
 
 type batchOperation struct {
@@ -30,12 +35,32 @@ type batchOperation struct {
 	isDeletion                        bool
 }
 
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
+// A batchPool is a stack, so that the next batch is the one most likely to be in a CPU cache.
+type batchPool struct {
+	mutex sync.Mutex
+	idle  []*batch
+}
 
 func (s *shardState) NewBatch() disk.Batch {
-	b := batchPool.Get().(*batch)
-	b.state, b.data, b.operations = s, b.data[:0], b.operations[:0]
+	pool := &s.store.batchPool
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if len(pool.idle) == 0 {
+		return &batch{state: s, writes: s.store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxIdleBatchSize))}
+	}
+	b := pool.idle[len(pool.idle)-1]
+	pool.idle, b.state = pool.idle[:len(pool.idle)-1], s
 	return b
+}
+
+func (p *batchPool) recycle(b *batch) {
+	b.writes.Reset()
+	b.state, b.data, b.operations, b.order = nil, b.data[:0], b.operations[:0], b.order[:0]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) < maxIdleBatches && cap(b.data) <= maxIdleBatchSize {
+		p.idle = append(p.idle, b)
+	}
 }
 
 func (b *batch) Set(key, value []byte) { b.addOperation(key, value, false) }
@@ -46,6 +71,7 @@ func (b *batch) addOperation(key, value []byte, isDeletion bool) {
 	var prefix [8]byte
 	copy(prefix[:], key)
 	offset := len(b.data)
+	b.order = append(b.order, int32(len(b.operations)))
 	b.data = append(append(b.data, key...), value...)
 	b.operations = append(b.operations, batchOperation{binary.BigEndian.Uint64(prefix[:]), offset, offset + len(key), len(b.data), isDeletion})
 }
@@ -62,22 +88,18 @@ func (b *batch) Commit() error {
 	defer s.gate.leave()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	writes := b.encodeWrites()
-	if b.state = nil; cap(b.data) <= maxPooledBatchSize {
-		batchPool.Put(b)
+	b.encodeWrites()
+	if err := s.store.write(func() error { return b.writes.Commit(pebble.NoSync) }); err != nil {
+		return err
 	}
-	return s.store.write(func() error {
-		defer writes.Close()
-		return writes.Commit(pebble.NoSync)
-	})
+	s.store.batchPool.recycle(b)
+	return nil
 }
 
-// encodeWrites returns the last operation on each key, in key order, and adds the keys to the filters.
-func (b *batch) encodeWrites() *pebble.Batch {
-	order := make([]int32, len(b.operations))
-	for i := range order {
-		order[i] = int32(i)
-	}
+// encodeWrites fills writes with the last operation on each key, in key order, and adds the keys to
+// the filters.
+func (b *batch) encodeWrites() {
+	order := b.order
 	slices.SortFunc(order, func(i, j int32) int {
 		x, y := &b.operations[i], &b.operations[j]
 		if x.keyPrefix != y.keyPrefix {
@@ -85,7 +107,6 @@ func (b *batch) encodeWrites() *pebble.Batch {
 		}
 		return cmp.Or(bytes.Compare(b.getKey(x), b.getKey(y)), cmp.Compare(i, j))
 	})
-	writes := b.state.store.database.NewBatch()
 	for rank, i := range order {
 		operation := &b.operations[i]
 		key, value := b.getKey(operation), b.data[operation.valueOffset:operation.endOffset]
@@ -94,14 +115,13 @@ func (b *batch) encodeWrites() *pebble.Batch {
 		}
 		var write *pebble.DeferredBatchOp
 		if operation.isDeletion {
-			write = writes.DeleteDeferred(generationSize + len(key))
+			write = b.writes.DeleteDeferred(generationSize + len(key))
 		} else {
-			write = writes.SetDeferred(generationSize+len(key), len(value))
+			write = b.writes.SetDeferred(generationSize+len(key), len(value))
 			copy(write.Value, value)
 			b.state.addToFilters(key)
 		}
 		b.state.generation.putKey(write.Key, key)
 		_ = write.Finish() // it fails only for an indexed batch
 	}
-	return writes
 }

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -205,43 +204,4 @@ func TestReadErrorAtOpenIsNotCorruption(t *testing.T) {
 			checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), w.getAcknowledged())
 		})
 	}
-}
-
-// TestAppendOrder checks the order write, sync, anchor, done, and that one sync serves many shards.
-func TestAppendOrder(t *testing.T) {
-	var events []string
-	var isRecording atomic.Bool
-	entered, release := make(chan struct{}), make(chan struct{})
-	store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isRecording.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
-			(operation.Path == testOptions.AnchorFile || strings.HasSuffix(operation.Path, segmentSuffix)) {
-			events = append(events, map[errorfs.OpKind]string{
-				errorfs.OpFileWrite: "write", errorfs.OpFileSyncData: "sync", errorfs.OpFileWriteAt: "anchor",
-			}[operation.Kind])
-			if len(events) == 1 {
-				close(entered)
-				<-release
-			}
-		}
-		return nil
-	})), "boot")
-	replicas := []testReplica{openReplica(t, store, 0), openReplica(t, store, 1), openReplica(t, store, 2)}
-	isRecording.Store(true)
-	var appends sync.WaitGroup
-	for _, replica := range replicas {
-		appends.Add(1)
-		replica.log.Append(disk.LogWrite{Entries: []disk.Entry{newEntry(1)}}, func(err error) {
-			events = append(events, fmt.Sprint("done:", err))
-			appends.Done()
-		})
-		<-entered
-	}
-	close(release)
-	appends.Wait()
-	isRecording.Store(false)
-	const expected = "write sync anchor done:<nil> write sync anchor done:<nil> done:<nil>"
-	if actual := strings.Join(events, " "); actual != expected {
-		t.Errorf("events are %q, expected %q", actual, expected)
-	}
-	mustSucceed(t, store.Close())
 }

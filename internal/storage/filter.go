@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +21,8 @@ const (
 	filterBlockSize     = 16
 	// minDiskBytesPerKey turns the size of a key range into a guess at its number of keys.
 	minDiskBytesPerKey = 24
+	// After a restart all filters are built at once, and until then each miss costs tens of microseconds.
+	maxConcurrentBuilds = 4
 	// keysPerScan bounds how long a build pins memtables and delays the closing of a shard.
 	keysPerScan = 1 << 14
 )
@@ -69,8 +70,7 @@ func (f *bloomFilter) getSize() int64 {
 // A filterBudget bounds the memory of all filters of a store. When it is spent, filters stop growing
 // and pass more and more lookups on to the database.
 type filterBudget struct {
-	// buildMutex lets one build run at a time, so that builds take at most one core.
-	buildMutex sync.Mutex
+	buildSlots chan struct{}
 	freeBytes  atomic.Int64
 }
 
@@ -125,8 +125,8 @@ func (s *shardState) countMiss(key []byte) {
 // error prevents that, isBuilding stays set, so that the scan is not repeated.
 func (s *shardState) buildFilter(keyType byte) {
 	filter, budget := &s.filters[keyType], &s.store.filterBudget
-	budget.buildMutex.Lock()
-	defer budget.buildMutex.Unlock()
+	budget.buildSlots <- struct{}{}
+	defer func() { <-budget.buildSlots }()
 
 	previous := filter.active.Load()
 	keyCount, err := s.estimateKeyCount(keyType, previous)

@@ -29,9 +29,13 @@ type committer struct {
 	logs   *logStore
 	anchor *anchorFile
 
-	mutex      sync.Mutex
-	hasWork    sync.Cond
-	queue      []request
+	mutex     sync.Mutex
+	hasWork   sync.Cond
+	queue     []request
+	holdCount int
+	// isUrgent overrides the holds: a caller of commit is waiting, or the queue holds appends from
+	// before the current hold, which a run of holds would otherwise starve.
+	isUrgent   bool
 	isClosing  bool
 	hasStopped bool
 
@@ -65,9 +69,29 @@ func (c *committer) submit(r record, done func(error)) {
 		done(ErrClosed)
 		return
 	}
+	defer c.mutex.Unlock()
 	c.queue = append(c.queue, request{record: r, done: done})
-	c.mutex.Unlock()
-	c.hasWork.Signal()
+	c.isUrgent = c.isUrgent || r.kind != recordAppend
+	c.signalIfReady()
+}
+
+func (c *committer) addHolds(delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.holdCount += delta
+	c.isUrgent = c.isUrgent || c.holdCount == 0 && len(c.queue) > 0
+	c.signalIfReady()
+}
+
+// isReady reports whether the queue is to be taken now. The caller holds the mutex.
+func (c *committer) isReady() bool {
+	return c.isClosing || c.isUrgent || len(c.queue) > 0 && c.holdCount == 0
+}
+
+func (c *committer) signalIfReady() {
+	if c.isReady() {
+		c.hasWork.Signal()
+	}
 }
 
 // commit queues r and waits until it is durable.
@@ -113,11 +137,11 @@ func (c *committer) commitQueue() {
 func (c *committer) swapQueue(spare []request) []request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.queue) == 0 && !c.isClosing {
+	for !c.isReady() {
 		c.hasWork.Wait()
 	}
 	requests := c.queue
-	c.queue, c.hasStopped = spare[:0], len(requests) == 0
+	c.queue, c.isUrgent, c.hasStopped = spare[:0], false, len(requests) == 0
 	return requests
 }
 

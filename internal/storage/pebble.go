@@ -30,8 +30,8 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		MemTableSize:                s.sizes.memtable,
 		MemTableStopWritesThreshold: maxMemtables,
 		// Hashed keys make every flush overlap all others. Pebble compacts level 0 at half this
-		// threshold, so it merges 16 flushes at once. The filters keep misses away from them.
-		L0CompactionThreshold:      32,
+		// threshold, so it merges 32 flushes at once. The filters keep misses away from them.
+		L0CompactionThreshold:      64,
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              int64(16 * s.sizes.memtable),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
@@ -45,6 +45,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = int64(s.sizes.memtable / 4)
+	options.Experimental.LevelMultiplier = 4
 	options.Experimental.L0CompactionConcurrency = options.L0CompactionThreshold
 	// Each level inherits the options of the one above. Get never reads the filters of the last one.
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}

@@ -24,6 +24,7 @@ type stateStore struct {
 	tableOptions sstable.WriterOptions
 	failure      *failureLatch
 	filterBudget filterBudget
+	batchPool    batchPool
 
 	stopFlushing chan struct{}
 	flusher      sync.WaitGroup
@@ -31,6 +32,7 @@ type stateStore struct {
 
 func openStateStore(directory string, options *pebble.Options, failure *failureLatch, filterBytes int64) (*stateStore, error) {
 	s := &stateStore{options: options, failure: failure, stopFlushing: make(chan struct{})}
+	s.filterBudget.buildSlots = make(chan struct{}, maxConcurrentBuilds)
 	s.filterBudget.freeBytes.Store(filterBytes)
 	err := failure.run(func() (err error) {
 		s.database, err = pebble.Open(directory, options)

@@ -60,6 +60,14 @@ func (s *Store) ConfirmTrust() error {
 	return s.runExclusive(func() error { return s.committer.anchor.setProvenBoot(s.hashBootID()) })
 }
 
+// Hold keeps the next group commit from starting until Release, so that a burst of appends takes
+// one sync. Otherwise the first append starts a sync and the others wait for a second one. Holds
+// nest, and they never delay the other methods of Store or the appends of an earlier hold.
+func (s *Store) Hold() { s.committer.addHolds(1) }
+
+// Release ends one Hold.
+func (s *Store) Release() { s.committer.addHolds(-1) }
+
 // runExclusive calls operation with the mutex held, unless the store is closed.
 func (s *Store) runExclusive(operation func() error) error {
 	s.mutex.Lock()
