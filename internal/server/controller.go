@@ -23,6 +23,7 @@ const (
 	rateIntervals = 5
 	// baseWindowIntervals is half the time for which the base latency is remembered.
 	baseWindowIntervals = 300
+	minSampleCount      = 8
 
 	// A queue shorter than minSaturatedQueue is never an overload, however slow the machine is, and
 	// one shorter than minOverloadQueue only if the CPUs are saturated.
@@ -111,9 +112,11 @@ func (c *controller) advance(now time.Time, inFlight int) {
 	}
 }
 
-// updateBaseLatency forgets nothing during an overload, when every sample includes a queue.
+// updateBaseLatency forgets nothing during an overload, when every sample includes a queue. It skips
+// an interval in which few of the admitted calls completed, because those are the quick kinds, such
+// as retries and refusals.
 func (c *controller) updateBaseLatency() {
-	if c.history[0].completions == 0 {
+	if growth := c.history[0].inFlight - c.history[1].inFlight; c.history[0].completions < max(growth, minSampleCount) {
 		return
 	}
 	if !c.isOverloaded {
@@ -126,7 +129,7 @@ func (c *controller) updateBaseLatency() {
 }
 
 func (c *controller) getBaseLatency() time.Duration {
-	return min(c.baseLatencies[0], cmp.Or(c.baseLatencies[1], excessiveLatency), excessiveLatency)
+	return min(cmp.Or(c.baseLatencies[0], minBaseLatency), cmp.Or(c.baseLatencies[1], excessiveLatency), excessiveLatency)
 }
 
 func (c *controller) updateState() {
@@ -168,9 +171,11 @@ func (c *controller) isQueueStarved() bool {
 	for _, past := range c.history[:growthIntervals] {
 		total.completions += past.completions
 		total.slowCompletions += past.slowCompletions
+		total.latencySum += past.latencySum
 	}
 	inFlight := c.history[0].inFlight
-	return c.countSaturated(growthIntervals) >= growthIntervals-1 && total.isCongested() &&
+	return c.countSaturated(growthIntervals) >= growthIntervals-1 &&
+		total.isCongested() && total.getMeanLatency() > 2*c.getBaseLatency() &&
 		inFlight >= minSaturatedQueue && 10*inFlight >= 9*c.history[growthIntervals-1].inFlight
 }
 

@@ -183,6 +183,26 @@ func TestGateShedsBehindFewConnectionsOnlyIfStarved(t *testing.T) {
 	}
 }
 
+func TestControllerIgnoresQuickCallsAndBusyNeighborsInWideArea(t *testing.T) {
+	c := &controller{measureSchedulerDelay: func() time.Duration { return 2 * saturatedDelay }}
+	inFlight := 0
+	for tick := range 3000 {
+		now := time.Unix(1e9, 0).Add(time.Duration(tick) * time.Millisecond)
+		c.recordArrival(now, inFlight, 1)
+		switch {
+		case tick%10 == 0:
+			c.recordCompletion(now, inFlight, time.Millisecond) // A retry of a signed payment.
+		case tick < 300:
+			inFlight++
+		default:
+			c.recordCompletion(now, inFlight, 300*time.Millisecond)
+		}
+		if c.isOverloaded {
+			t.Fatalf("overloaded after %d ms, with base latency %v", tick, c.getBaseLatency())
+		}
+	}
+}
+
 func TestGateSharesFairly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := &gate{limit: rapid.IntRange(200, 500).Draw(t, "limit")}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"time"
@@ -27,9 +28,19 @@ func (s *Server) admit(c *call) (ticket, bool) {
 	}
 	// Payments compete by wallet. Other calls compete by key, so an agent cannot crowd out its admin.
 	if class == classPayment {
+		if hasBasePayee(c.body) {
+			class = classBasePayment
+		}
 		return s.gates[class].admit(newFlow(c.business, c.wallet), time.Now())
 	}
 	return s.gates[class].admit(newFlow(c.business, c.key), time.Now())
+}
+
+// hasBasePayee looks at the first character of a payment's payee, which is never a zero on Solana. It
+// misses a payee written with JSON escapes, which then only competes in the other class.
+func hasBasePayee(body []byte) bool {
+	_, rest, _ := bytes.Cut(body, []byte(`"payee"`))
+	return bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"0`))
 }
 
 func (s *Server) runAdmitted(c *call, admission ticket) response {

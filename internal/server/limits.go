@@ -32,10 +32,12 @@ type class uint8
 
 const (
 	classPayment class = iota
+	// classBasePayment is apart because a Base signature costs about twenty times the CPU of a Solana one.
+	classBasePayment
 	classAdmin
 	classRead
 	classHold
 	classCount
 )
 
-var classLimits = [classCount]int{classPayment: 32768, classAdmin: 4096, classRead: 8192, classHold: 32768}
+var classLimits = [classCount]int{classPayment: 32768, classBasePayment: 1024, classAdmin: 4096, classRead: 8192, classHold: 32768}

@@ -80,5 +80,7 @@ func (s *Server) GetMetrics() Metrics {
 	}
 	snapshot.PaymentLatency = latency
 	snapshot.PaymentsInFlight, snapshot.PaymentLimit, snapshot.IsOverloaded = s.gates[classPayment].describe()
+	baseInFlight, _, isBaseOverloaded := s.gates[classBasePayment].describe()
+	snapshot.PaymentsInFlight, snapshot.IsOverloaded = snapshot.PaymentsInFlight+baseInFlight, snapshot.IsOverloaded || isBaseOverloaded
 	return snapshot
 }

@@ -33,7 +33,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.Problem{}, api.Cluster{}, api.Node{}, api.BusinessPolicy{}, api.WalletPolicy{}, api.ApprovalTier{}, api.PolicyVersion{},
 		api.Change{}, api.Event{}, api.NewWallet{}, api.CreateWalletsRequest{}, api.CreateWalletsResponse{}, api.Wallet{}, api.Budget{},
 		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{},
-		api.DecisionRequest{}, api.Payment{}, api.Reason{},
+		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {

@@ -46,8 +46,8 @@ type Backend interface {
 	WatchBusiness(shard cluster.Shard, business string) <-chan struct{}
 	// IsReady reports whether the node is a caught-up voter that can sign.
 	IsReady() bool
-	// GetStatus returns the body of GET /v1/status, for api.Encode.
-	GetStatus() any
+	// GetStatus returns the body of GET /v1/status.
+	GetStatus() *api.NodeStatus
 }
 
 // Peers is the link that carries forwarded calls.
@@ -95,7 +95,9 @@ func New(config Config) *Server {
 	for class := range s.gates {
 		s.gates[class].limit = classLimits[class]
 	}
-	s.gates[classPayment].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
+	for _, class := range [...]class{classPayment, classBasePayment} {
+		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
+	}
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
 	s.initializeHTTP()

@@ -191,7 +191,11 @@ func (n *Node) WatchBusiness(cluster.Shard, string) <-chan struct{} { return n.c
 func (n *Node) IsReady() bool { return n.leader.Load() != 0 }
 
 // GetStatus implements server.Backend.
-func (n *Node) GetStatus() any { return map[string]string{"node": n.ID.String()} }
+func (n *Node) GetStatus() *api.NodeStatus {
+	return &api.NodeStatus{
+		Node: n.ID.String(), Peers: []api.PeerStatus{}, Replicas: []api.ReplicaStatus{}, BannedOperators: []int{}, Alarms: []api.Alarm{},
+	}
+}
 
 // Send implements server.Peers.
 func (n *Node) Send(peer cluster.NodeID, message []byte) bool {
