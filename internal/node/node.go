@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -21,6 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/evm"
 	"github.com/cuvane/cuvane/internal/keyfile"
+	"github.com/cuvane/cuvane/internal/peers"
 	"github.com/cuvane/cuvane/internal/server"
 	"github.com/cuvane/cuvane/internal/shard"
 	"github.com/cuvane/cuvane/internal/signer"
@@ -49,13 +51,21 @@ type Options struct {
 
 // Node is one running process.
 type Node struct {
-	id       cluster.NodeID
-	settings *config.Node
-	manifest *cluster.Manifest
-	keys     *keyfile.Keys
-	logger   *slog.Logger
+	id        cluster.NodeID
+	settings  *config.Node
+	manifest  *cluster.Manifest
+	clusterID cluster.ID
+	keys      *keyfile.Keys
+	logger    *slog.Logger
 	// failures holds the first error that the node cannot continue after.
 	failures chan error
+
+	clock clock
+	bans  *peers.Bans
+	// isDraining says that the drain marker exists.
+	isDraining atomic.Bool
+	status     cache[*api.NodeStatus]
+	diskBytes  cache[*int64]
 
 	store     *storage.Store
 	scheduler *scheduler
@@ -84,13 +94,14 @@ func Run(ctx context.Context, settings *config.Node, options Options) (err error
 	if len(n.keys.Seeds) == 0 {
 		return fmt.Errorf("key_file %q has no mask seeds: run `cuvane operator init` first", settings.KeyFile)
 	}
-	n.id = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber)
+	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ID()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
 		return fmt.Errorf("log_level %q: %w", settings.LogLevel, err)
 	}
 	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.id.String())
 
+	defer holdHeapBallast()()
 	if n.store, err = openStore(settings, n.logger); err != nil {
 		return err
 	}
@@ -117,19 +128,19 @@ func (n *Node) buildCore(options Options) error {
 	if err != nil {
 		return err
 	}
-	bans, err := loadBans(n.settings.KeyFile, n.fail)
-	if err != nil {
+	if n.bans, err = loadBans(n.settings.KeyFile, n.fail); err != nil {
 		return err
 	}
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	n.clock = clock{origin: time.Now(), now: options.Now}
 	n.scheduler = newScheduler(n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: bans, Tuning: tuning,
+		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(n.manifest.Base)},
-		Clock:   clock{origin: time.Now(), now: options.Now}, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.getArchiveDirectory()},
+		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.getArchiveDirectory()},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.server = server.New(server.Config{
@@ -169,7 +180,7 @@ func (n *Node) serve(ctx context.Context) error {
 	}
 	n.scheduler.start(n.set, n.transport.Flush)
 	go func() { n.fail(n.server.Serve(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})) }()
-	n.logger.Info("started", "cluster", n.manifest.ID(), "url", n.settings.APIURL)
+	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL)
 
 	if err = n.waitForStop(ctx); err == nil {
 		n.handOverLeadership()

@@ -20,7 +20,7 @@ const (
 	shardCost  = 2 * time.Microsecond
 	inputCost  = 8 * time.Microsecond
 	// goroutineCost is the work for which waking another thread pays.
-	goroutineCost = 400 * time.Microsecond
+	goroutineCost = 200 * time.Microsecond
 
 	// Passes start at least pacePerRate times the node's signatures and shares per second apart, up to
 	// maxPace. An idle node never waits, and a busy one trades a few milliseconds for larger batches
@@ -33,6 +33,8 @@ const (
 	backgroundTimeSlice = 2 * time.Millisecond
 	// A pass delays the next for at most the pace, or minPassTimeout if that is longer.
 	minPassTimeout = time.Millisecond
+	// minPassGoroutines lets passes go on while some wait for the disk, also on few cores.
+	minPassGoroutines = 8
 )
 
 // scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
@@ -47,6 +49,10 @@ type scheduler struct {
 	flush func()
 	fail  func(error)
 
+	// turn holds a token while no goroutine is in charge of starting the next pass.
+	turn chan struct{}
+	// helpers passes a stage's tasks to an idle goroutine. Long-lived goroutines keep their grown stacks.
+	helpers chan func()
 	wakeup  chan struct{}
 	stopped chan struct{}
 	running sync.WaitGroup
@@ -62,6 +68,7 @@ type scheduler struct {
 func newScheduler(fail func(error)) *scheduler {
 	return &scheduler{
 		fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
+		turn: make(chan struct{}, 1), helpers: make(chan func()),
 		backgroundSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
@@ -85,7 +92,11 @@ func (s *scheduler) ScheduleWork() {
 func (s *scheduler) start(set *shard.Set, flush func()) {
 	s.queues, s.flush = set.Queues, flush
 	s.backgroundQueues = []work.Runner{s.queues.ECDSAOpenings, s.queues.ECDSASteps, s.queues.Background}
-	s.running.Go(s.runPasses)
+	s.turn <- struct{}{}
+	for range max(minPassGoroutines, runtime.GOMAXPROCS(0)) {
+		s.running.Go(s.runPasses)
+		s.running.Go(s.runHelper)
+	}
 	s.running.Go(func() { s.runTicks(set) })
 }
 
@@ -113,30 +124,40 @@ func (s *scheduler) runTicks(set *shard.Set) {
 	}
 }
 
-// runPasses runs one pass after another. If a pass takes long, because one shard reads the disk or
-// applies a large entry, another goroutine takes over and this one ends with its pass.
+// runPasses runs one pass after another while it has the turn. If a pass takes long, because one
+// shard reads the disk or applies a large entry, the turn goes to another goroutine.
 func (s *scheduler) runPasses() {
-	handover := time.AfterFunc(time.Hour, func() {
-		defer s.running.Done()
-		s.runPasses()
-	})
+	handover := time.AfterFunc(time.Hour, func() { s.turn <- struct{}{} })
 	handover.Stop()
-	var tasks stage
+	tasks := stage{helpers: s.helpers}
+	for hasTurn := false; (hasTurn || s.receive(s.turn)) && s.receive(s.wakeup); {
+		start, pace := time.Now(), time.Duration(s.pace.Load())
+		handover.Reset(max(minPassTimeout, pace))
+		s.runPass(&tasks)
+		if hasTurn = handover.Stop(); hasTurn {
+			time.Sleep(pace - time.Since(start))
+		}
+	}
+}
+
+// receive waits for a token. It reports false if the scheduler stops first.
+func (s *scheduler) receive(tokens <-chan struct{}) bool {
+	select {
+	case <-tokens:
+		return true
+	case <-s.stopped:
+		return false
+	}
+}
+
+func (s *scheduler) runHelper() {
 	for {
 		select {
-		case <-s.wakeup:
+		case help := <-s.helpers:
+			help()
 		case <-s.stopped:
 			return
 		}
-		start := time.Now()
-		s.running.Add(1) // for the successor
-		handover.Reset(max(minPassTimeout, time.Duration(s.pace.Load())))
-		s.runPass(&tasks)
-		if !handover.Stop() {
-			return
-		}
-		s.running.Done()
-		time.Sleep(time.Duration(s.pace.Load()) - time.Since(start))
 	}
 }
 
@@ -208,6 +229,7 @@ func (s *scheduler) runBackgroundTasks() {
 
 // stage is a group of independent tasks.
 type stage struct {
+	helpers chan<- func()
 	tasks []func()
 	cost  time.Duration
 }
@@ -235,15 +257,22 @@ func (s *stage) run() {
 		return
 	}
 	var next atomic.Int64
+	var helpers sync.WaitGroup
 	drain := func() {
+		defer helpers.Done()
 		for index := next.Add(1) - 1; index < int64(len(s.tasks)); index = next.Add(1) - 1 {
 			s.tasks[index]()
 		}
 	}
-	var helpers sync.WaitGroup
 	for range min(int(s.cost/goroutineCost), len(s.tasks)-1, runtime.GOMAXPROCS(0)-1) {
-		helpers.Go(drain)
+		helpers.Add(1)
+		select {
+		case s.helpers <- drain:
+		default:
+			helpers.Done()
+		}
 	}
+	helpers.Add(1)
 	drain()
 	helpers.Wait()
 	clear(s.tasks)
