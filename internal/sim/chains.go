@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/chain"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
+	"github.com/cuvane/cuvane/internal/evm"
 	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/solana"
 )
@@ -19,14 +20,18 @@ type chainModel interface {
 	buildTransaction(transfer chain.Transfer, requestID string, now int64) []byte
 	// identifyNonce returns a value that is equal for two shares only if they use one nonce.
 	identifyNonce(share *sentShare) string
+}
+
+// shareChecker is a chainModel whose signature shares can be verified one by one.
+type shareChecker interface {
 	// isUnmasked reports whether the share is a valid signature share as it was sent.
 	isUnmasked(share *sentShare, evaluation *ledger.Evaluation, keys *ledger.KeyBatch) bool
 }
 
-var chainModels = map[api.Chain]chainModel{api.ChainSolana: solanaModel{}}
+var chainModels = map[api.Chain]chainModel{api.ChainSolana: solanaModel{}, api.ChainBase: baseModel{}}
 
 func (w *world) newChains() map[api.Chain]chain.Chain {
-	return map[api.Chain]chain.Chain{api.ChainSolana: solana.New()}
+	return map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(w.credentials.manifest.Base)}
 }
 
 func (w *world) drawAddress(id api.Chain) api.Address {

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/signer"
@@ -189,7 +191,10 @@ func (m *monitor) checkMaskShare(sent sentMaskShare) {
 		m.world.fail("operator %d released a mask share for payment %d of shard %d, which has no committed seal", sent.operator, sent.Payment, sent.shard)
 	}
 	id := signer.GetGroup(committed.evaluations[seal.Digest].Chain)
-	point := seal.R[:min(len(seal.R), len(id.Identity().Encode()))]
+	point := seal.R
+	if id == group.Secp256k1 { // R is followed by u
+		point = point[:min(len(point), len(dkls.Share{}.R))]
+	}
 	if sent.Share != m.world.credentials.secrets[sent.operator-1].Seeds.DeriveShare(id, seal.Digest, point) {
 		m.world.fail("operator %d released a mask share for payment %d of shard %d that is not its seal's", sent.operator, sent.Payment, sent.shard)
 	}
@@ -206,7 +211,8 @@ func (m *monitor) checkUnsealedRounds() {
 			continue
 		}
 		m.world.coverage["share of an unsealed round"]++
-		if chainModels[evaluation.Chain].isUnmasked(share, evaluation.Evaluation, committed.getKeys(evaluation.Key.Batch)) {
+		checker, canCheck := chainModels[evaluation.Chain].(shareChecker)
+		if canCheck && checker.isUnmasked(share, evaluation.Evaluation, committed.getKeys(evaluation.Key.Batch)) {
 			m.world.fail("unmasked share: operator %d's share gives operator %d a signature for payment %q that the log did not choose",
 				share.signer, share.coordinator, evaluation.Request.RequestID)
 		}

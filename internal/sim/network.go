@@ -14,23 +14,30 @@ const (
 	dialInterval = 50 * time.Millisecond
 	// deadLinkTimeout is the time after which a node closes a link that carries nothing.
 	deadLinkTimeout = time.Second
+	// retransmissionTimeout is Linux's minimum.
+	retransmissionTimeout = 200 * time.Millisecond
 )
 
 // packet is an encoded message.
 type packet struct {
 	to     cluster.NodeID
 	isBulk bool
-	data   []byte
+	// needsStream gives the packet the guarantees of TCP, on which ECDSA precomputation relies for
+	// progress: it arrives once and in order, or the connection closes.
+	needsStream bool
+	data        []byte
 }
 
 // route is one direction between two nodes.
 type route struct{ from, to *node }
 
-// impairment is what is wrong with a route. It is worse than TCP allows: a connection survives the
+// impairment is what is wrong with a route. It can be worse than TCP allows: a connection survives the
 // loss, duplication and reordering of single messages.
 type impairment struct {
 	isCut                         bool
 	lossPercent, duplicatePercent int
+	// retransmissionPercent is the packet loss that TCP hides, by stalling the lane for a timeout.
+	retransmissionPercent int
 	// jitter is the bound of a random delay, by which messages also overtake each other.
 	delay, jitter time.Duration
 }
@@ -114,7 +121,12 @@ func (p *process) openLink(to *node) *link {
 	p.lastEpoch++
 	l := &link{Link: peers.Link{Peer: to.id, Epoch: p.lastEpoch}, owner: p, aliveAt: p.world.now}
 	p.links[to] = l
-	p.schedule(0, func() { p.program.HandleConnect(l.Link) })
+	p.schedule(0, func() {
+		p.program.HandleConnect(l.Link)
+		if p.set != nil && p.world.hasBaseWallets {
+			p.set.HandleBulkConnect(l.Link)
+		}
+	})
 	return l
 }
 
@@ -122,7 +134,12 @@ func (l *link) close() {
 	if !l.isClosed {
 		l.isClosed = true
 		delete(l.owner.links, l.other.owner.node)
-		l.owner.schedule(0, func() { l.owner.program.HandleDisconnect(l.Link) })
+		l.owner.schedule(0, func() {
+			l.owner.program.HandleDisconnect(l.Link)
+			if l.owner.set != nil && l.owner.world.hasBaseWallets {
+				l.owner.set.HandleBulkDisconnect(l.Link)
+			}
+		})
 	}
 }
 
@@ -146,6 +163,11 @@ func (n *network) send(from *process, sent *packet) {
 			continue
 		}
 		faults := n.impairments[route{from.node, to}]
+		if sent.needsStream {
+			if faults = (impairment{isCut: faults.isCut, delay: faults.delay}); faults.isCut {
+				l.close()
+			}
+		}
 		if faults.isCut || faults.lossPercent > 0 && w.drawPercent(faults.lossPercent) {
 			continue
 		}
@@ -162,7 +184,11 @@ func (n *network) transmit(l *link, sent *packet, faults impairment) {
 	if sent.isBulk {
 		lastArrival = &l.lastArrival[1]
 	}
-	*lastArrival = max(*lastArrival, w.now+w.latency+w.drawDuration(w.latency/8)+faults.delay)
+	delay := w.latency + w.drawDuration(w.latency/8) + faults.delay
+	if faults.retransmissionPercent > 0 && w.drawPercent(faults.retransmissionPercent) {
+		delay += retransmissionTimeout
+	}
+	*lastArrival = max(*lastArrival, w.now+delay)
 	receiver := l.other
 	receiver.owner.schedule(*lastArrival-w.now+w.drawDuration(faults.jitter), func() {
 		if !receiver.isClosed {

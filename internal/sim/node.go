@@ -55,7 +55,7 @@ type process struct {
 	links     map[*node]*link
 	lastEpoch uint64
 
-	isStopped, isWorkScheduled bool
+	isStopped, isDraining, isWorkScheduled bool
 	// deferred holds the events that arrived before pausedUntil, in order.
 	deferred    []func()
 	pausedUntil time.Duration
@@ -182,6 +182,8 @@ func (p *process) Send(to cluster.NodeID, id cluster.Shard, message wire.Message
 		return
 	}
 	sent := &packet{to: to, isBulk: wire.IsBulk(message), data: wire.AppendMessage(nil, id, message)}
+	_, isECDSA := message.(*wire.ECDSAMessage)
+	sent.needsStream = isECDSA && sent.isBulk
 	p.world.monitor.noteSend(p.node, to, id, message)
 	if p.rewrite == nil {
 		p.world.network.send(p, sent)
@@ -216,7 +218,10 @@ func (p *process) ScheduleWork() {
 	p.schedule(w.drawDuration(w.schedulingDelay), func() {
 		p.isWorkScheduled = false
 		queues := p.set.Queues
-		for _, queue := range []work.Runner{queues.Submissions, queues.Rounds, queues.Openings, queues.Nonces, queues.Background} {
+		for _, queue := range []work.Runner{
+			queues.Submissions, queues.Rounds, queues.Openings, queues.Nonces, queues.Background,
+			queues.ECDSASteps, queues.ECDSAOpenings,
+		} {
 			for queue.Len() > 0 {
 				process, _ := queue.Take(1 + w.random.IntN(8))
 				p.schedule(w.drawDuration(w.schedulingDelay), process)

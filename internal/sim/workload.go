@@ -43,7 +43,11 @@ func (l *workload) drawCap() api.Amount {
 }
 
 func (l *workload) createRandomWallets(owner *business, count int) {
-	l.createWallets(owner, api.ChainSolana, count, api.WalletPolicy{
+	id := api.ChainSolana
+	if l.hasBaseWallets && (len(l.wallets) == 0 || l.drawPercent(50)) {
+		id = api.ChainBase
+	}
+	l.createWallets(owner, id, count, api.WalletPolicy{
 		PerPaymentLimit: perPaymentLimit, DailyCap: l.drawCap(),
 		Approvals: []api.ApprovalTier{{Above: approvalThreshold, Required: 1}}, ApprovalTimeoutSeconds: new(uint32(2)),
 	})

@@ -37,6 +37,9 @@ type settings struct {
 // world is one run.
 type world struct {
 	settings
+	// hasBaseWallets puts the first random wallets, and half of the later ones, on Base.
+	// ECDSA makes a run several times slower.
+	hasBaseWallets bool
 	// source supplies the nodes' cryptographic randomness, and random all other choices.
 	source *rand.ChaCha8
 	random *rand.Rand
@@ -99,6 +102,11 @@ func (w *world) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 }
 
 func (w *world) logReplicas() {
+	for _, p := range w.payments {
+		if !w.history.GetState(p.id).IsFinal() {
+			w.logger.Info("unfinished", "payment", p.id, "answer", fmt.Sprintf("%+v", p.answer))
+		}
+	}
 	for _, n := range w.nodes {
 		for id := range cluster.Shard(w.shardCount) {
 			if status := n.getStatus(id); status.IsHosted {
