@@ -53,7 +53,7 @@ paths:
       responses:
         "200":
           description: The report that `cuvane status` shows.
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
 
   /v1/businesses/{business}:
     parameters: [$ref: "#/components/parameters/business"]
@@ -504,6 +504,59 @@ components:
         operator: {type: integer, minimum: 1, maximum: 5}
         number: {type: integer, minimum: 1}
         url: {type: string}
+    NodeStatus:
+      type: object
+      additionalProperties: false
+      required: [node, cluster_id, version, uptime_seconds, ready, draining, signatures, rounds, hedged_rounds, abstentions, peers, replicas, banned_operators, alarms]
+      description: One node's report on itself. It holds nothing about a business.
+      properties:
+        node: {type: string, description: "The operator's number, a dot, and the node's number.", example: "2.1"}
+        cluster_id: {$ref: "#/components/schemas/Hash"}
+        version: {type: string, description: Identifies the node's build.}
+        uptime_seconds: {type: integer, format: int64}
+        ready: {type: boolean, description: What `GET /readyz` reports.}
+        draining: {type: boolean, description: The node is handing its replicas to its operator's other nodes.}
+        clock_offset_ms: {type: integer, format: int64, description: The node's clock minus the median of the operators' clocks. Absent unless three operators' clocks agree.}
+        cpu_seconds: {type: number, description: CPU time since the process started.}
+        rss_bytes: {type: integer, format: int64, description: Peak resident memory.}
+        disk_bytes: {type: integer, format: int64, description: "The size of the data directory, up to 2 s old."}
+        signatures: {type: integer, format: int64, description: Signatures that the node has coordinated since it started.}
+        rounds: {type: integer, format: int64}
+        hedged_rounds: {type: integer, format: int64}
+        abstentions: {type: integer, format: int64}
+        peers: {type: array, items: {$ref: "#/components/schemas/PeerStatus"}, description: "The connected nodes, including this one."}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+        banned_operators: {type: array, items: {type: integer}, description: Operators that the node has caught cheating.}
+        alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+    PeerStatus:
+      type: object
+      additionalProperties: false
+      required: [node, responsive, round_trip_ms, nonce_pool]
+      properties:
+        node: {type: string}
+        responsive: {type: boolean}
+        round_trip_ms: {type: number}
+        nonce_pool: {type: integer, description: The peer's unused nonce commitments that the node holds.}
+    ReplicaStatus:
+      type: object
+      additionalProperties: false
+      required: [shard, state, term, lag]
+      properties:
+        shard: {type: integer}
+        state: {type: string, enum: [catching_up, voter, removed, halted]}
+        leader: {type: string, description: The leading node. Absent while the replica knows none.}
+        term: {type: integer, format: int64}
+        lag: {type: integer, format: int64, description: Committed log entries that the replica has not applied.}
+    Alarm:
+      type: object
+      additionalProperties: false
+      required: [kind, shard, message, count]
+      description: A condition that needs an operator's attention. It stays until the node restarts.
+      properties:
+        kind: {type: string}
+        shard: {type: integer}
+        message: {type: string, description: Describes the latest occurrence.}
+        count: {type: integer, format: int64}
 
     BusinessPolicy:
       type: object

@@ -168,14 +168,18 @@ func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, ma
 	return description, manifest, nil
 }
 
-// GetStatus decodes the JSON health report of the node at nodeURL into status.
-func (c *Client) GetStatus(ctx context.Context, nodeURL string, status any) error {
+// GetStatus returns the health report of the node at nodeURL. It makes one attempt.
+func (c *Client) GetStatus(ctx context.Context, nodeURL string) (*api.NodeStatus, error) {
 	request := &call{method: http.MethodGet, target: "/v1/status", isPublic: true}
 	response, err := c.send(ctx, nodeURL, request, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return response.decode(status)
+	status := new(api.NodeStatus)
+	if err := response.decode(status); err != nil {
+		return nil, err
+	}
+	return status, nil
 }
 
 // LoadRootCAs reads PEM certificates for [Config.RootCAs].

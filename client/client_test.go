@@ -136,8 +136,7 @@ func TestAdministration(t *testing.T) {
 	if history := collect(f.admin.ListHistory("acme", "travel").All(ctx)); history[0].WalletPolicy.Version != 3 {
 		t.Errorf("ListHistory = %+v, expected version 3 first", history)
 	}
-	var status map[string]string
-	if err := f.admin.GetStatus(ctx, f.config.URLs[0], &status); err != nil || status["node"] != "1.1" {
+	if status, err := f.admin.GetStatus(ctx, f.config.URLs[0]); err != nil || status.Node != "1.1" {
 		t.Errorf("GetStatus = %v, %v", status, err)
 	}
 }

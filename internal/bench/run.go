@@ -13,8 +13,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/bench/faults"
 	"github.com/cuvane/cuvane/internal/bench/traffic"
-	"github.com/cuvane/cuvane/internal/bench/usage"
 	"github.com/cuvane/cuvane/internal/history"
+	"github.com/cuvane/cuvane/internal/usage"
 	"github.com/cuvane/cuvane/internal/workload"
 )
 

@@ -18,9 +18,9 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/bench/faults"
 	"github.com/cuvane/cuvane/internal/bench/loadclient"
-	"github.com/cuvane/cuvane/internal/bench/usage"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/devcluster"
+	"github.com/cuvane/cuvane/internal/usage"
 )
 
 const (

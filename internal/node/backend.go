@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/coordinator"
 	"github.com/cuvane/cuvane/internal/ledger"
@@ -78,4 +79,4 @@ func (b backend) WatchBusiness(id cluster.Shard, business string) <-chan struct{
 
 func (b backend) IsReady() bool { return b.node.set.IsReady() }
 
-func (b backend) GetStatus() any { return b.node.getStatus() }
+func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }

@@ -2,55 +2,114 @@ package node
 
 import (
 	"os"
+	"runtime/debug"
+	"sync"
+	"time"
 
-	"github.com/cuvane/cuvane/internal/alarm"
-	"github.com/cuvane/cuvane/internal/bench/usage"
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/usage"
 )
 
-// Status is the body of GET /v1/status.
-type Status struct {
-	usage.Sample
-	Node        string         `json:"node"`
-	IsReady     bool           `json:"ready"`
-	Rounds      uint64         `json:"rounds"`
-	Hedges      uint64         `json:"hedged_rounds"`
-	Abstentions uint64         `json:"abstentions"`
-	Signatures  uint64         `json:"signatures"`
-	Pools       map[string]int `json:"nonce_pools"`
-	Alarms      []alarm.Alarm  `json:"alarms"`
-	Shards      []ShardStatus  `json:"shards"`
+// GET /v1/status needs no signature, so callers must not decide how often the node measures itself.
+const (
+	statusLifetime    = 50 * time.Millisecond
+	diskBytesLifetime = 2 * time.Second
+)
+
+// cache holds a value for a limited time. It is safe for concurrent use.
+type cache[T any] struct {
+	mutex     sync.Mutex
+	value     T
+	expiresAt time.Time
 }
 
-// ShardStatus describes one replica of the node.
-type ShardStatus struct {
-	Shard      int    `json:"shard"`
-	Term       uint64 `json:"term"`
-	Leader     string `json:"leader"`
-	IsCaughtUp bool   `json:"caught_up"`
-	Commit     uint64 `json:"commit"`
-	Applied    uint64 `json:"applied"`
-	Load       uint64 `json:"load"`
+func (c *cache[T]) getOrCompute(lifetime time.Duration, compute func() T) T {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Now().After(c.expiresAt) {
+		c.value = compute()
+		c.expiresAt = time.Now().Add(lifetime)
+	}
+	return c.value
 }
 
-func (n *Node) getStatus() Status {
-	counters := &n.set.Coordinators.Counters
-	status := Status{
-		Node: n.id.String(), IsReady: n.set.IsReady(), Pools: map[string]int{}, Alarms: n.set.Alarms.GetAll(),
-		Rounds: counters.Rounds.Load(), Hedges: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
-		Signatures: counters.Signatures.Load(),
+// getVersion returns the module version that the go command recorded in the executable.
+var getVersion = sync.OnceValue(func() string {
+	if info, isRecorded := debug.ReadBuildInfo(); isRecorded {
+		return info.Main.Version
 	}
-	status.Sample = usage.ReadProcess(os.Getpid())
-	status.DiskBytes = usage.MeasureDirectory(n.settings.DataDir)
-	for node, size := range n.set.Pool.GetSizes() {
-		status.Pools[node.String()] = size
+	return "unknown"
+})
+
+// getStatus returns a report that the caller must not modify.
+func (n *Node) getStatus() *api.NodeStatus {
+	return n.status.getOrCompute(statusLifetime, n.buildStatus)
+}
+
+func (n *Node) buildStatus() *api.NodeStatus {
+	counters, process := &n.set.Coordinators.Counters, usage.ReadProcess(os.Getpid())
+	status := &api.NodeStatus{
+		Node: n.id.String(), ClusterID: api.Hash(n.clusterID), Version: getVersion(),
+		UptimeSeconds: int64(n.clock.GetMonotonicTime().Seconds()),
+		IsReady:       n.set.IsReady(), IsDraining: n.isDraining.Load(),
+		CPUSeconds: process.CPUSeconds, RSSBytes: process.RSSBytes,
+		DiskBytes:  n.diskBytes.getOrCompute(diskBytesLifetime, func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
+		Signatures: counters.Signatures.Load(), Rounds: counters.Rounds.Load(),
+		HedgedRounds: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
+		Peers: n.listPeers(), Replicas: n.listReplicas(), BannedOperators: []int{}, Alarms: []api.Alarm{},
 	}
-	for id, shard := range n.set.GetShards() {
-		if replica := shard.GetStatus(); replica.IsHosted {
-			status.Shards = append(status.Shards, ShardStatus{
-				Shard: id, Term: replica.Term, Leader: replica.Leader.String(), IsCaughtUp: replica.IsTrusted(),
-				Commit: replica.Commit, Applied: replica.Applied, Load: replica.Load,
-			})
-		}
+	if clusterTime, hasQuorum := n.set.Peers.GetClusterTime(); hasQuorum {
+		status.ClockOffsetMilliseconds = new(n.clock.GetWallTime() - clusterTime)
+	}
+	for operator := range n.bans.Get().All() {
+		status.BannedOperators = append(status.BannedOperators, int(operator))
+	}
+	for _, raised := range n.set.Alarms.GetAll() {
+		status.Alarms = append(status.Alarms, api.Alarm{Kind: string(raised.Kind), Shard: int(raised.Shard), Message: raised.Message, Count: raised.Count})
 	}
 	return status
+}
+
+func (n *Node) listPeers() []api.PeerStatus {
+	poolSizes, statuses := n.set.Pool.GetSizes(), []api.PeerStatus{}
+	for _, peer := range n.set.Peers.GetView().Peers {
+		statuses = append(statuses, api.PeerStatus{
+			Node: peer.ID.String(), IsResponsive: peer.IsResponsive,
+			RoundTripMilliseconds: float64(peer.RoundTrip.Microseconds()) / 1000, NoncePoolSize: poolSizes[peer.ID],
+		})
+	}
+	return statuses
+}
+
+func (n *Node) listReplicas() []api.ReplicaStatus {
+	view, statuses := n.set.Peers.GetView(), []api.ReplicaStatus{}
+	for id, loop := range n.set.GetShards() {
+		replica := loop.GetStatus()
+		if !replica.IsHosted {
+			continue
+		}
+		status := api.ReplicaStatus{Shard: id, State: getReplicaState(&replica), Term: replica.Term}
+		if !replica.IsRemoved {
+			status.Lag = max(replica.Commit, view.GetShard(cluster.Shard(id)).Applied, replica.Applied) - replica.Applied
+		}
+		if replica.Leader != 0 {
+			status.Leader = replica.Leader.String()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func getReplicaState(replica *shard.Status) api.ReplicaState {
+	switch {
+	case replica.IsHalted:
+		return api.ReplicaHalted
+	case replica.IsRemoved:
+		return api.ReplicaRemoved
+	case replica.IsCaughtUp:
+		return api.ReplicaVoter
+	}
+	return api.ReplicaCatchingUp
 }

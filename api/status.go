@@ -1,0 +1,83 @@
+package api
+
+// NodeStatus is the body of GET /v1/status: one node's report on itself. It needs no signature, so it
+// holds nothing about a business, and no rate or log index of a single shard.
+type NodeStatus struct {
+	// Node is "operator.number".
+	Node      string `json:"node"`
+	ClusterID Hash   `json:"cluster_id"`
+	// Version identifies the node's build.
+	Version       string `json:"version"`
+	UptimeSeconds int64  `json:"uptime_seconds"`
+	// IsReady is what GET /readyz reports.
+	IsReady bool `json:"ready"`
+	// IsDraining says that the node is handing its replicas to its operator's other nodes.
+	IsDraining bool `json:"draining"`
+	// ClockOffsetMilliseconds is the node's clock minus the median of the operators' clocks. It is nil
+	// unless three operators' clocks agree.
+	ClockOffsetMilliseconds *int64 `json:"clock_offset_ms,omitempty"`
+
+	// CPUSeconds counts from the start of the process, RSSBytes is its peak resident memory, and
+	// DiskBytes is the size of its data directory. Each is nil where the system does not report it.
+	CPUSeconds *float64 `json:"cpu_seconds,omitempty"`
+	RSSBytes   *int64   `json:"rss_bytes,omitempty"`
+	DiskBytes  *int64   `json:"disk_bytes,omitempty"`
+
+	// These count what the node has coordinated since it started.
+	Signatures   uint64 `json:"signatures"`
+	Rounds       uint64 `json:"rounds"`
+	HedgedRounds uint64 `json:"hedged_rounds"`
+	Abstentions  uint64 `json:"abstentions"`
+
+	// Peers lists the connected nodes, including this one.
+	Peers []PeerStatus `json:"peers"`
+	// Replicas lists the shards that the node holds or is obtaining.
+	Replicas []ReplicaStatus `json:"replicas"`
+	// BannedOperators lists the operators that the node has caught cheating and no longer signs with.
+	BannedOperators []int   `json:"banned_operators"`
+	Alarms          []Alarm `json:"alarms"`
+}
+
+// PeerStatus is a node's view of a connected node.
+type PeerStatus struct {
+	Node                  string  `json:"node"`
+	IsResponsive          bool    `json:"responsive"`
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	// NoncePoolSize is the number of the peer's unused nonce commitments that the node holds.
+	NoncePoolSize int `json:"nonce_pool"`
+}
+
+// ReplicaState says whether a replica takes part in signing.
+type ReplicaState string
+
+// The states of a replica.
+const (
+	// ReplicaCatchingUp does not sign yet: it is copying a checkpoint or log, or waits for a leader.
+	ReplicaCatchingUp ReplicaState = "catching_up"
+	// ReplicaVoter is a caught-up voter.
+	ReplicaVoter ReplicaState = "voter"
+	// ReplicaRemoved has been replaced by one on another node of the operator, and will be deleted.
+	ReplicaRemoved ReplicaState = "removed"
+	// ReplicaHalted has diverged from three operators, and no longer signs.
+	ReplicaHalted ReplicaState = "halted"
+)
+
+// ReplicaStatus describes a node's replica of one shard.
+type ReplicaStatus struct {
+	Shard int          `json:"shard"`
+	State ReplicaState `json:"state"`
+	// Leader is the leading node, or empty while the replica knows none.
+	Leader string `json:"leader,omitempty"`
+	Term   uint64 `json:"term"`
+	// Lag is the number of committed log entries that the replica has not applied.
+	Lag uint64 `json:"lag"`
+}
+
+// Alarm is a condition that needs an operator's attention. It stays until the node restarts.
+type Alarm struct {
+	Kind  string `json:"kind"`
+	Shard int    `json:"shard"`
+	// Message describes the latest occurrence.
+	Message string `json:"message"`
+	Count   uint64 `json:"count"`
+}
