@@ -136,7 +136,7 @@ func TestFollowerBehindBaseJoinsFromCheckpoint(t *testing.T) {
 	c.waitUntil(2*time.Second, "node 4 needs a rebuild", func() bool { return n.status.NeedsRebuild })
 
 	n.crash(true)
-	write, err := BuildCheckpointWrite(encoded, index, term)
+	write, err := BuildCheckpointWrite(encoded, index, term, Predecessor{})
 	n.checkError(err)
 	n.disk, n.baseIndex = memorydisk.New(), index
 	for i := range index {

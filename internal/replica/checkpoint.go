@@ -17,10 +17,25 @@ func (r *Replica) ExportMembership() (encoded []byte, term uint64, ok bool) {
 	return r.membership.encode(), r.appliedTerm, true
 }
 
+// Predecessor is what a replica passes on when a checkpoint replaces its log. The zero value means none.
+type Predecessor struct {
+	id         ID
+	term, vote uint64
+}
+
+// ExportPredecessor returns the replica's ID and vote. The host must not use the replica afterwards,
+// and the checkpoint's index must be above Status.LastIndex, so that no acknowledgement is broken.
+func (r *Replica) ExportPredecessor() Predecessor {
+	if !r.isActive() {
+		return Predecessor{}
+	}
+	return Predecessor{id: r.id, term: r.log.hardState.Term, vote: r.log.hardState.Vote}
+}
+
 // BuildCheckpointWrite returns the first write of a log whose base is a checkpoint at the given
-// index, from what ExportMembership returned at that index. The replica that opens the log joins
-// as a learner under a new ID.
-func BuildCheckpointWrite(encoded []byte, index, term uint64) (disk.LogWrite, error) {
+// index, from what ExportMembership returned at that index. If predecessor is a member there, the
+// replica that opens the log remains that member. Otherwise it joins as a learner under a new ID.
+func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predecessor) (disk.LogWrite, error) {
 	decoded, err := decodeMembership(encoded)
 	if err != nil {
 		return disk.LogWrite{}, err
@@ -28,8 +43,11 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64) (disk.LogWrite, er
 	if at := decoded.changedAt; decoded.voters.count() == 0 || at.index > index || at.term > term {
 		return disk.LogWrite{}, fmt.Errorf("membership of index %d and term %d does not fit a checkpoint of index %d and term %d", at.index, at.term, index, term)
 	}
-	return disk.LogWrite{
-		HardState: disk.HardState{Term: term, Commit: index},
-		Metadata:  metadata{membership: decoded}.encodeMetadata(),
-	}, nil
+	stored, hardState := metadata{membership: decoded}, disk.HardState{Term: term, Commit: index}
+	if predecessor.id != 0 && decoded.hasMember(predecessor.id) {
+		if stored.id = predecessor.id; predecessor.term >= term {
+			hardState.Term, hardState.Vote = predecessor.term, predecessor.vote
+		}
+	}
+	return disk.LogWrite{HardState: hardState, Metadata: stored.encodeMetadata()}, nil
 }

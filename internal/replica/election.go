@@ -18,8 +18,10 @@ type electionState struct {
 	campaignTicks int
 	// leaderlessTicks counts from the last leader message.
 	leaderlessTicks int
-	grants          []message
-	askedAt         time.Duration
+	// hasYielded is set once the replica has postponed a campaign in this term.
+	hasYielded bool
+	grants     []message
+	askedAt    time.Duration
 }
 
 func (r *Replica) resetElectionTimer() {
@@ -32,6 +34,7 @@ func (r *Replica) refreshRole() {
 	status := r.node.BasicStatus()
 	term, role, leader := status.GetTerm(), status.RaftState, ID(status.Lead)
 	isNewRole, isNewLeader := term != r.term || role != r.role, leader != 0 && (leader != r.leader || term != r.term)
+	r.hasYielded = r.hasYielded && term == r.term && !isNewLeader
 	r.term, r.role, r.leader = term, role, leader
 	if isNewRole {
 		r.grants, r.askedAt = r.grants[:0], r.now
@@ -93,16 +96,34 @@ func (r *Replica) campaign() {
 	}
 }
 
-// getCampaignRank returns this replica's position in an order of the operators that starts at the
-// shard number modulo five and skips the current leader.
+// getPriority orders the operators, from 0 for the slot that equals the shard number modulo five.
+func (r *Replica) getPriority(id ID) int {
+	return (id.getSlot() + cluster.OperatorCount - int(r.config.Shard%cluster.OperatorCount)) % cluster.OperatorCount
+}
+
+// getCampaignRank returns this replica's priority among those other than the current leader.
 func (r *Replica) getCampaignRank() int {
-	getDistance := func(id ID) int {
-		return (id.getSlot() + cluster.OperatorCount - int(r.config.Shard%cluster.OperatorCount)) % cluster.OperatorCount
+	if r.leader != 0 && r.getPriority(r.leader) < r.getPriority(r.id) {
+		return r.getPriority(r.id) - 1
 	}
-	if r.leader != 0 && getDistance(r.leader) < getDistance(r.id) {
-		return getDistance(r.id) - 1
+	return r.getPriority(r.id)
+}
+
+// yieldToCandidate avoids split votes, which are common once a round trip takes a good part of the
+// election timeout. A replica yields once in a term, so a peer that cannot win delays it only once.
+func (r *Replica) yieldToCandidate(preVote *message) {
+	own, other := r.log.getLastPosition(), position{preVote.logTerm, preVote.index}
+	isOwnPreferred := other.isBehind(own) ||
+		other == own && r.role == raft.StatePreCandidate && r.getPriority(r.id) < r.getPriority(preVote.from)
+	if r.hasYielded || r.leader != 0 || preVote.term != r.term+1 || r.role == raft.StateCandidate || isOwnPreferred {
+		return
 	}
-	return getDistance(r.id)
+	r.hasYielded = true
+	r.grants = r.grants[:0] // Without its own vote, a pre-vote in progress cannot succeed.
+	r.timeoutTicks = max(r.timeoutTicks, r.idleTicks+yieldTicks+r.getCampaignRank())
+	if r.campaignTicks > 0 {
+		r.campaignTicks += yieldTicks
+	}
 }
 
 // HandleDisconnect reports that the link to node has closed. A leader stops streaming to it. If it
@@ -128,6 +149,9 @@ func (r *Replica) HandleDisconnect(node cluster.NodeID) {
 func (r *Replica) handleVoteRequest(m *message) {
 	// The library rejects a request of an earlier term, which tells the candidate the current one.
 	if m.term < r.term || m.term > r.spentTerm && r.supportsCandidate(position{m.logTerm, m.index}) {
+		if m.kind == kindPreVote {
+			r.yieldToCandidate(m)
+		}
 		r.stepLibrary(m)
 	}
 }

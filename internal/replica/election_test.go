@@ -66,7 +66,7 @@ func TestFailoverTime(t *testing.T) {
 		slices.Sort(durations)
 		median, longest := durations[len(durations)/2], durations[len(durations)-1]
 		t.Logf("%+v: median %v, p99 %v, maximum %v", test, median, durations[len(durations)*99/100], longest)
-		if median > test.medianLimit || longest > 2*time.Second {
+		if median > test.medianLimit || longest > 1500*time.Millisecond {
 			t.Errorf("%+v: failover takes too long", test)
 		}
 	}

@@ -32,6 +32,8 @@ type follower struct {
 	// bulkIndex is the end of the last catch-up append. Until it is acknowledged all appends use
 	// the bulk connection, so that they stay in order.
 	bulkIndex uint64
+	// isBehindBase says that the follower's log ends before the leader's begins.
+	isBehindBase bool
 	// needsAck is set if the next append must be acknowledged even if it is empty: it then probes
 	// the log, or recovers from a lost acknowledgement.
 	needsAck bool
@@ -82,6 +84,7 @@ func (r *Replica) tickLeader() {
 	for i := range r.followers {
 		r.followers[i].idleTicks++
 	}
+	r.resignOnShortLog()
 	if r.membership.isJoint() {
 		r.proposeChange(encodeChange(changeLeaveJoint, nil))
 	} else if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.idleTicks >= learnerIdleTicks }); i >= 0 {
@@ -103,6 +106,22 @@ func (r *Replica) resignOnDiskStall() {
 	default:
 		// The successor did not take over. Stepping down starts an ordinary election.
 		r.adoptTerm(r.term + 1)
+	}
+}
+
+// resignOnShortLog gives up leadership if every quorum needs a voter whose log ends before this one
+// begins. That voter waits for a checkpoint, which cannot be committed without it.
+func (r *Replica) resignOnShortLog() {
+	var reachableCount, behindCount int
+	for i := range r.followers {
+		if f := &r.followers[i]; r.canSucceed(f) && f.isBehindBase {
+			behindCount++
+		} else if r.canSucceed(f) {
+			reachableCount++
+		}
+	}
+	if successor := r.chooseSuccessor(); behindCount > 0 && 1+reachableCount < cluster.Threshold && !successor.isBehindBase {
+		r.node.TransferLeader(uint64(successor.id))
 	}
 }
 
@@ -215,6 +234,7 @@ func (r *Replica) sendHeartbeat(source *raftpb.Message) {
 			}
 		})
 	}
+	f.isBehindBase = m.hint != 0
 	r.readPosition = max(r.readPosition, m.token)
 	r.send(&m, false)
 }

@@ -12,6 +12,8 @@ const (
 	electionTicks = 10
 	// staggerTicks separates the campaigns of followers whose link to the leader has closed.
 	staggerTicks = 3
+	// yieldTicks is how long a replica postpones its campaign for another's: over a round trip.
+	yieldTicks = 8
 	// diskStallTicks is the age, 250 ms rounded up, at which a write counts as stalled.
 	diskStallTicks = 13
 	// learnerIdleTicks is the time without a response after which a leader drops a learner.
