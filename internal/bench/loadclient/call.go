@@ -81,7 +81,9 @@ type execution struct {
 	head, rest []byte
 	deadline   time.Time
 	results    chan attemptResult
-	running    cluster.OperatorSet
+	// finished is closed when Do returns, which ends the attempts that still wait for a connection.
+	finished chan struct{}
+	running  cluster.OperatorSet
 	// nextOperator is where the search for an operator without a running attempt starts.
 	nextOperator int
 	lastNode     *node
@@ -92,9 +94,10 @@ type execution struct {
 func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
 	now := time.Now()
 	e := &execution{
-		client: c, call: call, deadline: now.Add(call.Timeout),
+		client: c, call: call, deadline: now.Add(call.Timeout), finished: make(chan struct{}),
 		results: make(chan attemptResult, maxConcurrentAttempts), nextOperator: rand.IntN(cluster.OperatorCount),
 	}
+	defer close(e.finished)
 	e.head, e.rest = c.encodeRequest(&e.call, now)
 	if call.Route == RouteLeader {
 		e.startAttempt(int(c.leaders[call.Shard].Load()))
@@ -183,19 +186,19 @@ func (e *execution) startNextAttempt() bool {
 	return false
 }
 
-// startAttempt sends the call to one node. An attempt that loses a race runs to its end, so that the
-// caller sees its answer and the connection survives.
+// startAttempt sends the call to one node. An attempt that loses a race after it was sent runs to its
+// end, so that the caller sees its answer and the connection survives.
 func (e *execution) startAttempt(nodeIndex int) {
 	c := e.client
 	operator := cluster.Operator(c.config.Nodes[nodeIndex].Operator)
 	n := c.nodes[nodeIndex]
 	e.running, e.lastNode = e.running.With(operator), n
-	deadline := e.deadline
+	timeout := e.call.Timeout
 	if !e.call.IsSlow {
-		deadline = time.Now().Add(min(attemptTimeout, e.call.Timeout))
+		timeout = min(timeout, attemptTimeout)
 	}
 	c.attempts.Go(func() {
-		response, leaderURL, err := n.exchange(e.head, e.rest, deadline)
+		response, leaderURL, err := n.exchange(e.head, e.rest, e.finished, timeout)
 		if err == nil && e.call.Observe != nil {
 			e.call.Observe(response)
 		}

@@ -43,14 +43,14 @@ type Client struct {
 	// byOperator lists the indexes of each operator's nodes.
 	byOperator [cluster.OperatorCount][]int
 	leaders    []atomic.Int32 // a node index for each shard
-	attempts   sync.WaitGroup
+	attempts   *Group
 
 	hedgeCount, failureCount atomic.Int64
 }
 
 // Connect returns a client that knows the cluster's manifest and leaders.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	c := &Client{config: config, nodeIndexes: map[string]int{}}
+	c := &Client{config: config, nodeIndexes: map[string]int{}, attempts: NewGroup()}
 	for i, description := range config.Nodes {
 		parsed, err := url.Parse(description.URL)
 		if err != nil || parsed.Scheme != "https" || parsed.Host == "" {
@@ -115,7 +115,9 @@ func (c *Client) recordLeader(shard cluster.Shard, leaderURL string) {
 // GetPublic makes one unsigned GET on one node, expects a 200, and decodes its body unless body is nil.
 func (c *Client) GetPublic(nodeIndex int, path string, timeout time.Duration, body any) error {
 	n := c.nodes[nodeIndex]
-	response, _, err := n.exchange([]byte("GET "+path+" HTTP/1.1\r\n"), []byte("\r\n"), time.Now().Add(timeout))
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	response, _, err := n.exchange([]byte("GET "+path+" HTTP/1.1\r\n"), []byte("\r\n"), ctx.Done(), timeout)
 	switch {
 	case err != nil:
 		return err

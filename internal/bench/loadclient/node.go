@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ const (
 	redialInterval  = 50 * time.Millisecond
 	maxResponseSize = 64 << 20
 )
+
+var errNoConnection = errors.New("no connection became available")
 
 // node is a pool of keep-alive connections to one node. Each carries one request at a time.
 type node struct {
@@ -59,27 +62,26 @@ type connection struct {
 }
 
 // exchange sends one request. head is the request line, and rest the headers after Host and the body.
-func (n *node) exchange(head, rest []byte, deadline time.Time) (response Response, leaderURL string, err error) {
+// It waits for a connection until abandoned is closed. Only then does timeout begin: a request that
+// timed out in the queue would close a good connection, and the handshakes would prolong the overload.
+func (n *node) exchange(head, rest []byte, abandoned <-chan struct{}, timeout time.Duration) (response Response, leaderURL string, err error) {
 	for {
 		var conn *connection
-		if conn, err = n.acquire(deadline); err != nil {
+		if conn, err = n.acquire(abandoned); err != nil {
 			return Response{}, "", err
 		}
 		conn.request = append(append(append(append(conn.request[:0], head...), "Host: "...), n.host...), "\r\n"...)
 		conn.request = append(conn.request, rest...)
 		response = Response{Sent: time.Now()}
-		if err = conn.roundTrip(deadline); err != nil {
+		if err = conn.roundTrip(response.Sent.Add(timeout)); err != nil {
 			n.discard(conn)
-			if conn.isReused && !errors.Is(err, os.ErrDeadlineExceeded) && time.Now().Before(deadline) {
+			if conn.isReused && !errors.Is(err, os.ErrDeadlineExceeded) {
 				continue // The node may have closed the connection while it was idle.
 			}
 			return Response{}, "", fmt.Errorf("%s: %w", n.url, err)
 		}
 		response.Received, response.Status = time.Now(), conn.response.StatusCode()
-		n.lastAnswerTime.Store(response.Received.UnixNano())
-		if n.hedgeCredit.Load() < maxHedgeCredit {
-			n.hedgeCredit.Add(1)
-		}
+		n.recordAnswer(response)
 		response.Body = bytes.Clone(conn.response.Body())
 		leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
 		if conn.response.ConnectionClose() {
@@ -88,6 +90,17 @@ func (n *node) exchange(head, rest []byte, deadline time.Time) (response Respons
 			n.release(conn)
 		}
 		return response, leaderURL, nil
+	}
+}
+
+// recordAnswer ignores a 503, which a node behind a partition keeps sending.
+func (n *node) recordAnswer(response Response) {
+	if response.Status >= http.StatusInternalServerError {
+		return
+	}
+	n.lastAnswerTime.Store(response.Received.UnixNano())
+	if n.hedgeCredit.Load() < maxHedgeCredit {
+		n.hedgeCredit.Add(1)
 	}
 }
 
@@ -102,27 +115,26 @@ func (c *connection) roundTrip(deadline time.Time) error {
 }
 
 // acquire returns an idle connection or a new one, whichever is available first.
-func (n *node) acquire(deadline time.Time) (*connection, error) {
+func (n *node) acquire(abandoned <-chan struct{}) (*connection, error) {
 	select {
 	case <-n.idleTokens:
 		return n.popIdle(), nil
 	default:
 	}
-	timeout := time.After(time.Until(deadline))
 	select {
 	case <-n.idleTokens:
 		return n.popIdle(), nil
-	case <-timeout:
-		return nil, fmt.Errorf("%s: all %d connections are busy", n.url, cap(n.openTokens))
+	case <-abandoned:
+		return nil, errNoConnection
 	case n.openTokens <- struct{}{}:
 	}
 	select {
 	case <-n.idleTokens:
 		<-n.openTokens
 		return n.popIdle(), nil
-	case <-timeout:
+	case <-abandoned:
 		<-n.openTokens
-		return nil, fmt.Errorf("%s: timed out behind other TLS handshakes", n.url)
+		return nil, errNoConnection
 	case n.dialTokens <- struct{}{}:
 	}
 	defer func() { <-n.dialTokens }()
@@ -171,7 +183,7 @@ func (n *node) discard(conn *connection) {
 func (n *node) openIdle(count int) {
 	var held []*connection
 	for len(held) < min(count, cap(n.openTokens)) {
-		conn, err := n.acquire(time.Now().Add(dialTimeout))
+		conn, err := n.acquire(nil)
 		if err != nil {
 			break
 		}

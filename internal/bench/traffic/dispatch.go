@@ -24,6 +24,8 @@ const (
 type dispatcher struct {
 	*Generator
 	start time.Time
+	// payments runs each arrival until its first answer.
+	payments *loadclient.Group
 	// earlier lists the payments of the background traffic at key 0, and those of each hot wallet at its number.
 	earlier        map[int][]history.PaymentID
 	conflictCounts map[history.PaymentID]api.Amount
@@ -33,9 +35,12 @@ type dispatcher struct {
 // each payment has had its first answer or has timed out.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.Samples = newSamples(g.workload.GetDuration())
-	defer g.payments.Wait()
 	defer logPeriodically(progressInterval, func() { g.logProgress(start) })()
-	d := &dispatcher{Generator: g, start: start, earlier: map[int][]history.PaymentID{}, conflictCounts: map[history.PaymentID]api.Amount{}}
+	d := &dispatcher{
+		Generator: g, start: start, payments: loadclient.NewGroup(),
+		earlier: map[int][]history.PaymentID{}, conflictCounts: map[history.PaymentID]api.Amount{},
+	}
+	defer d.payments.Wait()
 	for arrival := range g.Population.Schedule() {
 		if err := faults.SleepUntil(ctx, start.Add(arrival.Offset)); err != nil {
 			return err

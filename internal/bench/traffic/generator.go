@@ -55,10 +55,10 @@ type Generator struct {
 	businesses []business
 	wallets    []wallet
 
-	// payments counts arrivals until their first answer, and followUps the approvals and edits.
-	payments, followUps sync.WaitGroup
-	inFlightCount       atomic.Int64
-	shed                paymentSet
+	// followUps counts the approvals and edits in progress.
+	followUps     sync.WaitGroup
+	inFlightCount atomic.Int64
+	shed          paymentSet
 
 	errorMutex sync.Mutex
 	errors     []error
