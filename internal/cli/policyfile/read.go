@@ -1,0 +1,102 @@
+// Package policyfile reads policies from YAML or JSON and payee lists from CSV, and formats
+// policies and their differences.
+package policyfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/go-json-experiment/json"
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// Policy is either kind of policy document.
+type Policy interface {
+	api.BusinessPolicy | api.WalletPolicy
+}
+
+// Read parses the policy file at path. An absent version is returned as 0.
+func Read[P Policy](path string) (*P, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := Parse[P](text, func(name string) ([]api.Address, error) {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(filepath.Dir(path), name)
+		}
+		return ReadPayees(name)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return policy, nil
+}
+
+// Parse parses one YAML or JSON document. It calls readPayees where a file name replaces a list of
+// addresses. Amounts keep their source text, quoted or not, so none passes through a float.
+func Parse[P Policy](text []byte, readPayees func(name string) ([]api.Address, error)) (*P, error) {
+	root, err := parseDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	c := converter{readPayees: readPayees}
+	document, err := c.convertStruct(root, reflect.TypeFor[P](), "")
+	if err != nil {
+		return nil, err
+	}
+	if document["version"] == nil {
+		document["version"] = 0
+	}
+	encoded, err := json.Marshal(document)
+	if err != nil {
+		return nil, err
+	}
+	policy := new(P)
+	return policy, api.Decode(encoded, policy)
+}
+
+// parseDocument ignores empty documents, which a stray "---" makes.
+func parseDocument(text []byte) (root *yaml.Node, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errors.New("the file is empty, expected a policy in YAML or JSON")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, err
+		case isNull(document.Content[0]):
+		case root != nil:
+			return nil, fmt.Errorf("line %d: a second document starts, expected one policy", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
+}
+
+// ReadText returns the file at path as UTF-8. A byte-order mark selects UTF-16. The file may have
+// at most api.MaxBodySize bytes.
+func ReadText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoded := transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
+	text, err := io.ReadAll(io.LimitReader(decoded, api.MaxBodySize+1))
+	if len(text) > api.MaxBodySize {
+		return nil, fmt.Errorf("%s has more than %d bytes", path, api.MaxBodySize)
+	}
+	return text, err
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+func newWalletCommand() *cobra.Command {
+	show := defineRemote(&cobra.Command{
+		Use: "show WALLET", Short: "Show a wallet's address, which three operators confirmed, and its budget",
+		Args: requireArguments(1), ValidArgsFunction: completeWallet,
+	}, func(s *session, arguments []string) error {
+		wallet, err := s.client.GetWallet(s.ctx, s.business, arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printResult(wallet, formatFields(
+			field{"Wallet", wallet.ID}, field{"Chain", wallet.Chain.String()}, field{"Address", wallet.Address.String()},
+			field{"Policy", "version " + formatVersion(wallet.Policy.Version)}, field{"Frozen", formatFlag(wallet.Policy.Frozen)},
+		)+formatBudget(&wallet.Budget))
+	})
+	fund := defineRemote(&cobra.Command{
+		Use: "fund WALLET DOLLARS", Short: "Add test USDC to a wallet of a development cluster",
+		Args: requireArguments(2), ValidArgsFunction: completeWallet,
+	}, (*session).fundWallet)
+	return newParentCommand("wallet", "Create and list wallets", newWalletCreateCommand(), newWalletListCommand(), show, fund)
+}
+
+func newWalletListCommand() *cobra.Command {
+	var prefix string
+	var limit uint
+	command := &cobra.Command{Use: "list", Short: "List wallets with today's spending", Args: cobra.NoArgs}
+	command.Flags().StringVar(&prefix, "prefix", "", "list only IDs that start with this `text`")
+	addLimitFlag(command, &limit)
+	return defineRemote(command, func(s *session, _ []string) error {
+		return s.printWallets(s.client.ListWallets(s.business, prefix).All(s.ctx), limit)
+	})
+}
+
+func (s *session) printWallets(wallets iter.Seq2[api.Wallet, error], limit uint) error {
+	header := []string{"WALLET", "CHAIN", "SIGNED", "RESERVED", "DAILY CAP", "FROZEN", "ADDRESS"}
+	return printList(s.printer, wallets, limit, header, func(wallet *api.Wallet) []string {
+		return []string{
+			wallet.ID, wallet.Chain.String(), formatDollars(wallet.Budget.Signed), formatDollars(wallet.Budget.Reserved),
+			formatDollars(wallet.Policy.DailyCap), formatFlag(wallet.Policy.Frozen), wallet.Address.String(),
+		}
+	})
+}
+
+func (s *session) fundWallet(arguments []string) error {
+	amount, err := api.ParseAmount(arguments[1])
+	if err != nil {
+		return err
+	}
+	chain, err := s.getVerifier()
+	if err != nil {
+		return err
+	}
+	wallet, err := s.client.OpenWallet(s.ctx, s.business, arguments[0])
+	if err != nil {
+		return err
+	}
+	if err := chain.Fund(s.ctx, wallet.Address(), amount); err != nil {
+		return err
+	}
+	balance, err := chain.GetBalance(s.ctx, wallet.Address())
+	return s.printOutcome(err, map[string]api.Amount{"balance": balance}, "The balance of %s is %s.", arguments[0], formatDollars(balance))
+}
