@@ -187,7 +187,7 @@ func (l applier) HandleSeal(seal wire.Seal) {
 	if !seal.Signers.IsQuorum() || len(seal.R) == 0 || len(seal.R) > maxSealRSize {
 		return
 	}
-	l.detachPayment(p)
+	l.releasePayment(p)
 	seal.R = bytes.Clone(seal.R)
 	p.Seal, p.record.Signers, p.record.ExpiresAt, p.record.DecidedAt = &seal, seal.Signers, 0, l.head.Time
 	l.chargePayment(p)

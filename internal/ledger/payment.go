@@ -59,10 +59,10 @@ type Payment struct {
 	business    *business
 	wallet      *wallet
 	// approvalDeadline is set when the payment first needs approval, and never extended.
-	approvalDeadline       int64
-	requestKey, payloadKey indexKey
-	heapIndex              int
-	isDirty, isStored      bool
+	approvalDeadline             int64
+	requestKey, payloadKey       indexKey
+	heapIndex                    int
+	isDirty, isStored, isIndexed bool
 }
 
 // Describe returns the payment as the API shows it. In PhaseSealed the result lacks only the final

@@ -16,7 +16,9 @@ const maxExpiriesPerEntry = 1000
 // It and detachPayment are the only functions that change those, so they cannot drift apart.
 func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 	p.Phase = phase
-	l.open[p.ID], l.openByRequest[p.requestKey], l.openByPayload[p.payloadKey] = p, p, p
+	if !p.isIndexed {
+		l.open[p.ID], l.openByRequest[p.requestKey], l.openByPayload[p.payloadKey], p.isIndexed = p, p, p, true
+	}
 	l.countPayment(p, 1)
 	if phase.isReserved() {
 		p.wallet.reservations.Add(&p.record.Intent)
@@ -30,6 +32,12 @@ func (l *Ledger) detachPayment(p *Payment) {
 	delete(l.open, p.ID)
 	delete(l.openByRequest, p.requestKey)
 	delete(l.openByPayload, p.payloadKey)
+	p.isIndexed = false
+	l.releasePayment(p)
+}
+
+// releasePayment is detachPayment for a payment that is attached again under the same keys.
+func (l *Ledger) releasePayment(p *Payment) {
 	l.countPayment(p, -1)
 	if p.Phase.isReserved() {
 		p.wallet.reservations.Remove(&p.record.Intent)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/shard"
+	"github.com/cuvane/cuvane/internal/storage"
 	"github.com/cuvane/cuvane/internal/work"
 )
 
@@ -53,6 +54,7 @@ type scheduler struct {
 	turn chan struct{}
 	// helpers passes a stage's tasks to an idle goroutine. Long-lived goroutines keep their grown stacks.
 	helpers chan func()
+	store   *storage.Store
 	wakeup  chan struct{}
 	stopped chan struct{}
 	running sync.WaitGroup
@@ -65,9 +67,9 @@ type scheduler struct {
 	scheduled []*shard.Shard
 }
 
-func newScheduler(fail func(error)) *scheduler {
+func newScheduler(store *storage.Store, fail func(error)) *scheduler {
 	return &scheduler{
-		fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
+		store: store, fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
 		turn: make(chan struct{}, 1), helpers: make(chan func()),
 		backgroundSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
@@ -176,7 +178,9 @@ func (s *scheduler) runPass(tasks *stage) {
 			}
 		})
 	}
+	s.store.Hold() // so that the appends of all shards share one sync
 	tasks.run()
+	s.store.Release()
 	s.flush()
 
 	itemCount += tasks.addQueue(s.queues.Rounds, cryptoBatchSize, roundCost)
@@ -230,8 +234,8 @@ func (s *scheduler) runBackgroundTasks() {
 // stage is a group of independent tasks.
 type stage struct {
 	helpers chan<- func()
-	tasks []func()
-	cost  time.Duration
+	tasks   []func()
+	cost    time.Duration
 }
 
 func (s *stage) add(cost time.Duration, task func()) {

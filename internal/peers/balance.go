@@ -16,6 +16,10 @@ const (
 	maxShardLoad = 1 << 32
 	// distanceMargin is added to 1.5 times a node's quorum round trip to tell when another is distant.
 	distanceMargin = 15 * time.Millisecond
+	// A node's load counts in proportion to its delay plus delayMargin, so a slow or overloaded node
+	// leads less. The margin keeps the delays of healthy nodes from mattering.
+	delayMargin = 4 * time.Millisecond
+	maxDelay    = 100 * time.Millisecond
 )
 
 // Transfer is a proposed move of a shard's leadership, or of one of its replicas.
@@ -52,7 +56,7 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 			loads[target.ID] += weight
 			continue
 		}
-		if gain := computeGain(loads[self], loads[target.ID], weight); gain > bestGain {
+		if gain := computeGain(measurePressure(own, loads), measurePressure(target, loads), weight); gain > bestGain {
 			bestGain, optional = gain, []Transfer{transfer}
 		}
 	}
@@ -64,13 +68,24 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 
 func computeWeight(load uint64) int64 { return int64(min(load, maxShardLoad)) + idleShardLoad }
 
+// pressure is a node's load, and the cost of each unit of load on that node.
+type pressure struct{ load, cost int64 }
+
+func measurePressure(peer *Peer, loads map[cluster.NodeID]int64) pressure {
+	return pressure{load: loads[peer.ID], cost: (min(max(peer.Status.Delay, 0), maxDelay) + delayMargin).Microseconds()}
+}
+
+// add returns the total cost with weight added to the load.
+func (p pressure) add(weight int64) int64 { return (p.load + weight) * p.cost }
+
 // computeGain returns by how much moving weight from one node to another lowers the larger of their
-// loads. It is zero if the loads are within a margin, which keeps noise from moving a shard back.
-func computeGain(from, to, weight int64) int64 {
-	if from-to <= from/5 {
+// total costs. It is zero if those are within a margin, which keeps noise from moving a shard back.
+func computeGain(from, to pressure, weight int64) int64 {
+	before := from.add(0)
+	if before-to.add(0) <= before/4 || to.add(weight) > before-before/10 {
 		return 0
 	}
-	return min(weight, from-to-weight)
+	return before - max(from.add(-weight), to.add(weight))
 }
 
 func isDistant(peer, reference *Peer) bool {
@@ -83,6 +98,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 		return nil
 	}
 	var best *Peer
+	weight := computeWeight(led.Load)
 	for i := range v.Peers {
 		peer := &v.Peers[i]
 		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining &&
@@ -90,7 +106,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
 				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID
 			})
-		if isEligible && (best == nil || isDistant(best, peer) || !isDistant(peer, best) && loads[peer.ID] < loads[best.ID]) {
+		if isEligible && (best == nil || isDistant(best, peer) || !isDistant(peer, best) && measurePressure(peer, loads).add(weight) < measurePressure(best, loads).add(weight)) {
 			best = peer
 		}
 	}

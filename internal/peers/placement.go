@@ -76,7 +76,7 @@ func (s *Siblings) PlanMove(candidates []cluster.Shard) (move Transfer, isPlanne
 	}
 	var bestGain int64
 	for _, shard := range candidates {
-		gain := computeGain(s.loads[s.self.ID], s.loads[move.To], s.getWeight(shard))
+		gain := computeGain(pressure{s.loads[s.self.ID], 1}, pressure{s.loads[move.To], 1}, s.getWeight(shard))
 		if s.self.Status.IsRetiring {
 			gain = s.getWeight(shard)
 		}

@@ -131,6 +131,7 @@ type Set struct {
 	background  *work.Queue[func()]
 
 	isDraining, isRetiring atomic.Bool
+	delay                  delayMeter
 	fetchCount             atomic.Int32
 	// isStatusStale asks the next tick to send this node's status early.
 	isStatusStale atomic.Bool
@@ -275,7 +276,7 @@ func (s *Set) Tick() {
 }
 
 func (s *Set) broadcastStatus() {
-	own := wire.NodeStatus{IsDraining: s.isDraining.Load(), IsRetiring: s.isRetiring.Load()}
+	own := wire.NodeStatus{Delay: s.delay.update(), IsDraining: s.isDraining.Load(), IsRetiring: s.isRetiring.Load()}
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
 		if !status.IsHosted || status.IsRemoved {

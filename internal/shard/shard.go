@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/coordinator"
@@ -57,11 +58,12 @@ type Shard struct {
 	leader   atomic.Uint32
 	watchers watchers
 
-	// mutex guards the next four fields.
+	// mutex guards the fields up to status.
 	mutex sync.Mutex
 	inbox inbox
 	// isScheduled is set from Driver.ScheduleShard until the end of the Run that it causes.
 	isScheduled bool
+	scheduledAt time.Duration
 	// hasInput says that the next Run has something to do.
 	hasInput bool
 	status   Status
@@ -76,6 +78,9 @@ type Shard struct {
 func (s *Shard) unlockAndSchedule() {
 	wasScheduled := s.isScheduled
 	s.isScheduled, s.hasInput = true, true
+	if !wasScheduled {
+		s.scheduledAt = s.set.config.Clock.GetMonotonicTime()
+	}
 	s.mutex.Unlock()
 	if !wasScheduled {
 		s.set.config.Driver.ScheduleShard(s)
@@ -165,6 +170,7 @@ func (s *Shard) Run() error {
 	}
 
 	s.mutex.Lock()
+	s.set.delay.add(s.set.config.Clock.GetMonotonicTime() - s.scheduledAt)
 	s.status, s.isScheduled = status, false
 	if hasMore || s.hasInput {
 		s.unlockAndSchedule()

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -80,12 +81,54 @@ func (b *batch) getKey(operation *batchOperation) []byte {
 	return b.data[operation.keyOffset:operation.valueOffset]
 }
 
+// A pendingCommit is a batch that a goroutine is inserting into the database. That takes tens of
+// milliseconds under load, which a shard's event loop must not spend. Reads that the batch could
+// affect wait for it, so the commit is visible at once.
+type pendingCommit struct {
+	keys bloomFilter
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+// awaitCommit waits for the pending commit, if there is one. After a failed commit, it always returns
+// that error, because the database lacks writes that callers rely on.
+func (s *shardState) awaitCommit() error {
+	pending := s.pending.Load()
+	if pending == nil {
+		return nil
+	}
+	<-pending.done
+	return pending.err
+}
+
 func (b *batch) Commit() error {
 	s := b.state
+	s.handoverMutex.Lock()
+	defer s.handoverMutex.Unlock()
+	if err := cmp.Or(s.awaitCommit(), s.store.failure.get()); err != nil {
+		return err
+	}
 	if !s.gate.enter() {
 		return ErrClosed
 	}
-	defer s.gate.leave()
+	pending := &pendingCommit{done: make(chan struct{})}
+	pending.keys.blocks = make([][2]atomic.Uint64, 1+len(b.operations)/initialKeysPerBlock)
+	for i := range b.operations {
+		pending.keys.add(b.getKey(&b.operations[i]))
+	}
+	s.pending.Store(pending)
+	go func() {
+		defer s.gate.leave()
+		if pending.err = b.insert(); pending.err == nil {
+			s.pending.Store(nil)
+		}
+		close(pending.done)
+	}()
+	return nil
+}
+
+func (b *batch) insert() error {
+	s := b.state
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	b.encodeWrites()

@@ -79,7 +79,7 @@ func (c *committer) addHolds(delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.holdCount += delta
-	c.isUrgent = c.isUrgent || c.holdCount == 0 && len(c.queue) > 0
+	c.isUrgent = c.isUrgent || delta < 0 && len(c.queue) > 0
 	c.signalIfReady()
 }
 

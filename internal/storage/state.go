@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -34,6 +35,9 @@ type shardState struct {
 	generation generation
 	gate       gate
 
+	// handoverMutex admits one Commit at a time to pending.
+	handoverMutex sync.Mutex
+	pending       atomic.Pointer[pendingCommit]
 	// commitMutex makes a commit and its additions to the filters one step.
 	commitMutex sync.Mutex
 	filters     [256]keyTypeFilter
@@ -52,6 +56,11 @@ func (s *shardState) close() {
 }
 
 func (s *shardState) Get(key []byte) ([]byte, bool, error) {
+	if pending := s.pending.Load(); pending != nil && pending.keys.mayContain(key) {
+		if err := s.awaitCommit(); err != nil {
+			return nil, false, err
+		}
+	}
 	if s.isAbsent(key) {
 		return nil, false, nil
 	}
@@ -63,6 +72,9 @@ func (s *shardState) Get(key []byte) ([]byte, bool, error) {
 }
 
 func (s *shardState) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
+	if err := s.awaitCommit(); err != nil {
+		return err
+	}
 	return s.scan(s.store.database, lower, upper, descending, visit)
 }
 
@@ -119,6 +131,9 @@ func (s *shardState) scan(reader pebble.Reader, lower, upper []byte, descending 
 }
 
 func (s *shardState) NewSnapshot() disk.Snapshot {
+	if err := s.awaitCommit(); err != nil {
+		return failedSnapshot{err}
+	}
 	if !s.gate.enter() {
 		return failedSnapshot{ErrClosed}
 	}

@@ -62,7 +62,7 @@ func (s *Store) ConfirmTrust() error {
 
 // Hold keeps the next group commit from starting until Release, so that a burst of appends takes
 // one sync. Otherwise the first append starts a sync and the others wait for a second one. Holds
-// nest, and they never delay the other methods of Store or the appends of an earlier hold.
+// may overlap: each Release commits all that is queued. They never delay the other methods of Store.
 func (s *Store) Hold() { s.committer.addHolds(1) }
 
 // Release ends one Hold.

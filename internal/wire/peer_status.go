@@ -17,6 +17,8 @@ type NodeStatus struct {
 	SentAt, Echo time.Duration
 	// QuorumRoundTrip is the sender's round trip to the second-nearest other operator.
 	QuorumRoundTrip time.Duration
+	// Delay is the recent mean time from an input to one of the sender's shards until it has been processed.
+	Delay time.Duration
 	// IsDraining says that the sender is about to stop and must not be made a leader.
 	IsDraining bool
 	// IsRetiring says that the sender is handing its replicas to its operator's other nodes.
@@ -40,7 +42,7 @@ type ShardStatus struct {
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
 
 func (m *NodeStatus) appendTo(data []byte) []byte {
-	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip)} {
+	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Delay)} {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsDraining), m.IsRetiring), uint64(len(m.Shards)))
@@ -59,6 +61,7 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 	m.SentAt = time.Duration(decoder.ReadVarint())
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
+	m.Delay = time.Duration(decoder.ReadVarint())
 	m.IsDraining, m.IsRetiring = decoder.ReadBool(), decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
