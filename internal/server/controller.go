@@ -188,7 +188,8 @@ func (c *controller) isQueueGrowing() bool {
 			return false
 		}
 	}
-	return true
+	// A rising load fills a wide-area pipeline in the same way, but at the base latency.
+	return c.history[0].getMeanLatency() > 3*c.getBaseLatency()/2
 }
 
 // isQueueStanding detects a mild overload, a loss of capacity, and a single wallet that keeps a long

@@ -128,6 +128,7 @@ func TestGateShedsNothingWithoutOverload(t *testing.T) {
 		"pause with a few completions":  {8000, during(2000, 3000, 300, 20000), constant(10), constant(3000), constant(300), 0, false},
 		"wide area":                     {6000, constant(20000), constant(300), constant(3000), constant(3000), 0, false},
 		"round trip rises to 70 ms":     {8000, constant(20000), during(0, 2000, 10, 300), constant(3000), constant(300), 0, false},
+		"rising load, wide area":        {6000, constant(20000), constant(300), func(now int) int { return 200 << min(max(now-1000, 0)/200, 6) }, none, 0, false},
 		"slow machine":                  {8000, constant(150), constant(700), constant(100), none, 0, false},
 		"burst on a slow machine":       {8000, constant(1000), constant(50), during(1000, 1100, 15000, 10), none, 0, false},
 		"one wallet at 10,000 a second": {6000, during(2000, 2200, 0, 15000), constant(60), constant(100), constant(10000), 0, false},
