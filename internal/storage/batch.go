@@ -15,8 +15,8 @@ import (
 
 // The bounds of the batches that are kept for reuse. A sync.Pool would drop them at each collection.
 const (
-	maxIdleBatches   = 64
-	maxIdleBatchSize = 1 << 20
+	maxIdleBatches   = 16
+	maxIdleBatchSize = 4 << 20
 )
 
 // A batch collects writes and hands them to Pebble in key order. Pebble resumes each search of its
