@@ -21,6 +21,10 @@ import (
 // warmLatency is the latency for which connections are opened before the first phase.
 const warmLatency = 150 * time.Millisecond
 
+// heapBallastSize makes garbage collections, each of which delays arrivals, rarer while the history is
+// small. The ballast's pages are never touched.
+const heapBallastSize = 256 << 20
+
 // Options configures Run.
 type Options struct {
 	Workload *workload.Workload
@@ -115,6 +119,7 @@ func (r *run) exercise(ctx context.Context) (err error) {
 	r.measurements.setupDuration = time.Since(setupStart)
 	r.target.client.OpenConnections(1 + int(population.GetInitialRate()*warmLatency.Seconds())/len(r.target.describe().Nodes))
 	r.measurements.initialDisks = r.target.measureDisks()
+	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 	runtime.GC()
 
 	start := time.Now()

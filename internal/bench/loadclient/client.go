@@ -132,6 +132,9 @@ func (c *Client) GetPublic(nodeIndex int, path string, timeout time.Duration, bo
 // LocateShard returns the shard of a business.
 func (c *Client) LocateShard(business string) cluster.Shard { return c.manifest.LocateShard(business) }
 
+// GetMaxConnectionCount returns the bound on the connections to all nodes together.
+func (c *Client) GetMaxConnectionCount() int { return len(c.nodes) * c.config.MaxConnections }
+
 // OpenConnections opens connections ahead of time, until each reachable node has count of them.
 func (c *Client) OpenConnections(count int) {
 	var group sync.WaitGroup

@@ -12,20 +12,20 @@ import (
 	"github.com/cuvane/cuvane/internal/workload"
 )
 
-const (
-	// maxInFlightCount bounds memory during an outage. An arrival beyond it counts as unanswered.
-	maxInFlightCount = 500_000
-	// recentCount is the number of latest payments from which a quarter of retries and conflicts are
-	// drawn, so that they also race with payments in flight.
-	recentCount = 32
-)
+// recentCount is the number of latest payments from which a quarter of retries and conflicts are
+// drawn, so that they also race with payments in flight.
+const recentCount = 32
 
-// dispatcher turns arrivals into goroutines. It never waits for an answer, so the load is open-loop.
+// dispatcher turns arrivals into goroutines. It waits only while as many payments are in flight as the
+// client can have connections. Further goroutines would merely queue, and their stacks and timers
+// would take the CPU that the backlog needs. Latency still runs from the schedule.
 type dispatcher struct {
 	*Generator
 	start time.Time
 	// payments runs each arrival until its first answer.
 	payments *loadclient.Group
+	// inFlight holds one token for each of them.
+	inFlight chan struct{}
 	// earlier lists the payments of the background traffic at key 0, and those of each hot wallet at its number.
 	earlier        map[int][]history.PaymentID
 	conflictCounts map[history.PaymentID]api.Amount
@@ -35,11 +35,11 @@ type dispatcher struct {
 // each payment has had its first answer or has timed out.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.Samples = newSamples(g.workload.GetDuration())
-	defer logPeriodically(progressInterval, func() { g.logProgress(start) })()
 	d := &dispatcher{
-		Generator: g, start: start, payments: loadclient.NewGroup(),
+		Generator: g, start: start, payments: loadclient.NewGroup(), inFlight: make(chan struct{}, g.Client.GetMaxConnectionCount()),
 		earlier: map[int][]history.PaymentID{}, conflictCounts: map[history.PaymentID]api.Amount{},
 	}
+	defer logPeriodically(progressInterval, d.logProgress)()
 	defer d.payments.Wait()
 	for arrival := range g.Population.Schedule() {
 		if err := faults.SleepUntil(ctx, start.Add(arrival.Offset)); err != nil {
@@ -61,21 +61,21 @@ func (g *Generator) Drain() {
 	g.Client.WaitForAttempts()
 }
 
-func (g *Generator) logProgress(start time.Time) {
-	if elapsed := time.Since(start); elapsed > 0 {
-		counts := g.Samples.getCounts()
-		g.Logger.Info("running", "second", int(elapsed.Seconds()), "signed", counts[outcomeSigned], "refused", counts[outcomeRefused],
-			"shed", counts[outcomeShed], "rejected", counts[outcomeRejected], "unanswered", counts[outcomeUnanswered], "in_flight", g.inFlightCount.Load())
-	}
+func (d *dispatcher) logProgress() {
+	counts := d.Samples.getCounts()
+	d.Logger.Info("running", "second", int(time.Since(d.start).Seconds()), "signed", counts[outcomeSigned], "refused", counts[outcomeRefused],
+		"shed", counts[outcomeShed], "rejected", counts[outcomeRejected], "unanswered", counts[outcomeUnanswered], "in_flight", len(d.inFlight))
 }
 
 func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arrival) {
 	hotNumber := d.Population.Wallets[arrival.Wallet].HotNumber
 	task := &paymentTask{Generator: d.Generator, start: d.start, offset: arrival.Offset, hotNumber: hotNumber}
-	if d.inFlightCount.Load() >= maxInFlightCount {
-		task.finish(outcomeUnanswered, d.start.Add(arrival.Offset))
+	if due := d.start.Add(arrival.Offset); time.Since(due) > callTimeout {
+		task.lag = time.Since(due)
+		task.finish(outcomeUnanswered, due)
 		return
 	}
+	d.inFlight <- struct{}{}
 	switch earlier := d.drawEarlier(hotNumber, arrival); {
 	case earlier != 0 && arrival.Kind == workload.KindRetry:
 		task.id, task.route, task.isRetry = earlier, loadclient.RouteAnyNode, true
@@ -91,10 +91,9 @@ func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arriv
 			task.route = loadclient.RouteTwoNodes
 		}
 	}
-	d.inFlightCount.Add(1)
 	d.payments.Go(func() {
-		defer d.inFlightCount.Add(-1)
 		task.run(ctx)
+		<-d.inFlight
 	})
 }
 

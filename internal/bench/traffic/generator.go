@@ -56,9 +56,8 @@ type Generator struct {
 	wallets    []wallet
 
 	// followUps counts the approvals and edits in progress.
-	followUps     sync.WaitGroup
-	inFlightCount atomic.Int64
-	shed          paymentSet
+	followUps sync.WaitGroup
+	shed      paymentSet
 
 	errorMutex sync.Mutex
 	errors     []error

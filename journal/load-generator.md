@@ -1,0 +1,46 @@
+# The load generator
+
+## Problem
+
+The generator must not be the limit at 100,000 payments/s. All figures below are CPU per request at
+30,000 requests/s against a stub HTTPS server in another process, with 5 cores for the generator, on a
+shared 32-core virtual machine whose load average was between 10 and 42. They are noisy.
+
+## Cost
+
+Request signatures use random nonces, whose commitments are computed 16 at a time on the vector
+backend. Signing was 5% of the first profile. A fixed nonce would be cheaper still, but the log would
+then compress better than with real clients. System calls were 20%, stack growth 12%, JSON decoding 12%
+and token account lookups 9%.
+
+| Change | µs before | µs after |
+| --- | --- | --- |
+| Derive the payees' token accounts during the set-up | 136, 136, 138, 135, 135, 141 | 131, 126, 136, 136, 136, 134 |
+| Reuse goroutines | 136, 136, 134 | 123, 127, and one collapse at 452 |
+| 256 MiB of heap ballast (one run each, load average 29 and 10) | 115; lag p99 13 ms | 109; lag p99 1.4 ms |
+
+The first change is barely above the noise. At about 110 µs, 100,000/s takes 11 cores, so the workload
+is split by business over several machines instead of tuning further.
+
+## Collapse
+
+Wrong guess: an open-loop generator should start a goroutine for every arrival, whatever is in flight.
+Three runs on the busy machine collapsed: up to 1,376 µs a request, 2.7 million hedges for 300,000
+requests, and 53 s of lag. There were three causes.
+
+1. Each slow call hedged, which tripled the load. Hedges to a node that still answers now have a budget.
+2. An attempt's timeout included its wait for a connection. It got one just as the time ran out, failed
+   the write and closed the connection; the server logged `bad record MAC` for each. Handshakes then
+   took the CPU. The timeout now starts with the write.
+3. Hundreds of thousands of goroutines did nothing but queue. The dispatcher now waits once as many
+   requests are in flight as there may be connections. Latency still runs from the schedule.
+
+At 60,000/s for 5 s, which is more than 5 cores can send, the first two fixes left 231 µs a request,
+53,492 failed attempts and a longest wait of 22 s (load average about 40). With the third and the
+ballast it was 130 µs, no failed attempt and 4.7 s (load average 10).
+
+## Policy edits
+
+One edit takes 156 ms at a 70 ms round trip, so waiting for each allows 6 a second. Retrying each 409
+separately was rejected on paper: later versions keep overtaking the retries. Go-back-N with a window
+of 16 sustained `hot-edits.json` with an edit p99 of 224 ms.
