@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/replica"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -155,7 +156,9 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wir
 }
 
 // Install replaces the shard's disk with the checkpoint. The state must be Verified.
-func (f *Fetcher) Install() error { return f.receiver.commit() }
+func (f *Fetcher) Install(predecessor replica.Predecessor) error {
+	return f.receiver.commit(predecessor)
+}
 
 // Abort discards what has arrived. It does nothing after Install.
 func (f *Fetcher) Abort() { f.installation.Abort() }

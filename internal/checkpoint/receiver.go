@@ -58,8 +58,8 @@ func (r *receiver) write(data []byte) (isComplete bool, err error) {
 	return true, nil
 }
 
-func (r *receiver) commit() error {
-	write, err := replica.BuildCheckpointWrite(r.offer.Membership, r.offer.Index, r.offer.Term)
+func (r *receiver) commit(predecessor replica.Predecessor) error {
+	write, err := replica.BuildCheckpointWrite(r.offer.Membership, r.offer.Index, r.offer.Term, predecessor)
 	if err != nil {
 		return fmt.Errorf("checkpoint at index %d: %w", r.offer.Index, err)
 	}

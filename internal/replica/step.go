@@ -186,6 +186,10 @@ func (r *Replica) handleHeartbeat(m *message) error {
 	m.commit = min(m.commit, m.index, r.commitLimit)
 	r.leaderBaseIndex = m.hint
 	r.stepLeaderMessage(m)
+	if m.hint != 0 && m.hint <= r.applied {
+		// A checkpoint has closed the gap. The leader sends no append until it learns that.
+		r.send(&message{kind: kindAppendResponse, to: m.from, term: r.term, index: r.applied}, false)
+	}
 	return nil
 }
 

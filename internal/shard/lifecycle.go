@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/checkpoint"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/peers"
+	"github.com/cuvane/cuvane/internal/replica"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -134,7 +135,9 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		fetcher.Abort()
 		return err
 	}
+	var predecessor replica.Predecessor
 	if m != nil {
+		predecessor = m.replica.ExportPredecessor()
 		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
 			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
 	}
@@ -144,7 +147,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 				return err
 			}
 		}
-		return fetcher.Install()
+		return fetcher.Install(predecessor)
 	}, func() {
 		s.isStored = true
 		s.set.config.Logger.Info("installed a checkpoint", "shard", s.id, "index", fetcher.GetIndex())

@@ -73,18 +73,26 @@ func (w *world) findLeader(id cluster.Shard) (leader *node) {
 
 func (f *injector) injectFaults(duration time.Duration) {
 	maxGap := 100*time.Millisecond + f.drawDuration(time.Second)
-	for end := f.now + duration; f.now < end; {
-		f.repairSome()
-		target := f.findLeader(cluster.Shard(f.random.IntN(f.shardCount)))
-		if target == nil || !f.targets.Contains(target.id.Operator()) || f.drawPercent(50) {
-			target = drawItem(f.world, f.listNodes(f.targets)...)
-		}
-		if target.process != nil {
-			drawItem(f.world, f.faults...)(target)
-		}
-		for next := f.now + f.drawDuration(maxGap); f.now < next; f.runFor(10 * time.Millisecond) {
-			f.updateDamage()
-		}
+	for end := f.now + duration; f.now < end; f.runTrackingDamage(f.drawDuration(maxGap)) {
+		f.injectFault()
+	}
+}
+
+// injectFault ends some faults and starts one, half of the time on a leader.
+func (f *injector) injectFault() {
+	f.repairSome()
+	target := f.findLeader(cluster.Shard(f.random.IntN(f.shardCount)))
+	if target == nil || !f.targets.Contains(target.id.Operator()) || f.drawPercent(50) {
+		target = drawItem(f.world, f.listNodes(f.targets)...)
+	}
+	if target.process != nil {
+		drawItem(f.world, f.faults...)(target)
+	}
+}
+
+func (f *injector) runTrackingDamage(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.runFor(10 * time.Millisecond) {
+		f.updateDamage()
 	}
 }
 
@@ -168,6 +176,7 @@ func (f *injector) pauseProcess(n *node) {
 func (f *injector) drainProcess(n *node) {
 	f.logFault("drain", n)
 	n.process.set.Drain()
+	n.process.isDraining = true
 	n.process.schedule(f.drawDuration(500*time.Millisecond), n.kill)
 }
 
@@ -266,6 +275,10 @@ func (f *injector) degradeRoutes(n *node) {
 	faults := impairment{
 		lossPercent: drawItem(f.world, 0, 5, 30), duplicatePercent: drawItem(f.world, 0, 20),
 		delay: drawItem(f.world, 0, f.drawDuration(maxDelay)), jitter: drawItem(f.world, 0, f.drawDuration(maxDelay)),
+	}
+	// P5 is promised over TCP, where a lost packet costs time and never a message.
+	if f.targets != cluster.AllOperators {
+		faults.lossPercent, faults.retransmissionPercent = 0, faults.lossPercent
 	}
 	f.logFault("degraded routes", n, "impairment", faults)
 	f.network.impair([]*node{n}, f.nodes, faults)

@@ -59,9 +59,6 @@ func (w *world) putPayment(p *payment, next func()) {
 	w.submit(w.signPayment(p), func(answer response) {
 		w.history.RecordAnswer(p.id, w.noteAnswer(p, answer))
 		if answer.isFirst {
-			if wait := answer.received.Sub(start); wait > history.MaxWait {
-				w.logger.Debug("long wait", "payment", p.id, "duration", wait)
-			}
 			if w.history.RecordWait(p.id, start, answer.received); next != nil {
 				next()
 			}
@@ -72,6 +69,7 @@ func (w *world) putPayment(p *payment, next func()) {
 func (w *world) noteAnswer(p *payment, answer response) history.Answer {
 	if shown := answer.Payment; shown != nil {
 		p.answer = shown
+		w.logger.Debug("answer", "payment", p.id, "status", shown.Status, "wait", answer.received.Sub(answer.sent))
 		w.trace.Write(shown.Signature)
 	}
 	return history.Answer{Sent: answer.sent, Received: answer.received, Payment: answer.Payment, Problem: answer.Problem}

@@ -58,6 +58,17 @@ func getCommands(entry disk.Entry) []byte {
 // membership changes come in pairs.
 func (r *reference) isMembershipStable() bool { return r.changeCount%2 == 1 }
 
+// findLastMatch returns the index up to which log holds the committed entries.
+func (r *reference) findLastMatch(log disk.Log) uint64 {
+	index := must(log.Load()).BaseIndex
+	for _, entry := range readEntries(log, index, uint64(len(r.entries))) {
+		if entry.Term == r.entries[entry.Index-1].Term {
+			index = entry.Index
+		}
+	}
+	return index
+}
+
 func (r *reference) getKeys(id wire.KeyBatchID) *ledger.KeyBatch {
 	return must(r.ledger.GetKeyBatch(id))
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -37,14 +38,12 @@ func (w *world) drawSettings() settings {
 	}
 }
 
-// runRandomFaults is the scenario of one seed. In one run of three, faults affect only two operators,
-// so P5 holds throughout. In the others they affect all five, until three are healed.
+// runRandomFaults is the scenario of one seed.
 func runRandomFaults(w *world) {
 	w.createCluster(w.drawSettings())
 	traffic := w.startWorkload()
 	if w.drawPercent(33) {
-		f := w.newInjector(w.drawOperators(cluster.AllOperators, maxDamagedOperators))
-		f.injectFaults(faultDuration)
+		w.runMinorityFaults()
 	} else {
 		w.runOutage()
 	}
@@ -53,6 +52,22 @@ func runRandomFaults(w *world) {
 	w.waitForCompletion()
 	w.healAll()
 	w.finishRun()
+}
+
+// runMinorityFaults injects bursts of faults into two operators, and leaves the faults in place. Each
+// fault can depose a leader, so the time that P5 allows starts with the last fault of a burst.
+func (w *world) runMinorityFaults() {
+	f := w.newInjector(w.drawOperators(cluster.AllOperators, maxDamagedOperators))
+	for range 3 {
+		start := w.getTime()
+		for range w.random.IntN(4) {
+			f.injectFault()
+			f.runTrackingDamage(w.drawDuration(300 * time.Millisecond))
+		}
+		f.injectFault()
+		w.history.RecordOutage(start, w.getTime())
+		f.runTrackingDamage(history.MaxWait + 200*time.Millisecond)
+	}
 }
 
 // runOutage injects faults into all operators, and then heals three and isolates the others.
@@ -71,11 +86,38 @@ func (w *world) runOutage() {
 		w.runFor(ledger.SigningTimeout * time.Millisecond)
 	}
 	healed := w.drawOperators(cluster.AllOperators&^w.monitor.damaged&^f.withoutShares, cluster.Threshold)
+	if w.needsCheckpoint(healed) {
+		w.coverage["three operators cannot catch up alone"]++
+		healed = cluster.AllOperators
+	}
 	w.healOperators(healed)
 	w.network.partition(w.listNodes(healed), w.listNodes(cluster.AllOperators&^healed))
-	w.waitUntil(recoveryTimeout, "the three healed operators are caught-up voters", func() bool { return w.areCaughtUp(healed) })
+	w.waitUntil(recoveryTimeout, "the healed operators are caught-up voters", func() bool { return w.areCaughtUp(healed) })
 	w.logger.Info("the outage has ended")
 	w.history.RecordOutage(start, w.getTime())
+}
+
+// needsCheckpoint reports whether one of operators can catch up only from a checkpoint, because none
+// of them holds the entries that it lacks. That takes the signatures of three others.
+func (w *world) needsCheckpoint(operators cluster.OperatorSet) bool {
+	type logRange struct{ base, last uint64 }
+	for id, committed := range w.monitor.references {
+		var ranges []logRange
+		highestBase, lowestLast := uint64(0), uint64(math.MaxUint64)
+		for operator := range operators.All() {
+			var longest logRange
+			for _, n := range w.listNodes(cluster.NewOperatorSet(operator)) {
+				if stored := n.storage.disks[id]; stored != nil && committed.findLastMatch(stored.Log()) > longest.last {
+					longest = logRange{must(stored.Log().Load()).BaseIndex, committed.findLastMatch(stored.Log())}
+				}
+			}
+			ranges, highestBase, lowestLast = append(ranges, longest), max(highestBase, longest.base), min(lowestLast, longest.last)
+		}
+		if !slices.ContainsFunc(ranges, func(r logRange) bool { return r.base <= lowestLast && r.last >= highestBase }) {
+			return true
+		}
+	}
+	return false
 }
 
 // healOperators ends the faults of some operators' nodes, and all faults of the network. Operators that
@@ -85,7 +127,7 @@ func (w *world) healOperators(operators cluster.OperatorSet) {
 	w.network.heal()
 	for _, n := range w.listNodes(operators) {
 		isUnproven := n.storage.trust == disk.TrustUnproven && !w.monitor.damaged.Contains(n.id.Operator())
-		if isUnproven || n.storage.isFull || n.process != nil && n.process.isStopped {
+		if isUnproven || n.storage.isFull || n.process != nil && (n.process.isStopped || n.process.isDraining) {
 			n.kill()
 		}
 		if isUnproven {
