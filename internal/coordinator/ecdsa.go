@@ -27,8 +27,8 @@ const (
 // ecdsaScheme coordinates DKLs23 rounds. The signers precompute and exchange messages among themselves,
 // so the coordinator only names them.
 //
-// A round costs milliseconds of CPU, and rounds that are slow although their signers respond are slow for
-// lack of CPU. Hedges of those therefore have a budget, which bounds the extra load at about a tenth.
+// A round costs milliseconds of CPU, and rounds that are slow although their signers are connected are
+// slow for lack of CPU. Hedges of those therefore have a budget, which bounds the extra load at about a tenth.
 type ecdsaScheme struct {
 	mutex sync.Mutex
 	// repaidAt is the time at which the budget is full again.
@@ -42,6 +42,8 @@ func (*ecdsaScheme) prepare(round *round) cluster.OperatorSet {
 	}
 	return 0
 }
+
+func (*ecdsaScheme) isInteractive() bool { return true }
 
 func (s *ecdsaScheme) reserveHedge(now time.Duration) bool {
 	s.mutex.Lock()

@@ -38,6 +38,8 @@ func (s frostScheme) prepare(round *round) cluster.OperatorSet {
 	return 0
 }
 
+func (frostScheme) isInteractive() bool { return false }
+
 func (frostScheme) reserveHedge(time.Duration) bool { return true }
 
 func (frostScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/peers"
 	"github.com/cuvane/cuvane/internal/signer"
 	"github.com/cuvane/cuvane/internal/wire"
 )
@@ -51,7 +52,7 @@ func (c *Coordinator) computeTimeout(p *payment) time.Duration {
 func (c *Coordinator) startRound(p *payment) {
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
-		if c.areResponsive(latest.signers[:]) && !c.getScheme(p).reserveHedge(c.now) {
+		if c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !c.getScheme(p).reserveHedge(c.now) {
 			return // the next tick tries again
 		}
 		for i, node := range latest.signers {
@@ -81,19 +82,11 @@ func (c *Coordinator) startRound(p *payment) {
 	}
 }
 
-func (c *Coordinator) areResponsive(nodes []cluster.NodeID) bool {
-	view := c.service.config.Peers.GetView()
-	return !slices.ContainsFunc(nodes, func(node cluster.NodeID) bool {
-		peer := view.GetPeer(node)
-		return peer == nil || !peer.IsResponsive
-	})
-}
-
 // prepareRound picks the best three signers that hold a key share and have precomputed material.
 func (c *Coordinator) prepareRound(p *payment, next *round) (signers cluster.OperatorSet, isReady bool) {
 	eligible := p.keys.Confirmed &^ c.service.config.Bans.Get()
 	for {
-		if signers = c.chooseSigners(eligible, p.evaluation.Index); !signers.IsQuorum() {
+		if signers = c.chooseSigners(eligible, p.evaluation.Index, c.getScheme(p).isInteractive()); !signers.IsQuorum() {
 			return 0, false
 		}
 		for operator := range signers.All() {
@@ -109,8 +102,9 @@ func (c *Coordinator) prepareRound(p *payment, next *round) (signers cluster.Ope
 
 // chooseSigners returns up to three of the eligible operators. It prefers this node, and then those
 // that have already acknowledged the entry at index: they can sign at once, and having been first
-// they are the nearest and least loaded. Ties are broken at random.
-func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64) cluster.OperatorSet {
+// they are the nearest and least loaded. Ties are broken at random. With mustBeConnected it returns
+// the best three that reach each other, if there are any.
+func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64, mustBeConnected bool) cluster.OperatorSet {
 	const (
 		penaltyRemote uint32 = 1 << (iota + 8)
 		penaltyBehind
@@ -141,11 +135,29 @@ func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64) 
 		ranks = append(ranks, rank)
 	}
 	slices.Sort(ranks)
+	if mustBeConnected {
+		ranks = c.findConnectedRanks(view, ranks)
+	}
 	var signers cluster.OperatorSet
 	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
 		signers = signers.With(cluster.Operator(rank & 7))
 	}
 	return signers
+}
+
+// findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or else ranks.
+func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uint32 {
+	getVoter := func(index int) cluster.NodeID { return c.status.Voters[ranks[index]&7-1] }
+	for k := range ranks {
+		for j := range k {
+			for i := range j {
+				if view.AreConnected([]cluster.NodeID{getVoter(i), getVoter(j), getVoter(k)}) {
+					return []uint32{ranks[i], ranks[j], ranks[k]}
+				}
+			}
+		}
+	}
+	return ranks
 }
 
 func (c *Coordinator) avoid(node cluster.NodeID) {

@@ -14,7 +14,9 @@ type scheme interface {
 	// prepare fills in the NonceID and Parameters of the round's requests. If it cannot, it returns
 	// the signers that have no precomputed material now.
 	prepare(round *round) (unready cluster.OperatorSet)
-	// reserveHedge reports whether a slow round whose signers all respond may be hedged now.
+	// isInteractive reports whether the signers of a round send messages to each other.
+	isInteractive() bool
+	// reserveHedge reports whether a slow round whose signers are all connected may be hedged now.
 	reserveHedge(now time.Duration) bool
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
 	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte

@@ -32,6 +32,10 @@ type Peer struct {
 	receivedAt time.Duration
 }
 
+func (p *Peer) isResponsiveAt(now time.Duration) bool {
+	return p.receivedAt != 0 && now-p.receivedAt < silenceTimeout
+}
+
 // Table collects the peers' status messages and publishes them as a View. It is safe for concurrent use.
 type Table struct {
 	self       cluster.NodeID
@@ -94,12 +98,17 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 	}
 }
 
-// Broadcast completes this node's status with its clocks, and sends it to every peer, itself included.
+// Broadcast completes this node's status with its clocks and peers, and sends it to every peer, itself included.
 func (t *Table) Broadcast(own wire.NodeStatus) {
 	t.mutex.Lock()
 	peers := slices.Clone(t.peers)
 	t.mutex.Unlock()
 	now, quorumRoundTrip := t.clock.GetMonotonicTime(), t.GetView().getQuorumRoundTrip(t.self.Operator())
+	for _, peer := range peers {
+		if peer.isResponsiveAt(now) {
+			own.Responsive = append(own.Responsive, peer.ID)
+		}
+	}
 	for _, peer := range peers {
 		status := own
 		status.WallTime, status.SentAt, status.QuorumRoundTrip = t.clock.GetWallTime(), now, quorumRoundTrip
@@ -118,7 +127,7 @@ func (t *Table) Refresh() {
 	view := &View{Peers: slices.Clone(t.peers)}
 	for i := range view.Peers {
 		peer := &view.Peers[i]
-		peer.IsResponsive = peer.receivedAt != 0 && now-peer.receivedAt < silenceTimeout
+		peer.IsResponsive = peer.isResponsiveAt(now)
 	}
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
 	view.shards = summarizeShards(view.Peers, t.shardCount)

@@ -29,6 +29,22 @@ func (v *View) GetPeer(id cluster.NodeID) *Peer {
 	return nil
 }
 
+// AreConnected reports whether all of nodes are responsive, and each says that it hears the others.
+func (v *View) AreConnected(nodes []cluster.NodeID) bool {
+	for _, node := range nodes {
+		peer := v.GetPeer(node)
+		if peer == nil || !peer.IsResponsive {
+			return false
+		}
+		for _, other := range nodes {
+			if !slices.Contains(peer.Status.Responsive, other) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // ShardView is what the responsive peers report about one shard. It is only a hint.
 type ShardView struct {
 	// Leader is the one reported for the highest term, or zero.

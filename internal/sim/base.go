@@ -23,5 +23,5 @@ func (baseModel) buildTransaction(transfer chain.Transfer, requestID string, now
 
 // identifyNonce uses the round's nonce point, which is the sum of the three signers' points.
 func (baseModel) identifyNonce(share *sentShare) string {
-	return fmt.Sprint(share.signer, share.reply.R[:len(dkls.Share{}.R)])
+	return fmt.Sprintf("%d %x", share.signer, share.reply.R[:len(dkls.Share{}.R)])
 }

@@ -50,9 +50,8 @@ func (w *world) startBaseCluster(id api.Chain) (leader *node, followers []*node)
 	return leader, w.listNodes(cluster.AllOperators.Without(leader.id.Operator()))
 }
 
-// signPayments sends count payments at once, requires each to be signed within the time of P5, and
-// returns them.
-func (w *world) signPayments(count int) []*payment {
+// signPayments sends count payments at once, and requires each to be signed within the time of P5.
+func (w *world) signPayments(count int) {
 	for range count {
 		w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
 	}
@@ -60,7 +59,6 @@ func (w *world) signPayments(count int) []*payment {
 	w.waitUntil(history.MaxWait, "the payments are signed", func() bool {
 		return !slices.ContainsFunc(sent, func(p *payment) bool { return w.history.GetState(p.id) != history.StateSigned })
 	})
-	return sent
 }
 
 func TestBaseSeedReproducesRun(t *testing.T) {

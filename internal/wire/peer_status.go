@@ -24,6 +24,8 @@ type NodeStatus struct {
 	// IsRetiring says that the sender is handing its replicas to its operator's other nodes.
 	IsRetiring bool
 	Shards     []ShardStatus
+	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
+	Responsive []cluster.NodeID
 }
 
 // ShardStatus describes one replica that the sender holds.
@@ -45,6 +47,10 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Delay)} {
 		data = binary.AppendVarint(data, value)
 	}
+	data = binary.AppendUvarint(data, uint64(len(m.Responsive)))
+	for _, node := range m.Responsive {
+		data = binary.AppendUvarint(data, uint64(node))
+	}
 	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsDraining), m.IsRetiring), uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied} {
@@ -62,6 +68,15 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Delay = time.Duration(decoder.ReadVarint())
+	nodeCount := decoder.ReadCount(1)
+	if nodeCount > cluster.OperatorCount*cluster.MaxNodeNumber {
+		decoder.Fail("too many responsive nodes")
+		return
+	}
+	m.Responsive = make([]cluster.NodeID, nodeCount)
+	for i := range m.Responsive {
+		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
+	}
 	m.IsDraining, m.IsRetiring = decoder.ReadBool(), decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
