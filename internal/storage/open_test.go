@@ -116,6 +116,15 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 		"missing table": func(t *testing.T, fileSystem vfs.FS) {
 			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, ".sst")))
 		},
+		"truncated table": func(t *testing.T, fileSystem vfs.FS) {
+			editFile(t, fileSystem, findLast(t, fileSystem, testStateDirectory, ".sst"), func(data []byte) []byte { return data[:len(data)/2] })
+		},
+		"damaged manifest": func(t *testing.T, fileSystem vfs.FS) {
+			editFile(t, fileSystem, fileSystem.PathJoin(testStateDirectory, "MANIFEST-000001"), func(data []byte) []byte {
+				data[10] ^= 1
+				return data
+			})
+		},
 		"missing state": func(t *testing.T, fileSystem vfs.FS) { mustSucceed(t, fileSystem.RemoveAll(testStateDirectory)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,36 +138,51 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 
 // TestDamageFoundByReadIsRemembered damages files that Open need not read.
 func TestDamageFoundByReadIsRemembered(t *testing.T) {
+	damages := map[string]func([]byte) []byte{
+		"flipped bit": func(data []byte) []byte {
+			data[20] ^= 1
+			return data
+		},
+		"truncated": func(data []byte) []byte { return data[:len(data)/2] },
+		"missing":   nil,
+	}
 	for suffix, directory := range map[string]string{
 		segmentSuffix: testLogDirectory, indexSuffix: testLogDirectory, ".sst": testStateDirectory, ".blob": testStateDirectory,
 	} {
-		t.Run(suffix, func(t *testing.T) {
-			fileSystem := vfs.NewCrashableMem()
-			writeEntries(t, fileSystem, 1, 60)
-			writeEntries(t, fileSystem, 61, 61)
-			editFile(t, fileSystem, listMatches(t, fileSystem, directory, suffix)[0], func(data []byte) []byte {
-				data[20] ^= 1
-				return data
-			})
-			store, err := openStore(testOptions, environment{fileSystem, "boot", testSizes})
-			if err == nil && store.Trust() == disk.TrustNone {
-				mustSucceed(t, store.Close())
-				return
-			}
-			if err == nil {
-				replica := openReplica(t, store, 0)
-				_, err = replica.log.Entries(1, 61, 1<<20)
-				err = errors.Join(err, replica.state.Scan(nil, nil, false, func(_, _ []byte) bool { return true }))
-				if appendErr := replica.appendEntry(62); !errors.Is(appendErr, ErrCorrupt) || !errors.Is(store.Close(), ErrCorrupt) {
-					t.Errorf("append returned %v, expected ErrCorrupt from it and from Close", appendErr)
+		for name, damage := range damages {
+			t.Run(name+suffix, func(t *testing.T) {
+				fileSystem := vfs.NewCrashableMem()
+				writeEntries(t, fileSystem, 1, 60)
+				writeEntries(t, fileSystem, 61, 61)
+				if path := listMatches(t, fileSystem, directory, suffix)[0]; damage == nil {
+					mustSucceed(t, errors.Join(fileSystem.Remove(path), syncDirectory(fileSystem, directory)))
+				} else {
+					editFile(t, fileSystem, path, damage)
 				}
-			}
-			if !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("error is %v, expected ErrCorrupt", err)
-			}
-			checkSetAside(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
-		})
+				checkDamageIsFound(t, fileSystem)
+			})
+		}
 	}
+}
+
+func checkDamageIsFound(t *testing.T, fileSystem *vfs.MemFS) {
+	store, err := openStore(testOptions, environment{fileSystem, "boot", testSizes})
+	if err == nil && store.Trust() == disk.TrustNone {
+		mustSucceed(t, store.Close())
+		return
+	}
+	if err == nil {
+		replica := openReplica(t, store, 0)
+		_, err = replica.log.Entries(1, 61, 1<<20)
+		err = errors.Join(err, replica.state.Scan(nil, nil, false, func(_, _ []byte) bool { return true }))
+		if appendErr := replica.appendEntry(62); !errors.Is(appendErr, ErrCorrupt) || !errors.Is(store.Close(), ErrCorrupt) {
+			t.Errorf("append returned %v, expected ErrCorrupt from it and from Close", appendErr)
+		}
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	}
+	checkSetAside(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 }
 
 func TestOpenRefusesBadOptions(t *testing.T) {

@@ -78,11 +78,24 @@ func (s *shardState) Scan(lower, upper []byte, descending bool, visit func(key, 
 	return s.scan(s.store.database, lower, upper, descending, visit)
 }
 
-func (s *shardState) get(reader pebble.Reader, key []byte) ([]byte, bool, error) {
+// recoverBlobPanic, when deferred, turns the panic with which Pebble v2.1.7 reports a blob file that
+// is missing or has a damaged footer into corruption. Otherwise every restart would panic again.
+func (s *shardState) recoverBlobPanic(err *error) {
+	switch cause := recover(); cause {
+	case nil:
+	case "unknown metadata type: <nil>":
+		*err = s.store.failure.set(newCorruptionError("a blob file in the %s directory is missing or damaged", stateDirectoryName))
+	default:
+		panic(cause)
+	}
+}
+
+func (s *shardState) get(reader pebble.Reader, key []byte) (_ []byte, _ bool, err error) {
 	if !s.gate.enter() {
 		return nil, false, ErrClosed
 	}
 	defer s.gate.leave()
+	defer s.recoverBlobPanic(&err)
 	value, closer, err := reader.Get(s.generation.encodeKey(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
@@ -95,11 +108,12 @@ func (s *shardState) get(reader pebble.Reader, key []byte) ([]byte, bool, error)
 }
 
 // iterate calls use with an iterator over [lower, upper), and returns the iterator's error.
-func (s *shardState) iterate(reader pebble.Reader, lower, upper []byte, use func(*pebble.Iterator)) error {
+func (s *shardState) iterate(reader pebble.Reader, lower, upper []byte, use func(*pebble.Iterator)) (err error) {
 	if !s.gate.enter() {
 		return ErrClosed
 	}
 	defer s.gate.leave()
+	defer s.recoverBlobPanic(&err)
 	bounds := pebble.IterOptions{LowerBound: s.generation.encodeKey(lower), UpperBound: s.generation.encodeKey(upper)}
 	if upper == nil {
 		bounds.UpperBound = (s.generation + 1).encodeKey(nil)

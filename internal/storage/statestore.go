@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,10 +39,8 @@ func openStateStore(directory string, options *pebble.Options, failure *failureL
 		s.database, err = pebble.Open(directory, options)
 		return err
 	})
-	if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
-		return nil, newCorruptionError("%w", err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, classifyOpenError(err)
 	}
 	s.tableOptions = options.MakeWriterOptions(len(options.Levels)-1, s.database.TableFormat())
 	s.flusher.Go(func() {
@@ -55,6 +54,15 @@ func openStateStore(directory string, options *pebble.Options, failure *failureL
 		}
 	})
 	return s, nil
+}
+
+// classifyOpenError adds ErrCorrupt to the kinds of damage that pebble.Open does not mark as such.
+// A table of the wrong size has no error value to compare with.
+func classifyOpenError(err error) error {
+	if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+		return newCorruptionError("%w", err)
+	}
+	return err
 }
 
 // write runs an operation after whose failure the database's contents are unknown.
