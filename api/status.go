@@ -38,6 +38,9 @@ type NodeStatus struct {
 	Alarms          []Alarm `json:"alarms"`
 }
 
+// IsDrained reports whether other nodes have taken over all replicas, so that the node can be removed.
+func (s *NodeStatus) IsDrained() bool { return s.IsDraining && s.IsReady && len(s.Replicas) == 0 }
+
 // PeerStatus is a node's view of a connected node.
 type PeerStatus struct {
 	Node                  string  `json:"node"`

@@ -30,6 +30,9 @@ const (
 	ReplicaRebuilt Kind = "replica_rebuilt"
 )
 
+// Kinds lists every Kind.
+var Kinds = []Kind{HeadConflict, ReplicaHalted, ForgedRequest, BadKeyShare, FaultySigner, PaymentFailed, ReplicaRebuilt}
+
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {
 	Kind    Kind          `json:"kind"`

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
@@ -19,7 +20,11 @@ import (
 	"github.com/cuvane/cuvane/internal/keyfile"
 )
 
-const maxFileSize = 16 << 20
+const (
+	maxFileSize         = 16 << 20
+	defaultLogRetention = 6 * time.Hour
+	minLogRetention     = time.Second
+)
 
 // Node is the configuration of one node. After Load, its paths are absolute and its defaults set.
 type Node struct {
@@ -36,6 +41,10 @@ type Node struct {
 	// node rejoin while two operators are down. It is off by default because a false assertion can
 	// lose a signed payment.
 	VouchForDisk bool `toml:"vouch_for_disk,omitempty"`
+	// ArchiveDir receives the log entries that are older than LogRetention. If it is empty, they stay in DataDir.
+	ArchiveDir string `toml:"archive_dir,omitempty"`
+	// LogRetention is in the form of time.ParseDuration, or empty for the default.
+	LogRetention string `toml:"log_retention,omitempty"`
 
 	APIListen string `toml:"api_listen"`
 	// APIURL is the URL under which clients reach APIListen.
@@ -151,6 +160,14 @@ func (n *Node) GetPeerAddresses() map[cluster.NodeID]string {
 		addresses[peer.GetID()] = peer.Address
 	}
 	return addresses
+}
+
+// GetLogRetention returns the age at which log entries move to ArchiveDir.
+func (n *Node) GetLogRetention() time.Duration {
+	if retention, err := time.ParseDuration(n.LogRetention); err == nil {
+		return retention
+	}
+	return defaultLogRetention
 }
 
 func parse(data []byte, directory string) (*Node, error) {

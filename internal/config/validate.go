@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/transport"
@@ -25,6 +26,7 @@ func (n *Node) listPaths() []pathSetting {
 		{"passphrase_file", &n.PassphraseFile, false},
 		{"data_dir", &n.DataDir, true},
 		{"anchor_file", &n.AnchorFile, true},
+		{"archive_dir", &n.ArchiveDir, false},
 		{"tls_cert_file", &n.TLSCertFile, true},
 		{"tls_key_file", &n.TLSKeyFile, true},
 	}
@@ -45,6 +47,9 @@ func (n *Node) validate() error {
 	}
 	if n.MetricsListen != "" {
 		problems = append(problems, checkText("metrics_listen", n.MetricsListen, checkListenAddress))
+	}
+	if n.LogRetention != "" {
+		problems = append(problems, checkText("log_retention", n.LogRetention, n.checkLogRetention))
 	}
 	if !slices.Contains([]string{"debug", "info", "warn", "error"}, n.LogLevel) {
 		problems = append(problems, fmt.Errorf("log_level = %q: expected debug, info, warn or error", n.LogLevel))
@@ -88,6 +93,16 @@ func (n *Node) validatePeers() error {
 			return fmt.Errorf("peers[%d]: operator = %d, node = %d is listed twice", i, peer.Operator, peer.Node)
 		}
 		isListed[peer.GetID()] = true
+	}
+	return nil
+}
+
+func (n *Node) checkLogRetention(text string) error {
+	if retention, err := time.ParseDuration(text); err != nil || retention < minLogRetention {
+		return fmt.Errorf("expected a duration of at least %v, such as 6h or 30m", minLogRetention)
+	}
+	if n.ArchiveDir == "" {
+		return errors.New("archive_dir is required with it, because log entries are never deleted")
 	}
 	return nil
 }

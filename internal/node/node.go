@@ -63,9 +63,13 @@ type Node struct {
 	clock clock
 	bans  *peers.Bans
 	// isDraining says that the drain marker exists.
-	isDraining atomic.Bool
-	status     cache[*api.NodeStatus]
-	diskBytes  cache[*int64]
+	isDraining  atomic.Bool
+	status      cache[*api.NodeStatus]
+	diskBytes   cache[*int64]
+	certificate atomic.Pointer[tls.Certificate]
+	tasks       []*task
+	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
+	baseIndexes []atomic.Uint64
 
 	store     *storage.Store
 	scheduler *scheduler
@@ -92,14 +96,23 @@ func Run(ctx context.Context, settings *config.Node, options Options) (err error
 		return err
 	}
 	if len(n.keys.Seeds) == 0 {
-		return fmt.Errorf("key_file %q has no mask seeds: run `cuvane operator init` first", settings.KeyFile)
+		return fmt.Errorf("key_file = %q has no mask seeds: run `cuvane operator init` first", settings.KeyFile)
 	}
 	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ID()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
-		return fmt.Errorf("log_level %q: %w", settings.LogLevel, err)
+		return fmt.Errorf("log_level = %q: %w", settings.LogLevel, err)
 	}
 	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.id.String())
+
+	if err := n.loadCertificate(); err != nil {
+		return err
+	}
+	if settings.ArchiveDir != "" {
+		if err := os.MkdirAll(settings.ArchiveDir, 0o700); err != nil {
+			return fmt.Errorf("archive_dir = %q: %w", settings.ArchiveDir, err)
+		}
+	}
 
 	defer holdHeapBallast()()
 	if n.store, err = openStore(settings, n.logger); err != nil {
@@ -146,13 +159,14 @@ func (n *Node) buildCore(options Options) error {
 	n.server = server.New(server.Config{
 		Manifest: n.manifest, Self: n.id, Backend: backend{n}, Peers: forwardingNetwork{n}, Logger: n.logger,
 	})
-	return nil
+	n.tasks, n.baseIndexes = n.listTasks(), make([]atomic.Uint64, n.manifest.ShardCount)
+	return n.readDrainMarker()
 }
 
 func (n *Node) startTransport() error {
 	listener, err := net.Listen("tcp", n.settings.PeerListen)
 	if err != nil {
-		return fmt.Errorf("peer_listen %q: %w", n.settings.PeerListen, err)
+		return fmt.Errorf("peer_listen = %q: %w", n.settings.PeerListen, err)
 	}
 	n.transport, err = transport.Start(transport.Config{
 		Manifest: n.manifest, Identity: n.keys.Identity, Protocol: peerProtocol, Listener: listener,
@@ -167,19 +181,21 @@ func (n *Node) startTransport() error {
 }
 
 func (n *Node) serve(ctx context.Context) error {
-	certificate, err := tls.LoadX509KeyPair(n.settings.TLSCertFile, n.settings.TLSKeyFile)
+	stopMetrics, err := n.serveMetrics()
 	if err != nil {
-		return fmt.Errorf("tls_cert_file %q, tls_key_file %q: %w", n.settings.TLSCertFile, n.settings.TLSKeyFile, err)
+		return err
 	}
+	defer stopMetrics()
 	listener, err := net.Listen("tcp", n.settings.APIListen)
 	if err != nil {
-		return fmt.Errorf("api_listen %q: %w", n.settings.APIListen, err)
+		return fmt.Errorf("api_listen = %q: %w", n.settings.APIListen, err)
 	}
 	if err := n.startTransport(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	n.scheduler.start(n.set, n.transport.Flush)
-	go func() { n.fail(n.server.Serve(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})) }()
+	go func() { n.fail(n.server.Serve(listener, n.newTLSConfig())) }()
+	stopTasks := n.startTasks()
 	n.logger.Info("started", "cluster", api.Hash(n.clusterID), "url", n.settings.APIURL)
 
 	if err = n.waitForStop(ctx); err == nil {
@@ -193,6 +209,7 @@ func (n *Node) serve(ctx context.Context) error {
 		n.logger.Warn("closed unfinished requests", "error", err)
 	}
 	n.transport.Close()
+	stopTasks()
 	n.scheduler.stop()
 	n.logger.Info("stopped")
 	return cmp.Or(err, n.set.Close())
@@ -224,7 +241,7 @@ func (n *Node) waitForStop(ctx context.Context) error {
 
 func (n *Node) handOverLeadership() {
 	n.set.Drain()
-	for deadline := time.Now().Add(handoverTimeout); n.isLeading() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(handoverTimeout); n.isLeading() && n.hasSuccessors() && time.Now().Before(deadline); {
 		time.Sleep(shard.TickInterval)
 	}
 }
@@ -236,4 +253,15 @@ func (n *Node) isLeading() bool {
 		}
 	}
 	return false
+}
+
+// hasSuccessors reports whether three other operators stay up, without which no shard can have another leader.
+func (n *Node) hasSuccessors() bool {
+	var staying cluster.OperatorSet
+	for _, peer := range n.set.Peers.GetView().Peers {
+		if peer.IsResponsive && !peer.Status.IsDraining {
+			staying = staying.With(peer.ID.Operator())
+		}
+	}
+	return staying.Without(n.id.Operator()).Len() >= cluster.Threshold
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"path/filepath"
 
@@ -16,7 +17,9 @@ type coreStorage struct {
 	archiveDirectory string
 }
 
-func (n *Node) getArchiveDirectory() string { return filepath.Join(n.settings.DataDir, "archive") }
+func (n *Node) getArchiveDirectory() string {
+	return cmp.Or(n.settings.ArchiveDir, filepath.Join(n.settings.DataDir, "archive"))
+}
 
 func (s coreStorage) InstallShard(shard cluster.Shard) (disk.Installation, error) {
 	return s.Store.InstallShard(shard)

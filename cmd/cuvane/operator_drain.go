@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/node"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func init() { operatorCommand.AddCommand(newOperatorDrainCommand()) }
+
+func newOperatorDrainCommand() *cobra.Command {
+	var configFile string
+	var isCanceled bool
+	command := &cobra.Command{
+		Use:   "drain",
+		Short: "Move all replicas of a node to the operator's other nodes",
+		Long: `Move all replicas of a running node to the operator's other nodes, and wait until it holds none.
+
+Run it on the node's machine. The node stays drained after a restart, and also if this command is
+interrupted, until --cancel. A restart or an upgrade needs no drain.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			nodeConfig, err := config.Load(configFile)
+			if err != nil {
+				return err
+			}
+			if !isCanceled {
+				return drainNode(command.Context(), nodeConfig, command.OutOrStdout())
+			}
+			if err := node.CancelDrain(nodeConfig); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "The node takes replicas again.")
+			return nil
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
+	command.Flags().BoolVar(&isCanceled, "cancel", false, "let the node take replicas again")
+	requireFlags(command, "config")
+	return command
+}
+
+// newNodeClientConfig returns the settings for calls to a node from its own machine. They trust the
+// system's CAs, the node's own certificate, and those in caFile unless that is empty.
+func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config, error) {
+	manifest, err := config.LoadManifest(nodeConfig.ManifestFile)
+	if err != nil {
+		return client.Config{}, fmt.Errorf("manifest_file: %w", err)
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return client.Config{}, err
+	}
+	for _, path := range slices.DeleteFunc([]string{nodeConfig.TLSCertFile, caFile}, func(path string) bool { return path == "" }) {
+		certificates, err := os.ReadFile(path)
+		if err != nil {
+			return client.Config{}, err
+		}
+		if !roots.AppendCertsFromPEM(certificates) {
+			return client.Config{}, fmt.Errorf("%s holds no PEM certificate", path)
+		}
+	}
+	return client.Config{URLs: []string{nodeConfig.APIURL}, ClusterID: api.Hash(manifest.ID()), RootCAs: roots, Timeout: statusTimeout}, nil
+}
+
+func drainNode(ctx context.Context, nodeConfig *config.Node, output io.Writer) error {
+	settings, err := newNodeClientConfig(nodeConfig, "")
+	if err != nil {
+		return err
+	}
+	c, err := client.Connect(ctx, settings)
+	if err != nil {
+		return fmt.Errorf("the node must be running at api_url = %q: %w", nodeConfig.APIURL, err)
+	}
+	defer c.Close()
+	status, err := c.GetStatus(ctx, nodeConfig.APIURL)
+	if err != nil {
+		return err
+	}
+	operator, _, _ := strings.Cut(status.Node, ".")
+	isSibling := func(peer api.PeerStatus) bool {
+		return peer.IsResponsive && peer.Node != status.Node && strings.HasPrefix(peer.Node, operator+".")
+	}
+	if !slices.ContainsFunc(status.Peers, isSibling) {
+		return fmt.Errorf("node %s is the only running node of operator %s: start another one first", status.Node, operator)
+	}
+	if err := node.StartDrain(nodeConfig); err != nil {
+		return err
+	}
+	if err := waitUntilDrained(ctx, c, nodeConfig.APIURL, output); err != nil {
+		return fmt.Errorf("stopped waiting, and the node keeps draining: %w", err)
+	}
+	fmt.Fprintf(output, "Node %s is drained and can be stopped.\n", status.Node)
+	return nil
+}
+
+// waitUntilDrained prints each change of progress. It keeps waiting while the node restarts.
+func waitUntilDrained(ctx context.Context, c *client.Client, nodeURL string, output io.Writer) error {
+	for previous := ""; ; {
+		progress := "The node does not answer."
+		if status, err := c.GetStatus(ctx, nodeURL); err == nil && status.IsDrained() {
+			return nil
+		} else if err == nil {
+			progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas))
+		}
+		if progress != previous && ctx.Err() == nil {
+			previous = progress
+			fmt.Fprintln(output, progress)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(drainPollInterval):
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sys/unix"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+const (
+	maxConcurrentScrapes = 4
+	scrapeTimeout        = 10 * time.Second
+)
+
+// serveMetrics starts the listener of metrics_listen, if that is set, and returns a function that closes it.
+func (n *Node) serveMetrics() (stop func(), err error) {
+	if n.settings.MetricsListen == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", n.settings.MetricsListen)
+	if err != nil {
+		return nil, fmt.Errorf("metrics_listen = %q: %w", n.settings.MetricsListen, err)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	server := &http.Server{Handler: routes, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout, IdleTimeout: 2 * time.Minute}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.logger.Error("stopped serving metrics", "error", err)
+		}
+	}()
+	return func() { _ = server.Close() }, nil
+}
+
+// collector reads the node's counters at each scrape, so metrics add nothing to a payment's cost.
+type collector struct{ *Node }
+
+// Describe describes nothing, which registers the collector as unchecked.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	status := c.getStatus()
+	c.collectNode(metrics, status)
+	c.collectRequests(metrics, status)
+	c.collectPeers(metrics, status)
+	c.collectShards(metrics, status)
+	c.collectStorage(metrics, status)
+}
+
+// A sink's methods take labels as alternating names and values.
+type sink chan<- prometheus.Metric
+
+func (s sink) add(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	pairs := make(prometheus.Labels)
+	for pair := range slices.Chunk(labels, 2) {
+		pairs[pair[0]] = pair[1]
+	}
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, pairs), kind, value)
+}
+
+func (s sink) addGauge(name, help string, value float64, labels ...string) {
+	s.add(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (s sink) addCounter(name, help string, value uint64, labels ...string) {
+	s.add(prometheus.CounterValue, name, help, float64(value), labels)
+}
+
+func (s sink) addFlag(name, help string, isSet bool, labels ...string) {
+	var value float64
+	if isSet {
+		value = 1
+	}
+	s.addGauge(name, help, value, labels...)
+}
+
+func (c collector) collectNode(s sink, status *api.NodeStatus) {
+	s.addGauge("cuvane_info", "Always 1.", 1, "node", status.Node, "version", status.Version, "cluster_id", status.ClusterID.String())
+	s.addFlag("cuvane_ready", "Whether the node is a caught-up voter that can sign.", status.IsReady)
+	s.addFlag("cuvane_draining", "Whether the node hands its replicas to its operator's other nodes.", status.IsDraining)
+	s.addFlag("cuvane_clock_quorum", "Whether three operators' clocks agree.", status.ClockOffsetMilliseconds != nil)
+	if offset := status.ClockOffsetMilliseconds; offset != nil {
+		s.addGauge("cuvane_clock_offset_seconds", "The node's clock minus the median of the operators' clocks.", float64(*offset)/1000)
+	}
+	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate expires.", float64(c.certificate.Load().Leaf.NotAfter.Unix()))
+	for _, repeated := range c.tasks {
+		s.addFlag("cuvane_task_failing", "Whether the latest run of a periodic task failed.", repeated.isFailing.Load(), "task", repeated.name)
+	}
+	counts := make(map[alarm.Kind]uint64)
+	for _, raised := range status.Alarms {
+		counts[alarm.Kind(raised.Kind)] += raised.Count
+	}
+	for _, kind := range alarm.Kinds {
+		s.addCounter("cuvane_alarms_total", "Alarms raised.", counts[kind], "kind", string(kind))
+	}
+}
+
+func (c collector) collectRequests(s sink, status *api.NodeStatus) {
+	metrics := c.server.GetMetrics()
+	for _, response := range metrics.Responses {
+		s.addCounter("cuvane_http_responses_total", "Responses to this node's own clients.", response.Count,
+			"route", response.Route, "status", strconv.Itoa(response.Status))
+	}
+	latency := &metrics.PaymentLatency
+	description := prometheus.NewDesc("cuvane_payment_duration_seconds", "Time to answer a payment with its signature.", nil, nil)
+	s <- prometheus.MustNewConstHistogram(description, latency.Count, latency.Sum, latency.Buckets)
+	s.addGauge("cuvane_payments_in_flight", "Admitted payments of the shards that the node leads.", float64(metrics.PaymentsInFlight))
+	s.addGauge("cuvane_payments_in_flight_limit", "The current admission limit.", float64(metrics.PaymentLimit))
+	s.addFlag("cuvane_overloaded", "Whether the node sheds payments.", metrics.IsOverloaded)
+	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
+	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started.", status.Rounds)
+	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow.", status.HedgedRounds)
+	s.addCounter("cuvane_abstentions_total", "Rounds in which a signer abstained.", status.Abstentions)
+}
+
+func (c collector) collectPeers(s sink, status *api.NodeStatus) {
+	var responsive cluster.OperatorSet
+	for _, peer := range c.set.Peers.GetView().Peers {
+		if peer.IsResponsive {
+			responsive = responsive.With(peer.ID.Operator())
+		}
+	}
+	for operator := range cluster.AllOperators.All() {
+		label := strconv.Itoa(int(operator))
+		s.addFlag("cuvane_operator_responsive", "Whether a node of the operator answers.", responsive.Contains(operator), "operator", label)
+		s.addFlag("cuvane_operator_banned", "Whether the node has caught the operator cheating.", c.bans.Get().Contains(operator), "operator", label)
+	}
+	for _, peer := range status.Peers {
+		s.addGauge("cuvane_peer_round_trip_seconds", "Round trip to a connected node.", peer.RoundTripMilliseconds/1000, "peer", peer.Node)
+		s.addGauge("cuvane_nonce_pool_size", "Unused nonce commitments of a connected node.", float64(peer.NoncePoolSize), "peer", peer.Node)
+	}
+}
+
+func (c collector) collectShards(s sink, status *api.NodeStatus) {
+	view, stateCounts := c.set.Peers.GetView(), make(map[api.ReplicaState]int)
+	for _, replica := range status.Replicas {
+		stateCounts[replica.State]++
+		label, details := []string{"shard", strconv.Itoa(replica.Shard)}, c.set.GetShards()[replica.Shard].GetStatus()
+		s.addFlag("cuvane_shard_leading", "Whether the node leads the shard.", replica.Leader == status.Node, label...)
+		s.addFlag("cuvane_shard_has_leader", "Whether the replica knows a leader.", replica.Leader != "", label...)
+		s.addGauge("cuvane_shard_term", "The replica's Raft term.", float64(replica.Term), label...)
+		s.addGauge("cuvane_shard_lag_entries", "Committed log entries that the replica has not applied.", float64(replica.Lag), label...)
+		s.addGauge("cuvane_shard_applied_index", "The replica's last applied log index.", float64(details.Applied), label...)
+		s.addGauge("cuvane_shard_archived_index", "The index up to which the latest archive run left the log empty.",
+			float64(c.baseIndexes[replica.Shard].Load()), label...)
+		s.addGauge("cuvane_shard_caught_up_operators", "Operators that report a caught-up replica.",
+			float64(view.GetShard(cluster.Shard(replica.Shard)).CaughtUp.Len()), label...)
+	}
+	for _, state := range []api.ReplicaState{api.ReplicaCatchingUp, api.ReplicaVoter, api.ReplicaRemoved, api.ReplicaHalted} {
+		s.addGauge("cuvane_replicas", "The node's replicas.", float64(stateCounts[state]), "state", string(state))
+	}
+}
+
+func (c collector) collectStorage(s sink, status *api.NodeStatus) {
+	if status.DiskBytes != nil {
+		s.addGauge("cuvane_data_bytes", "The size of data_dir.", float64(*status.DiskBytes))
+	}
+	for key, directory := range map[string]string{"data_dir": c.settings.DataDir, "archive_dir": c.settings.ArchiveDir} {
+		var stat unix.Statfs_t
+		if unix.Statfs(directory, &stat) == nil {
+			blockSize := float64(stat.Bsize)
+			s.addGauge("cuvane_filesystem_available_bytes", "Free space on a directory's file system.", float64(stat.Bavail)*blockSize, "directory", key)
+			s.addGauge("cuvane_filesystem_size_bytes", "The size of a directory's file system.", float64(stat.Blocks)*blockSize, "directory", key)
+		}
+	}
+}
