@@ -22,6 +22,10 @@ const recoveryTermStep = 1 << 20
 type Survivor struct {
 	ID                        ID
 	Term, LastIndex, LastTerm uint64
+	// BaseIndex is the last index that was archived or came as a checkpoint.
+	BaseIndex uint64
+	// IsMember says that the replica's own membership counts it as a voter.
+	IsMember bool
 }
 
 func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.LastIndex} }
@@ -32,7 +36,10 @@ func InspectLog(log disk.Log) (Survivor, error) {
 	if err != nil {
 		return Survivor{}, err
 	}
-	return Survivor{ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm()}, nil
+	return Survivor{
+		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
+		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id),
+	}, nil
 }
 
 // RecoveryPlan names the replica whose log a shard continues from, and the index and term of the
@@ -86,11 +93,17 @@ func BuildRecoveryWrite(scope Scope, log disk.Log, plan RecoveryPlan, signatures
 		return disk.LogWrite{}, fmt.Errorf("log with term %d and commit index %d is past the plan's term %d or index %d",
 			store.hardState.Term, store.hardState.Commit, plan.Term, plan.Index)
 	case stored.id != plan.Source:
-		return disk.LogWrite{Metadata: metadata{membership: stored.membership}.encodeMetadata()}, nil
+		return BuildRejoinWrite(log)
 	case store.lastIndex+1 != plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log ends at index %d, but the plan expects %d", store.lastIndex, plan.Index-1)
 	}
 	return buildCommittedChange(metadata{id: stored.id, membership: recovered}, change), nil
+}
+
+// BuildRejoinWrite returns the write after which a replica keeps its log and joins as a learner under a new ID.
+func BuildRejoinWrite(log disk.Log) (disk.LogWrite, error) {
+	_, stored, err := openLog(log)
+	return disk.LogWrite{Metadata: metadata{membership: stored.membership}.encodeMetadata()}, err
 }
 
 // applyRecovery leaves nothing of the earlier membership, because the source computes the result

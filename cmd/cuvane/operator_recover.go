@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/config"
+	"github.com/cuvane/cuvane/internal/recovery"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Restart the shards that have lost three or more voters",
+		Long: `Restart the shards that have lost three or more voters. With all nodes stopped:
+
+  1. Run inspect on each node that still has data, and send its report to all operators.
+  2. Three operators run approve on the same reports, and send their approvals to all.
+  3. Run apply on each node that has data, and start all nodes.
+
+The latest payments and policy changes may be missing afterwards, so every business in a recovered
+shard is frozen until its admins lift that. Data without a report must never be started again.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newRecoverInspectCommand(), newRecoverApproveCommand(), newRecoverApplyCommand())
+	operatorCommand.AddCommand(command)
+}
+
+// defineRecoveryStep completes command with a --config flag and with run.
+func defineRecoveryStep(command *cobra.Command, run func(participant *recovery.Participant, paths []string) error) *cobra.Command {
+	configFile := command.Flags().String("config", "", "the node's configuration `file`")
+	requireFlags(command, "config")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		nodeConfig, err := config.Load(*configFile)
+		if err != nil {
+			return err
+		}
+		participant, err := recovery.NewParticipant(nodeConfig, newProgressLogger(command))
+		if err != nil {
+			return err
+		}
+		return run(participant, paths)
+	}
+	return command
+}
+
+func newRecoverInspectCommand() *cobra.Command {
+	command := &cobra.Command{Use: "inspect", Short: "Write a signed report of a stopped node's logs", Args: cobra.NoArgs}
+	outputFile := command.Flags().StringP("output", "o", "", "the report's `file`")
+	requireFlags(command, "output")
+	return defineRecoveryStep(command, func(participant *recovery.Participant, _ []string) error {
+		report, err := participant.Inspect()
+		if err != nil {
+			return err
+		}
+		if err := recovery.WriteFile(*outputFile, report); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s with %d logs. Keep the node stopped until apply.\n", *outputFile, len(report.Logs))
+		return nil
+	})
+}
+
+func newRecoverApproveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "approve REPORT...", Short: "Sign the plan that follows from all reports", Args: cobra.MinimumNArgs(1)}
+	outputFile := command.Flags().StringP("output", "o", "", "the approval's `file`")
+	requireFlags(command, "output")
+	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
+		reports, err := recovery.ReadFiles[recovery.Report](paths)
+		if err != nil {
+			return err
+		}
+		approval, err := participant.Approve(reports)
+		if err != nil {
+			return err
+		}
+		if err := recovery.WriteFile(*outputFile, approval); err != nil {
+			return err
+		}
+		printPlans(command.OutOrStdout(), approval)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Send it only if the nodes without a report have lost their data for good.\n", *outputFile)
+		return nil
+	})
+}
+
+func printPlans(output io.Writer, approval *recovery.Approval) {
+	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
+	for _, plan := range approval.Plans {
+		source := plan.GetSourceNode()
+		shards[source], needsCopy[source] = append(shards[source], plan.Shard), needsCopy[source] || plan.NeedsCopy
+	}
+	for _, source := range slices.Sorted(maps.Keys(shards)) {
+		fmt.Fprintf(output, "Shards %v continue from the log of node %s.\n", shards[source], source)
+		if needsCopy[source] {
+			fmt.Fprintln(output, "  That log does not start at index 1. Before apply, copy a survivor's data_dir to the empty nodes, until three operators hold each shard.")
+		}
+	}
+	if len(approval.LostShards) > 0 {
+		fmt.Fprintf(output, "No report has a log of shards %v. They stay down.\n", approval.LostShards)
+	}
+}
+
+func newRecoverApplyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "apply APPROVAL...", Short: "Carry out on a stopped node a plan that three operators signed", Args: cobra.MinimumNArgs(1)}
+	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
+		approvals, err := recovery.ReadFiles[recovery.Approval](paths)
+		if err != nil {
+			return err
+		}
+		result, err := participant.Apply(approvals)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Replicas: %d continue their shard, %d will rejoin, %d are unchanged, %d were set aside.\nStart the node once all nodes with data have run apply.\n",
+			result.SourceCount, result.LearnerCount, result.UnchangedCount, result.SetAsideCount)
+		return nil
+	})
+}
