@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,11 +83,13 @@ func (c *Coordinator) startRound(p *payment) {
 	}
 }
 
-// prepareRound picks the best three signers that hold a key share and have precomputed material.
-func (c *Coordinator) prepareRound(p *payment, next *round) (signers cluster.OperatorSet, isReady bool) {
-	eligible := p.keys.Confirmed &^ c.service.config.Bans.Get()
+// prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
+// material over turning to signers with a higher penalty, which may well be down.
+func (c *Coordinator) prepareRound(p *payment, next *round) (_ cluster.OperatorSet, isReady bool) {
+	eligible, maxPenalty := cluster.AllOperators&^c.service.config.Bans.Get(), uint32(math.MaxUint32)
 	for {
-		if signers = c.chooseSigners(eligible, p.evaluation.Index, c.getScheme(p).isInteractive()); !signers.IsQuorum() {
+		signers, penalty := c.chooseSigners(p, eligible)
+		if !signers.IsQuorum() || penalty > maxPenalty {
 			return 0, false
 		}
 		for operator := range signers.All() {
@@ -96,18 +99,20 @@ func (c *Coordinator) prepareRound(p *payment, next *round) (signers cluster.Ope
 		if unready == 0 {
 			return signers, true
 		}
-		eligible &^= unready
+		eligible, maxPenalty = eligible&^unready, penalty
 	}
 }
 
-// chooseSigners returns up to three of the eligible operators. It prefers this node, and then those
-// that have already acknowledged the entry at index: they can sign at once, and having been first
-// they are the nearest and least loaded. Ties are broken at random. With mustBeConnected it returns
-// the best three that reach each other, if there are any.
-func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64, mustBeConnected bool) cluster.OperatorSet {
+// chooseSigners returns up to three of the eligible operators, and the highest penalty among them. It
+// prefers this node, and then those that have already acknowledged the evaluation's entry: they can
+// sign at once, and having been first they are the nearest and least loaded. Ties are broken at random.
+// For an interactive scheme it returns the best three that reach each other, if there are any.
+func (c *Coordinator) chooseSigners(p *payment, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
 	const (
 		penaltyRemote uint32 = 1 << (iota + 8)
 		penaltyBehind
+		// An operator that has not confirmed its key share yet verifies it when asked, or abstains.
+		penaltyUnconfirmed
 		penaltyAvoided
 		penaltySilent
 	)
@@ -122,9 +127,12 @@ func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64, 
 		rank := uint32(random>>(8*operator))&0xf8 | uint32(operator)
 		if peer.ID != c.service.config.Self {
 			rank |= penaltyRemote
-			if c.status.Match[operator-1] < index {
+			if c.status.Match[operator-1] < p.evaluation.Index {
 				rank |= penaltyBehind
 			}
+		}
+		if !p.keys.Confirmed.Contains(operator) {
+			rank |= penaltyUnconfirmed
 		}
 		if c.now < c.avoidedUntil[operator-1] {
 			rank |= penaltyAvoided
@@ -135,14 +143,13 @@ func (c *Coordinator) chooseSigners(eligible cluster.OperatorSet, index uint64, 
 		ranks = append(ranks, rank)
 	}
 	slices.Sort(ranks)
-	if mustBeConnected {
+	if c.getScheme(p).isInteractive() {
 		ranks = c.findConnectedRanks(view, ranks)
 	}
-	var signers cluster.OperatorSet
 	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
-		signers = signers.With(cluster.Operator(rank & 7))
+		signers, penalty = signers.With(cluster.Operator(rank&7)), rank&^(penaltyBehind-1)
 	}
-	return signers
+	return signers, penalty
 }
 
 // findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or else ranks.

@@ -18,6 +18,9 @@ const (
 	silenceTimeout = 4 * StatusInterval
 	// maxRoundTrip bounds a round trip sample, which the peer can falsify.
 	maxRoundTrip = time.Second
+	// queueingAllowance is how far the mean round trip may exceed the minimum before the peer counts as
+	// that much further away. It leaves room for load, and not for a link that keeps retransmitting.
+	queueingAllowance = 80 * time.Millisecond
 )
 
 // Peer is a connected node, or this node itself.
@@ -29,7 +32,7 @@ type Peer struct {
 	RoundTrip    time.Duration
 	IsResponsive bool
 
-	receivedAt time.Duration
+	receivedAt, meanRoundTrip time.Duration
 }
 
 func (p *Peer) isResponsiveAt(now time.Duration) bool {
@@ -95,6 +98,7 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 			peer.RoundTrip = sample
 		}
 		peer.RoundTrip += (sample - peer.RoundTrip) / 16
+		peer.meanRoundTrip += (sample - peer.meanRoundTrip) / 4
 	}
 }
 

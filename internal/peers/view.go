@@ -86,7 +86,7 @@ func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
 	}
 	for _, peer := range v.Peers {
 		if index := peer.ID.Operator() - 1; peer.IsResponsive {
-			nearest[index] = min(nearest[index], peer.RoundTrip)
+			nearest[index] = min(nearest[index], max(peer.RoundTrip, peer.meanRoundTrip-queueingAllowance))
 		}
 	}
 	nearest[self-1] = 0
