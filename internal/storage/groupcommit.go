@@ -56,6 +56,7 @@ func startCommitter(logs *logStore, anchor *anchorFile) (*committer, error) {
 	c.goroutines.Go(func() {
 		for range c.saveSignal {
 			_ = logs.saveCatalog() // an error fails the store
+			logs.evictOldSegment()
 		}
 	})
 	return c, nil
