@@ -30,8 +30,6 @@ const (
 	maxPace     = 2500 * time.Microsecond
 	// rateWindow is the period over which that rate is measured.
 	rateWindow = 100 * time.Millisecond
-	// backgroundTimeSlice is how long a background worker stays with one queue, so that none starves.
-	backgroundTimeSlice = 2 * time.Millisecond
 	// A pass delays the next for at most the pace, or minPassTimeout if that is longer.
 	minPassTimeout = time.Millisecond
 	// minPassGoroutines lets passes go on while some wait for the disk, also on few cores.
@@ -58,10 +56,10 @@ type scheduler struct {
 	wakeup  chan struct{}
 	stopped chan struct{}
 	running sync.WaitGroup
-	// backgroundSlots holds a token for each running background worker.
-	backgroundSlots chan struct{}
-	itemCount       atomic.Int64
-	pace            atomic.Int64
+	// backgroundWakeups holds up to one token for each background worker.
+	backgroundWakeups chan struct{}
+	itemCount         atomic.Int64
+	pace              atomic.Int64
 
 	mutex     sync.Mutex
 	scheduled []*shard.Shard
@@ -71,7 +69,7 @@ func newScheduler(store *storage.Store, fail func(error)) *scheduler {
 	return &scheduler{
 		store: store, fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
 		turn: make(chan struct{}, 1), helpers: make(chan func()),
-		backgroundSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		backgroundWakeups: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
@@ -98,6 +96,9 @@ func (s *scheduler) start(set *shard.Set, flush func()) {
 	for range max(minPassGoroutines, runtime.GOMAXPROCS(0)) {
 		s.running.Go(s.runPasses)
 		s.running.Go(s.runHelper)
+	}
+	for range cap(s.backgroundWakeups) {
+		s.running.Go(s.runBackgroundWorker)
 	}
 	s.running.Go(func() { s.runTicks(set) })
 }
@@ -190,45 +191,7 @@ func (s *scheduler) runPass(tasks *stage) {
 	s.flush()
 
 	s.itemCount.Add(int64(itemCount))
-	s.startBackgroundWorkers()
-}
-
-// startBackgroundWorkers gives key generation and ECDSA up to half of the cores.
-func (s *scheduler) startBackgroundWorkers() {
-	for _, queue := range s.backgroundQueues {
-		for range queue.Len() {
-			select {
-			case s.backgroundSlots <- struct{}{}:
-				s.running.Go(s.runBackgroundTasks)
-			default:
-				return
-			}
-		}
-	}
-}
-
-// runBackgroundTasks serves the background queues in turn, until all are empty.
-func (s *scheduler) runBackgroundTasks() {
-	defer func() { <-s.backgroundSlots }()
-	for hasRun := true; hasRun; {
-		select {
-		case <-s.stopped:
-			return
-		default:
-		}
-		hasRun = false
-		for _, queue := range s.backgroundQueues {
-			for start := time.Now(); time.Since(start) < backgroundTimeSlice; hasRun = true {
-				process, count := queue.Take(1)
-				if count == 0 {
-					break
-				}
-				process()
-				s.flush()
-				s.startBackgroundWorkers() // for the tasks that this one queued
-			}
-		}
-	}
+	s.wakeBackgroundWorkers()
 }
 
 // stage is a group of independent tasks.

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package node
+
+// lowerThreadPriority does nothing, because only Linux has a niceness for each thread.
+func lowerThreadPriority() {}
