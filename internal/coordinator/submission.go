@@ -162,6 +162,9 @@ func (c *Coordinator) deliver(submission *Submission, outcome ledger.Outcome) {
 	case outcome.AwaitsKeys:
 		submission.isScreenCurrent = true
 		c.intake.awaitingKeys = append(c.intake.awaitingKeys, submission)
+	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigning && !submission.isScreenCurrent:
+		// A decision or cancellation came too late, and a client may have the signature before its record.
+		c.screenAfterBarrier(submission)
 	default:
 		submission.finish(outcome, nil)
 	}

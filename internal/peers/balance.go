@@ -101,7 +101,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 	weight := computeWeight(led.Load)
 	for i := range v.Peers {
 		peer := &v.Peers[i]
-		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining &&
+		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining && v.hasCorrectClock(peer) &&
 			(own.Status.IsDraining || !isDistant(peer, own)) &&
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
 				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID

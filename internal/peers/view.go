@@ -100,6 +100,10 @@ func IsClockNear(a, b int64) bool {
 	return uint64(max(a, b))-uint64(min(a, b)) <= uint64(api.MaxClockSkew.Milliseconds())
 }
 
+func (v *View) hasCorrectClock(peer *Peer) bool {
+	return !v.hasClockQuorum || IsClockNear(peer.Status.WallTime, v.clockOffset+peer.receivedAt.Milliseconds())
+}
+
 // computeClockOffset takes one clock from each operator and returns the offset of their median. It
 // reports whether three clocks are near the median, so that at least one honest clock is (I9).
 func computeClockOffset(peers []Peer) (median int64, hasQuorum bool) {

@@ -144,11 +144,19 @@ func (r *Replica) chooseSuccessor() *follower {
 // replica leads and that voter responds. Propose fails until the transfer ends, within 200 ms.
 func (r *Replica) TransferLeadership(to cluster.Operator) {
 	defer r.recoverPanic()
-	if !to.IsValid() || !r.isActive() {
+	// A pending change may remove the successor.
+	if !to.IsValid() || !r.isActive() || r.isChangePending {
 		return
 	}
 	if f := r.findFollower(r.membership.voters[to-1]); f != nil && r.canSucceed(f) {
 		r.node.TransferLeader(uint64(f.id))
+		// The library waits for the last acknowledgement, which on a slow link comes after the transfer has
+		// timed out. If all entries are on their way, the request to campaign can follow them at once.
+		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if ID(id) == f.id && f.bulkIndex <= f.match && f.match < r.log.lastIndex && progress.Next > r.log.lastIndex {
+				r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
+			}
+		})
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	flushInterval   = 4 * time.Second
 	// loadInterval is the period over which a leader measures its request rate.
 	loadInterval = time.Second
+	// clockTimeout is how long a leader stays one without a quorum of clocks.
+	clockTimeout = 200 * time.Millisecond
 	// checkpointInterval is the least time between two checkpoints that a leader proposes.
 	checkpointInterval = 500 * time.Millisecond
 )
@@ -60,8 +62,8 @@ type member struct {
 	// handleAppended is the completion callback of every log write.
 	handleAppended func(error)
 
-	nextFlush, nextLoad time.Duration
-	flushedIndex        uint64
+	nextFlush, nextLoad, clockDeadline time.Duration
+	flushedIndex                       uint64
 	// requestCount is the coordinator's count at the last load measurement.
 	requestCount uint64
 }
@@ -206,7 +208,11 @@ func (m *member) tick() {
 	m.tickHeads()
 	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
-	if m.status.IsLeader && m.status.IsHalted {
+	// Without a quorum of clocks the leader cannot propose (I9). Another may hear more nodes.
+	if _, hasClockQuorum := m.set.Peers.GetClusterTime(); hasClockQuorum || !m.status.IsLeader {
+		m.clockDeadline = m.now + clockTimeout
+	}
+	if m.status.IsLeader && (m.status.IsHalted || m.now >= m.clockDeadline) {
 		m.replica.TransferLeadership(cluster.Operator(1 + m.random.IntN(cluster.OperatorCount)))
 	}
 	if m.coordinator == nil {

@@ -229,7 +229,8 @@ func (m *monitor) checkStates() {
 		}
 		mustSucceed(n.process.set.Close())
 		for id, committed := range m.references {
-			if status := n.getStatus(committed.shard); status.IsTrusted() && !status.IsRemoved && !committed.hasState(n.storage.disks[id].State()) {
+			if status := n.getStatus(committed.shard); status.IsTrusted() && !status.IsRemoved &&
+				!bytes.Equal(committed.encodeState(), encodeState(n.storage.disks[id].State())) {
 				w.fail("replicas disagree: node %v's state of shard %d at index %d differs from a replay of the log", n.id, id, status.Applied)
 			}
 		}

@@ -92,6 +92,9 @@ func (n *node) startProcess() *process {
 	w.logger.Info("starting", "node", n.id, "trust", n.storage.trust)
 	p := &process{node: n, startedAt: w.now, links: map[*node]*link{}, appliedIndexes: make([]uint64, w.shardCount)}
 	n.process, n.storage.trustAtStart = p, n.storage.trust
+	if n.storage.trust == disk.TrustNone {
+		n.storage.trust = disk.TrustProven // an empty store has no earlier version
+	}
 	p.schedule(w.drawDuration(shard.TickInterval), p.tick)
 	return p
 }

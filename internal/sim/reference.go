@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"bytes"
-
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/disk/memorydisk"
@@ -83,9 +81,9 @@ func (r *reference) isSettled(operators cluster.OperatorSet) bool {
 	return len(r.ledger.ListOpenPayments()) == 0
 }
 
-func (r *reference) hasState(state disk.Reader) bool {
+func (r *reference) encodeState() []byte {
 	mustSucceed(r.ledger.Flush())
-	return bytes.Equal(encodeState(r.state), encodeState(state))
+	return encodeState(r.state)
 }
 
 func encodeState(state disk.Reader) (stream []byte) {

@@ -168,7 +168,15 @@ func (w *world) waitForCompletion() {
 // healAll ends all faults, and waits until every honest operator has caught up.
 func (w *world) healAll() {
 	w.healOperators(cluster.AllOperators)
-	w.waitUntil(recoveryTimeout, "all replicas have converged", w.hasConverged)
+	w.waitUntil(recoveryTimeout+w.estimateFetchTime(), "all replicas have converged", w.hasConverged)
+}
+
+// estimateFetchTime returns the time to stream the largest checkpoint, at one chunk per round trip.
+func (w *world) estimateFetchTime() (longest time.Duration) {
+	for _, committed := range w.monitor.references {
+		longest = max(longest, time.Duration(len(committed.encodeState())/w.tuning.ChunkSize)*2*w.latency)
+	}
+	return longest
 }
 
 // hasConverged reports whether each honest operator has confirmed its key shares, and has exactly one
