@@ -105,7 +105,9 @@ merged scans and snapshots. Neither was built.
   for each key on up to four cores. That time grows with history.
 - The filters' 384 MiB hold about 100 million payments at full accuracy (computed, not run). After that
   more and more misses reach Pebble, and CPU rises towards 75 µs a payment for them.
-- Segments older than the last 16 are dropped from the page cache. The gain was not measured here.
+- Segments older than the last 16 are dropped from the page cache. CPU did not change on this machine
+  (20.4 against 20.3 µs at 5M); the aim is VMs on which a new page is expensive. Reading a whole shard
+  log fell from 406 to 141 MB/s.
 
 ## Failures that the tests found
 
