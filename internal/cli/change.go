@@ -49,11 +49,11 @@ func formatVotes(keys []api.Key, requiredCount int) string {
 }
 
 func (s *session) findChange(id string) (change *api.Change, isPending bool, err error) {
-	change, err = review.Find(s.ctx, s.client.ListChanges(s.business), s.business, id)
+	change, err = review.Find(s.ctx, s.client.ListChanges(s.business), "", s.business, id)
 	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.ProblemNotFound {
 		return change, true, err
 	}
-	change, err = review.Find(s.ctx, s.client.ListHistory(s.business, ""), s.business, id)
+	change, err = review.Find(s.ctx, s.client.ListHistory(s.business, ""), "", s.business, id)
 	return change, false, err
 }
 

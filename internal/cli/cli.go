@@ -27,7 +27,7 @@ func Register(root *cobra.Command) {
 		{"Policies:", []*cobra.Command{newPolicyCommand(), newChangeCommand(), newFreezeCommand(), newUnfreezeCommand(), newBudgetCommand()}},
 		{"Payments:", []*cobra.Command{
 			newPayCommand(), newShowCommand(), newListCommand(), newExportCommand(), newEventsCommand(),
-			newApproveCommand(), newRejectCommand(), newCancelCommand(),
+			newApproveCommand(), newRejectCommand(), newCancelCommand(), newConsoleCommand(),
 		}},
 	}
 	for _, group := range groups {

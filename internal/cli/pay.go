@@ -32,7 +32,8 @@ func newPayCommand() *cobra.Command {
 REQUEST_ID names the purchase. Repeating the command never pays twice: it returns the stored
 transaction and signature, or gets an approved payment signed.
 
-Without --transaction, the command builds the transfer.
+Without --transaction, the command builds a Solana transfer with a fresh blockhash, or a Base
+EIP-3009 authorization that is valid for 10 minutes.
 
 Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repeat the command),
 6 the ID belongs to another payment, 10 failed, 11 signed but not executed.`,

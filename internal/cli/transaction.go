@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
@@ -80,8 +81,10 @@ func (s *session) getVerifier() (*verifier.Client, error) {
 // selectBuilder returns the builder for a chain. solana holds the flags for that chain.
 func (s *session) selectBuilder(chain api.Chain, solana client.SolanaTransfer) (client.TransactionBuilder, error) {
 	switch {
-	case chain != api.ChainSolana:
-		return nil, fmt.Errorf("a wallet on %s needs --transaction", chain)
+	case chain == api.ChainBase && !reflect.ValueOf(solana).IsZero():
+		return nil, errors.New("the wallet is on base, and --create-payee-account, --fee-payer and --compute-unit-* are for solana")
+	case chain == api.ChainBase:
+		return s.client.NewBaseAuthorizationBuilder(0), nil
 	case s.profile.SolanaRPCURL != "":
 		solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, s.profile.SolanaRPCURL) }
 	case s.profile.VerifierURL != "":

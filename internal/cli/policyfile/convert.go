@@ -21,7 +21,7 @@ import (
 const maxValueCount = 200_000
 
 // decimalInteger excludes leading zeros, which mean octal in some YAML versions.
-var decimalInteger = regexp.MustCompile(`^(0|[1-9](_?[0-9])*)$`)
+var decimalInteger = regexp.MustCompile(`^(0|[1-9](?:_?[0-9])*)(?:\.0+)?$`)
 
 // A converter turns YAML nodes into values that marshal as the API's JSON. The destination type, not
 // YAML's own type inference, decides what a scalar means.
@@ -45,6 +45,9 @@ func (c *converter) convertValue(node *yaml.Node, destination reflect.Type, path
 	}
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
+	}
+	if isNull(node) { // An empty cap, expiry or list of approvals must not mean that there is none.
+		return nil, newNodeError(node, path, errors.New("the value is empty: set it, write [] for an empty list, or remove the key"))
 	}
 	if destination.Kind() == reflect.Pointer {
 		destination = destination.Elem()
@@ -71,9 +74,6 @@ func convertScalar(node *yaml.Node, target any) (any, error) {
 	if node.Kind != yaml.ScalarNode {
 		return nil, errors.New("expected a single value, got a list or a mapping")
 	}
-	if isNull(node) {
-		return nil, errors.New("the value is empty: set it, or remove the key")
-	}
 	text := strings.TrimSpace(node.Value)
 	switch target := target.(type) {
 	case *time.Time:
@@ -88,17 +88,16 @@ func convertScalar(node *yaml.Node, target any) (any, error) {
 		}
 		return *target, nil
 	}
-	number, err := strconv.ParseUint(text, 0, 64)
-	if err != nil || !decimalInteger.MatchString(text) {
-		return nil, fmt.Errorf("expected a decimal integer from 0 to 2^64-1 without leading zeros, got %.80q", text)
+	if match := decimalInteger.FindStringSubmatch(text); match != nil {
+		return strconv.ParseUint(match[1], 0, 64)
 	}
-	return number, nil
+	return nil, fmt.Errorf("expected a decimal integer without a sign or leading zeros, got %.80q", text)
 }
 
 // ParseTime parses an RFC 3339 time, in which a space may replace the T, or a date, which means
 // midnight UTC.
 func ParseTime(text string) (time.Time, error) {
-	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", time.DateOnly} {
 		if instant, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
 			return instant.UTC(), nil
 		}
@@ -115,7 +114,7 @@ func (c *converter) convertList(node *yaml.Node, element reflect.Type, path stri
 		c.valueCount += len(payees)
 		return payees, nil
 	}
-	if node.Kind != yaml.SequenceNode && !isNull(node) {
+	if node.Kind != yaml.SequenceNode {
 		return nil, newNodeError(node, path, errors.New("expected a list"))
 	}
 	items := make([]any, len(node.Content))
@@ -152,7 +151,7 @@ func (c *converter) convertStruct(node *yaml.Node, destination reflect.Type, pat
 func (c *converter) convertMapping(
 	node *yaml.Node, path string, getValueType func(key *yaml.Node) (reflect.Type, error),
 ) (map[string]any, error) {
-	if node.Kind != yaml.MappingNode && !isNull(node) {
+	if node.Kind != yaml.MappingNode {
 		return nil, newNodeError(node, path, errors.New("expected a mapping of keys to values"))
 	}
 	members := make(map[string]any)

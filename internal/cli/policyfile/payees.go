@@ -21,6 +21,7 @@ var (
 	payeeHeader   = regexp.MustCompile(`(?i)^(payee|address|payee[ _-]?address)$`)
 	// addressShape matches an address with a typo, which must not pass for a title or a header.
 	addressShape = regexp.MustCompile(`^0[xX]|[0-9A-Za-z]{24}`)
+	totalLabel   = regexp.MustCompile(`(?i)^(grand |sub)?total:?$`)
 	lineEndings  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
@@ -59,7 +60,7 @@ func ReadPayees(path string) ([]api.Address, error) {
 }
 
 // ParsePayees returns the distinct addresses of a table's address column, in order. It skips titles,
-// the header, blank rows and lines that start with #. Any other row without an address is an error.
+// the header, totals, blank rows and # comments. Any other row without an address is an error.
 func ParsePayees(text string) ([]api.Address, error) {
 	text = lineEndings.Replace(text)
 	best := splitTable(text, ',')
@@ -103,7 +104,7 @@ func (t *table) addRow(r row) {
 		// Spreadsheets mark text with an apostrophe, and text copied from the web has format characters.
 		r.cells[column] = strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) || c == '\'' })
 	}
-	if strings.Join(r.cells, "") == "" || strings.HasPrefix(r.cells[0], "#") && (len(t.rows) > 0 || len(r.cells) == 1) {
+	if strings.Join(r.cells, "") == "" {
 		return
 	}
 	for column, cell := range r.cells {
@@ -162,7 +163,14 @@ func (t *table) readColumn(column int) (payees []api.Address, _ error) {
 	for index, r := range t.rows {
 		cell := r.getCell(column)
 		isPreamble := index < dataStart && !addressShape.MatchString(cell)
-		if isPreamble || headerIndex >= 0 && slices.Equal(r.cells, t.rows[headerIndex].cells) {
+		isTotal := totalLabel.MatchString(r.cells[0]) && (cell == "" || column == 0)
+		if isPreamble || isTotal || headerIndex >= 0 && slices.Equal(r.cells, t.rows[headerIndex].cells) {
+			continue
+		}
+		if strings.HasPrefix(r.cells[0], "#") {
+			if addressShape.MatchString(strings.Join(r.cells, " ")) {
+				return nil, fmt.Errorf("line %d: the row starts with # and holds an address: delete the row, or the #", r.line)
+			}
 			continue
 		}
 		payee, err := api.ParseAddress(cell)

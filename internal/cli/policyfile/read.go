@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 
 	"github.com/go-json-experiment/json"
 	"go.yaml.in/yaml/v3"
@@ -17,6 +18,12 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/cuvane/cuvane/api"
+)
+
+var (
+	slashComment = regexp.MustCompile(`(?m)^[ \t]*//`)
+	tabIndent    = regexp.MustCompile(`(?m)^ *\t`)
+	codeFence    = regexp.MustCompile("(?m)^```[a-z]*")
 )
 
 // Policy is either kind of policy document.
@@ -45,8 +52,12 @@ func Read[P Policy](path string) (*P, error) {
 // Parse parses one YAML or JSON document. It calls readPayees where a file name replaces a list of
 // addresses. Amounts keep their source text, quoted or not, so none passes through a float.
 func Parse[P Policy](text []byte, readPayees func(name string) ([]api.Address, error)) (*P, error) {
+	text = slashComment.ReplaceAll(bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" ")), []byte("#"))
 	root, err := parseDocument(text)
 	if err != nil {
+		if location := tabIndent.FindIndex(text); location != nil && !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+			return nil, fmt.Errorf("%w; line %d is indented with a tab, and YAML needs spaces", err, 1+bytes.Count(text[:location[0]], []byte("\n")))
+		}
 		return nil, err
 	}
 	c := converter{readPayees: readPayees}
@@ -85,8 +96,8 @@ func parseDocument(text []byte) (root *yaml.Node, err error) {
 	}
 }
 
-// ReadText returns the file at path as UTF-8. A byte-order mark selects UTF-16. The file may have
-// at most api.MaxBodySize bytes.
+// ReadText returns the file at path as UTF-8, without Markdown code fences. A byte-order mark
+// selects UTF-16. The file may have at most api.MaxBodySize bytes.
 func ReadText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -98,5 +109,5 @@ func ReadText(path string) ([]byte, error) {
 	if len(text) > api.MaxBodySize {
 		return nil, fmt.Errorf("%s has more than %d bytes", path, api.MaxBodySize)
 	}
-	return text, err
+	return codeFence.ReplaceAll(text, nil), err
 }

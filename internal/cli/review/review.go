@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/ledger"
 )
 
 // MinIDPrefixLength is the fewest hex digits that select a change. Their 96 bits keep a node from
@@ -38,20 +39,36 @@ func describeVersion(version uint64, isFrozen bool) string {
 	return fmt.Sprintf(", version %d", version)
 }
 
-// Find returns the change in changes whose ID starts with idPrefix.
-func Find(ctx context.Context, changes *client.List[api.Change], business, idPrefix string) (*api.Change, error) {
+// Find returns the first change from cursor on whose ID starts with idPrefix, after Verify.
+func Find(ctx context.Context, changes *client.List[api.Change], cursor, business, idPrefix string) (*api.Change, error) {
 	if len(idPrefix) < MinIDPrefixLength {
-		return nil, fmt.Errorf("change ID %q must have at least %d hex digits", idPrefix, MinIDPrefixLength)
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "change ID %q must have at least %d hex digits", idPrefix, MinIDPrefixLength)
 	}
-	for change, err := range changes.All(ctx) {
+	for {
+		page, err := changes.GetPage(ctx, cursor, 0)
 		if err != nil {
 			return nil, err
 		}
-		if strings.HasPrefix(change.ID.String(), strings.ToLower(idPrefix)) {
-			return &change, nil
+		for _, change := range page.Items {
+			if strings.HasPrefix(change.ID.String(), strings.ToLower(idPrefix)) {
+				return &change, Verify(business, &change)
+			}
+		}
+		if cursor = page.NextCursor; cursor == "" {
+			return nil, api.NewProblem(api.ProblemNotFound, "business %q has no change with ID %q", business, idPrefix)
 		}
 	}
-	return nil, api.NewProblem(api.ProblemNotFound, "business %q has no change with ID %q", business, idPrefix)
+}
+
+// Verify returns an error unless change's content hashes to its ID. An admin who got the ID from
+// another admin therefore signs what that admin sent, whatever a node says.
+func Verify(business string, change *api.Change) error {
+	isBusinessPolicy, isWalletPolicy := change.Kind == api.ChangeBusinessPolicy, change.Kind == api.ChangeWalletPolicy
+	if isBusinessPolicy != (change.BusinessPolicy != nil) || isWalletPolicy != (change.WalletPolicy != nil) ||
+		ledger.ComputeChangeID(business, change) != change.ID {
+		return fmt.Errorf("a node returned content for change %s that does not have that ID", change.ID)
+	}
+	return nil
 }
 
 // Diff returns the difference that a pending or past change makes to the version before it.

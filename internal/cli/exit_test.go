@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+)
+
+// TestExitCodesOfFaults covers the outcomes that a healthy cluster does not give to the scripts.
+func TestExitCodesOfFaults(t *testing.T) {
+	for _, test := range []struct {
+		err      error
+		expected int
+	}{
+		{fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, context.DeadlineExceeded), 5},
+		{getVerdict(&api.Payment{Status: api.StatusSigning}), 5},
+		{fmt.Errorf("read: %w", context.DeadlineExceeded), 9},
+		{api.NewProblem(api.ProblemOverloaded, "busy"), 9},
+		{getVerdict(&api.Payment{Status: api.StatusFailed}), 10},
+		{&api.Problem{Code: "unknown_code"}, 1},
+	} {
+		if coded, _ := errors.AsType[*exitError](newExitError(test.err)); coded.GetExitCode() != test.expected {
+			t.Errorf("%v has exit code %d, expected %d", test.err, coded.GetExitCode(), test.expected)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+// Package console serves the web console on loopback. The private key stays in this process, and
+// the page can only call the few routes in routes.go.
+package console
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/web"
+)
+
+const (
+	readTimeout   = 10 * time.Second
+	maxHeaderSize = 16 << 10
+)
+
+// securityHeaders let the page load only its own files, forbid markup built from strings, and keep
+// other pages from framing it, reading it or holding a reference to its window.
+var securityHeaders = map[string]string{
+	"Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'",
+	"Cross-Origin-Opener-Policy":   "same-origin",
+	"Cross-Origin-Resource-Policy": "same-origin",
+	"X-Content-Type-Options":       "nosniff",
+	"Referrer-Policy":              "same-origin",
+	"Cache-Control":                "no-store",
+}
+
+// Config describes a console.
+type Config struct {
+	// Client signs with an admin's or an approver's key.
+	Client    *client.Client
+	ClusterID api.Hash
+	Business  string
+	// Port is 0 for a free port.
+	Port uint16
+}
+
+// Server is a console that listens on 127.0.0.1.
+type Server struct {
+	Config
+	listener net.Listener
+	// getToken is a closure, so formatting a Server cannot print the token.
+	getToken func() string
+}
+
+// Listen checks that the key has a role in the business, and opens the port. Serve closes it.
+func Listen(ctx context.Context, config Config) (*Server, error) {
+	if _, err := config.Client.ListPayments(config.Business, api.PaymentFilter{}).GetPage(ctx, "", 1); err != nil {
+		return nil, fmt.Errorf("the console needs an admin's or approver's key: %w", err)
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(config.Port))))
+	if err != nil {
+		return nil, err
+	}
+	token := rand.Text()
+	return &Server{Config: config, listener: listener, getToken: func() string { return token }}, nil
+}
+
+// GetURL returns the page's address, which is also the only origin that may call the server.
+func (s *Server) GetURL() string { return "http://" + s.listener.Addr().String() }
+
+// GetToken returns the secret that each call needs. It is valid until the process ends.
+func (s *Server) GetToken() string { return s.getToken() }
+
+// Serve answers requests until ctx ends.
+func (s *Server) Serve(ctx context.Context) error {
+	files, err := fs.Sub(web.Files, "static")
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServerFS(files))
+	mux.Handle("/api/", s.requireToken(s.newRoutes()))
+	server := &http.Server{Handler: s.requireSameOrigin(mux), ReadTimeout: readTimeout, MaxHeaderBytes: maxHeaderSize}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// requireSameOrigin checks Host against DNS rebinding, and Origin against other pages.
+func (s *Server) requireSameOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		for name, value := range securityHeaders {
+			response.Header().Set(name, value)
+		}
+		if origin := request.Header.Get("Origin"); "http://"+request.Host != s.GetURL() || origin != "" && origin != s.GetURL() {
+			writeError(response, api.NewProblem(api.ProblemForbidden, "Host is %.80q and Origin is %.80q: open %s", request.Host, origin, s.GetURL()))
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+// requireToken reads a header and no cookie, because browsers send a host's cookies to all its ports.
+func (s *Server) requireToken(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		token, hasScheme := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
+		if !hasScheme || subtle.ConstantTimeCompare([]byte(token), []byte(s.getToken())) != 1 {
+			writeJSON(response, http.StatusUnauthorized, &api.Problem{
+				Status: http.StatusUnauthorized, Code: "invalid_token", Detail: "This is not the token that cuvane console printed.",
+			})
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+func writeJSON(response http.ResponseWriter, status int, value any) {
+	body, err := api.Encode(value)
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(status)
+	_, _ = response.Write(body) // The browser has gone if this fails.
+}
+
+func writeError(response http.ResponseWriter, err error) {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if !isProblem {
+		problem = api.NewProblem(api.ProblemUnavailable, "%v", err)
+	}
+	// A node chose problem.Status, and WriteHeader panics on an invalid one.
+	writeJSON(response, min(max(problem.Status, http.StatusBadRequest), http.StatusServiceUnavailable), problem)
+}
+
+func newInvalidRequest(err error) error { return api.NewProblem(api.ProblemInvalidRequest, "%v", err) }

@@ -1,0 +1,56 @@
+const AMOUNT_DECIMALS = 6;
+const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * Returns micro-dollars. An amount can exceed 2^53, so it never becomes a number.
+ * @param {string} amount
+ * @returns {bigint}
+ */
+export function parseAmount(amount) {
+  const [dollars = "", fraction = ""] = amount.split(".");
+  return BigInt(dollars + fraction.padEnd(AMOUNT_DECIMALS, "0"));
+}
+
+/**
+ * Returns exact dollars with two to six decimals.
+ * @param {string} amount
+ * @returns {string}
+ */
+export function formatDollars(amount) {
+  const [dollars = "", fraction = ""] = amount.split(".");
+  return `$${BigInt(dollars).toLocaleString("en-US")}.${fraction.replace(/0+$/, "").padEnd(2, "0")}`;
+}
+
+/**
+ * @param {string} time
+ * @returns {string}
+ */
+export function formatTime(time) {
+  return timeFormat.format(new Date(time));
+}
+
+/**
+ * @param {string} text
+ * @returns {string}
+ */
+export function abbreviateText(text) {
+  return `${text.slice(0, 6)}…${text.slice(-6)}`;
+}
+
+/**
+ * Makes control characters and bidirectional overrides visible. Joiners stay, as scripts and emoji need them.
+ * @param {string} text
+ * @returns {string}
+ */
+export function escapeControls(text) {
+  return text.replace(/(?!\p{Join_Control})[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+}
+
+/**
+ * Turns a code such as "daily_cap_exceeded" into "Daily cap exceeded".
+ * @param {string} code
+ * @returns {string}
+ */
+export function formatCode(code) {
+  return code.charAt(0).toUpperCase() + code.slice(1).replaceAll("_", " ");
+}

@@ -1,0 +1,59 @@
+// The bodies that internal/console returns. Amounts are dollars in strings with six decimals.
+
+export interface Session { business: string; key: string; cluster_id: string }
+
+export interface Page<Item> { items: Item[]; next_cursor?: string }
+
+export interface Intent { asset: string; payee: string; amount: string; description?: string }
+
+export interface Payment {
+  wallet: string;
+  request_id: string;
+  status: string;
+  intent: Intent;
+  reason?: { code: string; message: string };
+  approvals_required?: number;
+  approved_by?: string[];
+  created_at: string;
+  expires_at?: string;
+}
+
+export interface Budget { day: string; daily_cap?: string; signed: string; reserved: string }
+
+export interface Wallet { id: string; chain: string; address: string; budget: Budget; frozen: boolean }
+
+export interface Change { id: string; summary: string; sent_by: string[]; required: number; time: string }
+
+export interface NodeStatus {
+  node: string;
+  ready: boolean;
+  draining: boolean;
+  version: string;
+  clock_offset_ms?: number;
+  signatures: number;
+  peers: { node: string; responsive: boolean }[];
+  replicas: { shard: number; state: string; leader?: string }[];
+  banned_operators: number[];
+  alarms: { kind: string; message: string }[];
+}
+
+export interface NodeHealth { operator: number; number: number; url: string; status?: NodeStatus; error?: string }
+
+export interface Health { threshold: number; nodes: NodeHealth[] }
+
+/** Routes maps each path that takes GET to its body. */
+export interface Routes {
+  session: Session;
+  budget: Budget & { frozen: boolean };
+  wallets: Page<Wallet>;
+  payments: Page<Payment>;
+  changes: Page<Change>;
+  health: Health;
+  [diff: `changes/${string}/diff`]: { diff: string };
+}
+
+export interface ViewContext {
+  session: Session;
+  /** The filters in the URL's fragment. */
+  parameters: Record<string, string>;
+}

@@ -1,0 +1,105 @@
+/** @import { Budget, ViewContext, Wallet } from "../types.js" */
+import { fetchResource } from "../api.js";
+import {
+  createBadge, createElement, createFilters, createNotice, createSearchInput, createShortCode, createTable, createView, createWalletLink,
+} from "../components.js";
+import { formatCode, formatDollars, parseAmount } from "../format.js";
+import { PagedList, scheduleRefresh } from "../paging.js";
+
+const WARNING_PERCENT = 80;
+const CRITICAL_PERCENT = 95;
+
+/**
+ * @param {ViewContext} context
+ * @returns {HTMLElement}
+ */
+export function renderWallets({ parameters }) {
+  const totals = createElement("div", "stack");
+  const wallets = new PagedList({
+    fetchPage: async (cursor) => {
+      const [page, budget] = await Promise.all([fetchResource("wallets", { ...parameters, cursor }), fetchResource("budget")]);
+      totals.replaceChildren(...createTotals(budget));
+      return page;
+    },
+    renderItems: (items) => [createWalletTable(items), createLegend()],
+    emptyText: "No wallet matches.",
+  });
+  const filters = createFilters("wallets", parameters, createSearchInput("prefix", "Wallet ID starts with"));
+  const view = createView("Wallets", "Today's spending against each daily cap. Days are UTC.", filters, totals, wallets.element);
+  scheduleRefresh(view, () => wallets.load());
+  return view;
+}
+
+/**
+ * @param {Budget & { frozen: boolean }} budget
+ * @returns {HTMLElement[]}
+ */
+function createTotals(budget) {
+  /** @type {(label: string, figure: string, ...children: HTMLElement[]) => HTMLElement} */
+  const createTotal = (label, figure, ...children) =>
+    createElement("div", "card padded", createElement("p", "muted small", label), createElement("p", "figure", figure), ...children);
+  const totals = createElement("div", "grid",
+    createTotal(`Signed on ${budget.day}`, formatDollars(budget.signed)),
+    createTotal("Reserved for open payments", formatDollars(budget.reserved)),
+    budget.daily_cap
+      ? createTotal("Daily cap of the business", formatDollars(budget.daily_cap), createBar(budget))
+      : createTotal("Daily cap of the business", "None"));
+  return budget.frozen ? [createNotice("The business is frozen, so no payment is signed.", "bad"), totals] : [totals];
+}
+
+/**
+ * Returns the parts of the cap in use. Their sum is above 100 if the cap was lowered after the spending.
+ * @param {Budget} budget
+ * @returns {{ signed: number, reserved: number, used: number }}
+ */
+function computePercentages(budget) {
+  const cap = parseAmount(budget.daily_cap ?? "0");
+  /** @param {bigint} amount */
+  const toPercent = (amount) => (cap === 0n ? Number(amount > 0n) * 100 : Number((amount * 10_000n) / cap) / 100);
+  const [signed, reserved] = [parseAmount(budget.signed), parseAmount(budget.reserved)];
+  return { signed: toPercent(signed), reserved: toPercent(reserved), used: toPercent(signed + reserved) };
+}
+
+/**
+ * @param {Budget} budget
+ * @returns {HTMLElement}
+ */
+function createBar(budget) {
+  const percentages = computePercentages(budget);
+  const segments = /** @type {const} */ (["signed", "reserved"]).map((part) => {
+    const segment = createElement("div", part);
+    segment.style.width = `${percentages[part]}%`;
+    return segment;
+  });
+  const tone = percentages.used >= CRITICAL_PERCENT ? "bad" : percentages.used >= WARNING_PERCENT ? "warning" : "";
+  const label = `${formatDollars(budget.signed)} signed and ${formatDollars(budget.reserved)} reserved`;
+  return createElement("div", { className: `bar ${tone}`, role: "img", ariaLabel: label, title: label }, ...segments);
+}
+
+/**
+ * @param {Wallet[]} wallets
+ * @returns {HTMLElement}
+ */
+function createWalletTable(wallets) {
+  return createTable(wallets, [
+    {
+      title: "Wallet",
+      render: (wallet) => [
+        createElement("div", "row", createWalletLink(wallet.id), wallet.frozen ? createBadge("Frozen", "bad") : ""),
+        createElement("p", "muted small", `${formatCode(wallet.chain)} `, createShortCode(wallet.address)),
+      ],
+    },
+    { title: "Use of the daily cap", className: "chart", render: ({ budget }) => [createBar(budget)] },
+    { title: "Used", className: "number", render: ({ budget }) => [`${Math.floor(computePercentages(budget).used)}%`] },
+    { title: "Signed", className: "number", render: ({ budget }) => [formatDollars(budget.signed)] },
+    { title: "Reserved", className: "number", render: ({ budget }) => [formatDollars(budget.reserved)] },
+    { title: "Daily cap", className: "number", render: ({ budget }) => [formatDollars(budget.daily_cap ?? "0")] },
+  ]);
+}
+
+/** @returns {HTMLElement} */
+function createLegend() {
+  return createElement("div", "row muted small",
+    createElement("span", "swatch signed"), "Signed", createElement("span", "swatch reserved"), "Reserved",
+    createElement("span", "swatch signed warning"), `From ${WARNING_PERCENT}%`, createElement("span", "swatch signed bad"), `From ${CRITICAL_PERCENT}%`);
+}

@@ -1,0 +1,220 @@
+// These tests share one cluster and run in order. $SCREENSHOT_DIRECTORY receives a picture of each view.
+/** @import { AddressInfo } from "node:net" */
+/** @import { Browser, Page } from "playwright-core" */
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer, get } from "node:http";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { EXIT_PENDING, EXIT_REFUSED, Fixture, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
+
+const fixture = new Fixture();
+/** @type {Browser} */
+let browser;
+/** @type {Page} */
+let page;
+/** @type {{ url: string, token: string }} */
+let server;
+/** @type {string[]} */
+const pageErrors = [];
+
+/** @type {(wallet: string, requestId: string, amount: string, description: string, exitCode?: number, payee?: string) => string} */
+const sendPayment = (wallet, requestId, amount, description, exitCode = 0, payee = PAYEE) =>
+  fixture.run(["pay", wallet, requestId, "--key", "agent", "--to", payee, "--amount", amount, "--description", description], exitCode);
+
+/** @type {(wallet: string, requestId: string) => string} */
+const getStatus = (wallet, requestId) => JSON.parse(fixture.run(`show ${wallet} ${requestId} --json`)).status;
+
+/** @type {(ids: string, dailyCap: string) => string} */
+const createWallets = (ids, dailyCap) =>
+  fixture.run(`wallet create ${ids} --agent agent --payee ${PAYEE} --per-payment-limit 2000 --daily-cap ${dailyCap} --approval-above 900`);
+
+/** @type {(name: string) => Promise<void>} */
+const clickButton = (name) => page.getByRole("button", { name, exact: true }).click();
+
+/** @type {(name: string) => Promise<void>} */
+const openView = (name) => page.getByRole("link", { name, exact: true }).click();
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`) });
+}
+
+/** @param {string} token */
+async function submitToken(token) {
+  await page.getByLabel("Access token").fill(token);
+  await clickButton("Unlock");
+}
+
+function createActivity() {
+  for (const [wallet, dailyCap, amount, description] of /** @type {const} */ ([
+    ["ad-buyer", "5000", "874.20", "Search ads, week 2"], ["data-crawler", "250", "242.615", "Proxy traffic"],
+    ["gpu-scheduler", "4000", "860", "8 GPUs for 24 hours"], ["purchasing", "3000", "612.50", "Office supplies"],
+    ["research-agent", "100", "37.004", "Journal articles"], ["support-refunds", "1500", "129.99", "Refund of order 5521"],
+    ["travel-booking", "1000", "845", "Flight to Lisbon"],
+  ])) {
+    createWallets(wallet, dailyCap);
+    sendPayment(wallet, "order-1", amount, description);
+  }
+  sendPayment("data-crawler", "order-2", "20", "Proxy traffic", EXIT_REFUSED);
+  sendPayment("purchasing", "order-2", "75", "Invoice from a new supplier", EXIT_REFUSED, UNLISTED_PAYEE);
+  sendPayment("purchasing", "order-3", "1249.000001", "Laptop for the design team", EXIT_PENDING);
+  sendPayment("gpu-scheduler", "order-2", "1720", "16 GPUs for 24 hours", EXIT_PENDING);
+  fixture.run("freeze support-refunds");
+}
+
+before(async () => {
+  await fixture.start();
+  createActivity();
+  server = await fixture.startConsole("admin");
+  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  page = await (await browser.newContext({ viewport: { width: 1280, height: 780 }, locale: "en-US", timezoneId: "UTC" })).newPage();
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
+});
+
+afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
+
+after(async () => {
+  await browser?.close();
+  await fixture.stop();
+});
+
+test("only the printed token unlocks the page, and it reaches neither the URL nor a cookie", async () => {
+  await page.goto(server.url);
+  await submitToken("wrong");
+  await page.getByRole("alert").getByText("not the token").waitFor();
+  await saveScreenshot("unlock");
+  await submitToken(server.token);
+  await page.getByRole("heading", { name: "Approvals" }).waitFor();
+  await page.reload();
+  await page.getByText("$1,249.000001").waitFor();
+  await saveScreenshot("approvals");
+  assert.equal(page.url(), `${server.url}/`);
+  assert.deepEqual(await page.context().cookies(), []);
+});
+
+test("each wallet's bar shows its signed and reserved parts of the cap", async () => {
+  await openView("Wallets");
+  const bar = page.getByRole("img", { name: "$860.00 signed and $1,720.00 reserved" });
+  const widths = await bar.evaluate((element) => [...element.children].map((part) => Math.round(100 * part.clientWidth / element.clientWidth / 5) * 5));
+  assert.deepEqual(widths, [20, 45]);
+  await page.getByRole("row", { name: /support-refunds Frozen/ }).waitFor();
+  await saveScreenshot("wallets");
+});
+
+test("the history gives refusal reasons and can be filtered", async () => {
+  await openView("Payments");
+  await page.getByText("Refused: daily cap exceeded").waitFor();
+  await saveScreenshot("payments");
+  await page.getByLabel("Status").selectOption("refused");
+  await page.getByLabel("Wallet ID").fill("purchasing");
+  await clickButton("Filter");
+  await page.getByText("Refused: daily cap exceeded").waitFor({ state: "detached" });
+  await page.getByText("Refused: payee not allowed").waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 1);
+});
+
+test("an approval of an intent that was displayed wrongly has no effect", async () => {
+  await page.route("**/api/payments?*", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replace("1720.000000", "17.200000") });
+  });
+  await openView("Approvals");
+  await page.locator("article", { hasText: "$17.20" }).getByRole("button", { name: "Approve" }).click();
+  await clickButton("Approve payment");
+  await page.getByRole("dialog").getByRole("alert").waitFor();
+  assert.equal(getStatus("gpu-scheduler", "order-2"), "pending_approval");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.reload();
+});
+
+test("approving and rejecting take effect", async () => {
+  await page.locator("article", { hasText: "Laptop" }).getByRole("button", { name: "Approve" }).click();
+  await page.getByRole("dialog").getByText(PAYEE).waitFor();
+  await saveScreenshot("dialog");
+  await clickButton("Approve payment");
+  await page.getByText("Payment order-3 is approved.").waitFor();
+  assert.equal(getStatus("purchasing", "order-3"), "approved");
+
+  await page.locator("article", { hasText: "16 GPUs" }).getByRole("button", { name: "Reject" }).click();
+  await clickButton("Reject payment");
+  await page.getByText("No payment is waiting").waitFor();
+  assert.equal(getStatus("gpu-scheduler", "order-2"), "refused");
+});
+
+test("a new payment appears by itself, its markup stays text, and a late decision is reported", async () => {
+  sendPayment("ad-buyer", "order-2", "1000", "<img src=x onerror=alert(1)>\u202e", EXIT_PENDING);
+  await page.getByText("<img src=x onerror=alert(1)>\\u{202e}").waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+  await clickButton("Approve");
+  fixture.run("cancel ad-buyer order-2");
+  await clickButton("Approve payment");
+  await page.getByText("Your decision came too late. Payment order-2 is refused (canceled).").waitFor();
+});
+
+test("a policy change is shown as a diff", async () => {
+  const policy = fixture.run("policy show purchasing").replace("3000.00", "4500.00").replace("payees:", `payees:\n  - ${UNLISTED_PAYEE}`);
+  writeFileSync(join(fixture.directory, "policy.yaml"), policy);
+  fixture.run("policy apply purchasing --file policy.yaml");
+  await openView("Policy changes");
+  await page.getByText("Policy of wallet purchasing, version 2").click();
+  await page.locator(".diff").waitFor();
+  assert.deepEqual(await page.locator("del").allTextContents(), ["-version: 1", '-daily_cap: "3000.00"']);
+  assert.deepEqual(await page.locator("ins").allTextContents(), ["+version: 2", `+  - ${UNLISTED_PAYEE}`, '+daily_cap: "4500.00"']);
+  await saveScreenshot("changes");
+});
+
+test("a long list is paged", async () => {
+  createWallets(Array.from({ length: 60 }, (_, index) => `worker-${100 + index}`).join(" "), "1");
+  await page.goto(`${server.url}/#wallets?prefix=worker`);
+  await clickButton("Next");
+  await page.getByText("Page 2").waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 10);
+  await clickButton("Previous");
+  await page.getByText("worker-100").waitFor();
+});
+
+test("the server refuses a missing token, another Host and another Origin", async () => {
+  /** @param {Record<string, string>} headers */
+  const getStatusCode = async (headers) => (await once(get(`${server.url}/api/session`, { headers }), "response"))[0].resume().statusCode;
+  const authorization = `Bearer ${server.token}`;
+  assert.equal(await getStatusCode({ authorization }), 200);
+  assert.equal(await getStatusCode({}), 401);
+  assert.equal(await getStatusCode({ authorization, host: `other.test:${new URL(server.url).port}` }), 403);
+  assert.equal(await getStatusCode({ authorization, origin: "null" }), 403);
+});
+
+test("a page on another port can neither call nor frame the console", async (context) => {
+  const otherServer = createServer((_, response) => response.setHeader("Content-Type", "text/html").end(`<iframe src="${server.url}"></iframe>`));
+  await once(otherServer.listen(0, "127.0.0.1"), "listening");
+  context.after(() => otherServer.close().closeAllConnections());
+  const otherPage = await page.context().newPage();
+  const framingError = otherPage.waitForEvent("console", (message) => message.text().includes("frame-ancestors"));
+  await otherPage.goto(`http://127.0.0.1:${/** @type {AddressInfo} */ (otherServer.address()).port}`);
+  await framingError;
+  const call = otherPage.evaluate(({ url, token }) => fetch(`${url}/api/session`, { headers: { Authorization: `Bearer ${token}` } }), server);
+  await assert.rejects(call, /Failed to fetch/);
+  await otherPage.close();
+});
+
+test("an approver's key sees the inbox and is told that it cannot list wallets", async () => {
+  server = await fixture.startConsole("approver");
+  await page.goto(server.url);
+  await submitToken(server.token);
+  await page.getByText("No payment is waiting").waitFor();
+  await openView("Wallets");
+  await page.getByText("This key lacks the role").waitFor();
+});
+
+test("the health view shows a node that died", async () => {
+  await openView("Cluster health");
+  await page.getByText("5 of 5 operators can sign").waitFor();
+  fixture.killNode(4);
+  await page.getByText("4 of 5 operators can sign").waitFor();
+  await saveScreenshot("health");
+});

@@ -1,0 +1,74 @@
+/** @import { ChildProcessByStdio } from "node:child_process" */
+/** @import { Readable } from "node:stream" */
+import { execFileSync, spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+
+export const PAYEE = "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin";
+export const UNLISTED_PAYEE = "4Nd1mBQtrMJVYVfKf2PJy9NZUZdTAsp7D4xWLs4gDB4T";
+export const EXIT_REFUSED = 3;
+export const EXIT_PENDING = 4;
+
+/** Fixture is a development cluster in a temporary directory, driven through the CLI. */
+export class Fixture {
+  directory = mkdtempSync(join(tmpdir(), "cuvane-console-"));
+  #binary = join(this.directory, "cuvane");
+  #options = { cwd: this.directory, env: { ...process.env, CUVANE_CONFIG_DIR: join(this.directory, "config") } };
+  /** @type {ChildProcessByStdio<null, Readable, null>[]} */
+  #processes = [];
+
+  /** Builds the binary, starts the cluster and creates the business "acme". */
+  async start() {
+    execFileSync("go", ["build", "-o", this.#binary, "./cmd/cuvane"], { cwd: join(import.meta.dirname, "../.."), stdio: "inherit" });
+    await this.#startProcess("dev --dir dev --shards 2", /^Ready/);
+    this.run("key generate admin approver agent");
+    this.run("profile set dev --dev dev/dev.json --key admin --business acme");
+    this.run("business create acme --admin admin --approver admin --approver approver --daily-cap 12000");
+  }
+
+  /**
+   * @param {string} key
+   * @returns {Promise<{ url: string, token: string }>}
+   */
+  async startConsole(key) {
+    return JSON.parse(await this.#startProcess(`console --json --key ${key}`, /^{/));
+  }
+
+  /**
+   * Runs cuvane and returns its standard output.
+   * @param {string | string[]} command A string is split at spaces.
+   * @returns {string}
+   */
+  run(command, expectedExitCode = 0) {
+    const result = spawnSync(this.#binary, Array.isArray(command) ? command : command.split(" "), { ...this.#options, encoding: "utf8" });
+    if (result.status !== expectedExitCode) throw new Error(`cuvane ${command} exited with ${result.status}: ${result.stderr}`);
+    return result.stdout;
+  }
+
+  /** @param {number} index An index in the nodes of dev.json. */
+  killNode(index) {
+    process.kill(JSON.parse(readFileSync(join(this.directory, "dev/dev.json"), "utf8")).nodes[index].pid, "SIGKILL");
+  }
+
+  async stop() {
+    await Promise.all(this.#processes.map((child) => child.kill() && once(child, "exit")));
+    rmSync(this.directory, { recursive: true });
+  }
+
+  /**
+   * @param {string} command
+   * @param {RegExp} pattern
+   * @returns {Promise<string>} The first line of output that matches pattern.
+   */
+  async #startProcess(command, pattern) {
+    const child = spawn(this.#binary, command.split(" "), { ...this.#options, stdio: ["ignore", "pipe", "inherit"] });
+    this.#processes.push(child);
+    for await (const line of createInterface(child.stdout)) {
+      if (pattern.test(line)) return line;
+    }
+    throw new Error(`cuvane ${command} ended before it printed ${pattern}`);
+  }
+}
