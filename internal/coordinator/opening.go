@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/alarm"
@@ -12,6 +13,9 @@ import (
 	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/wire"
 )
+
+// diagnosisDelay is how long a seal that does not open waits for missing mask shares.
+const diagnosisDelay = 500 * time.Millisecond
 
 // opening is the job of removing a seal's mask and verifying the result. A worker owns it from
 // the push until it posts the job back to the coordinator.
@@ -49,8 +53,12 @@ func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *wire.MaskS
 
 // advanceOpening queues an opening if there are untried mask shares, or asks for missing ones.
 func (c *Coordinator) advanceOpening(p *payment) {
-	if p.maskHolders.Len() >= cluster.Threshold && p.maskHolders != p.triedHolders && c.service.queueOpening(c.newOpening(p)) {
-		p.triedHolders = p.maskHolders
+	// Two dishonest operators can make four mask shares agree on a wrong mask, so a seal is judged only
+	// once the fifth has arrived or is overdue.
+	mayDiagnose := p.isOpeningStalled && (p.maskHolders == cluster.AllOperators || c.now >= p.diagnosisAt)
+	isUntried := p.maskHolders != p.triedHolders || mayDiagnose && !p.isDiagnosed
+	if p.maskHolders.Len() >= cluster.Threshold && isUntried && c.service.queueOpening(c.newOpening(p, mayDiagnose)) {
+		p.triedHolders, p.isDiagnosed = p.maskHolders, mayDiagnose
 		c.setPhase(p, phaseOpening)
 		return
 	}
@@ -64,12 +72,12 @@ func (c *Coordinator) advanceOpening(p *payment) {
 	p.deadline = c.now + c.computeTimeout(p)
 }
 
-func (c *Coordinator) newOpening(p *payment) *opening {
+func (c *Coordinator) newOpening(p *payment, mayDiagnose bool) *opening {
 	seal := p.open.Seal
 	job := &opening{
 		coordinator: c, payment: p, seal: seal, keys: p.keys, shares: p.maskShares, holders: p.maskHolders,
 		candidate: candidate{evaluation: p.evaluation, publicKey: p.keys.PublicKeys[p.evaluation.Key.Index], r: seal.R},
-		waiters:   append([]*Submission(nil), p.waiters...), result: p.open.Describe(), isRetry: p.isOpeningStalled,
+		waiters:   append([]*Submission(nil), p.waiters...), result: p.open.Describe(), isRetry: mayDiagnose,
 	}
 	if len(p.rounds) == 1 && p.rounds[0].requests[0].Signers == seal.Signers {
 		job.sealedRound = p.rounds[0]
@@ -175,10 +183,10 @@ func (o *opening) finish() {
 		c.ProposeCommands(wire.AppendRecord(nil, wire.Record{Payment: o.seal.Payment, Faulty: o.faulty}))
 	default:
 		c.setPhase(p, phaseSealed)
-		p.isOpeningStalled, p.deadline = true, c.now
-		if !o.isRetry {
-			p.triedHolders = 0
+		if !p.isOpeningStalled {
+			p.diagnosisAt = c.now + diagnosisDelay
 		}
+		p.isOpeningStalled, p.deadline = true, c.now
 		c.markChanged(p)
 	}
 }

@@ -40,6 +40,8 @@ type payment struct {
 	// deadline is when to start another round or to ask for mask shares.
 	deadline  time.Duration
 	isChanged bool
+	// holdsGate says that the payment is counted in gates.unsealed.
+	holdsGate bool
 
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
 	rounds       []*round
@@ -51,6 +53,9 @@ type payment struct {
 	triedHolders cluster.OperatorSet
 	// isOpeningStalled says that an opening has failed, so that the next one looks for the cause.
 	isOpeningStalled bool
+	// diagnosisAt is when to look without all five mask shares. isDiagnosed says that the latest opening did.
+	diagnosisAt time.Duration
+	isDiagnosed bool
 	// result is set once the signature is known.
 	result ledger.Outcome
 }
@@ -96,10 +101,12 @@ func (c *Coordinator) markChanged(p *payment) {
 }
 
 func (c *Coordinator) setPhase(p *payment, next phase) {
-	if p.phase == phaseSigning {
+	if p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, -1)
 	}
-	if next == phaseSigning {
+	// A seal under an old policy only starts a new evaluation. If edits could pass meanwhile, each would
+	// make the next seal stale too.
+	if p.holdsGate = next == phaseSigning || next == phaseProposed && !c.config.Ledger.IsCurrent(p.open); p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, 1)
 	}
 	p.phase, p.deadline = next, noDeadline

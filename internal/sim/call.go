@@ -95,7 +95,12 @@ func (c *call) startAttempt() {
 			case err != nil:
 				w.fail("node %v answered a valid call with: %v", leader.id, err)
 			default:
-				w.schedule(w.drawClientLatency(), func() { c.finish(outcome, sent) })
+				w.schedule(w.drawClientLatency(), func() {
+					// The monitor cannot see what a replica applied in the pass in which its disk failed.
+					if !leader.hasFailed {
+						c.finish(outcome, sent)
+					}
+				})
 			}
 		})
 	})

@@ -123,9 +123,9 @@ func (m *monitor) checkShare(key roundKey, reply *wire.SignReply) {
 	w.fail("nonce reuse: node %v sent a second share from one nonce, for payment %q", key.signer, evaluation.Request.RequestID)
 }
 
-// inspectReplicas runs after each pass of an event loop. hasFailed says that the pass ended in a disk
-// error, so that the replica may have applied more than its status shows.
-func (m *monitor) inspectReplicas(p *process, hasFailed bool) {
+// inspectReplicas runs after each pass of an event loop. If the pass ended in a disk
+// error, the replica may have applied more than its status shows.
+func (m *monitor) inspectReplicas(p *process) {
 	if p.isDishonest || m.references == nil {
 		return
 	}
@@ -138,7 +138,7 @@ func (m *monitor) inspectReplicas(p *process, hasFailed bool) {
 		}
 		p.appliedIndexes[id] = applied
 	}
-	if !hasFailed {
+	if !p.hasFailed {
 		for _, sent := range m.maskShares {
 			m.checkMaskShare(sent)
 		}

@@ -55,7 +55,7 @@ type process struct {
 	links     map[*node]*link
 	lastEpoch uint64
 
-	isStopped, isDraining, isWorkScheduled bool
+	isStopped, hasFailed, isDraining, isWorkScheduled bool
 	// deferred holds the events that arrived before pausedUntil, in order.
 	deferred    []func()
 	pausedUntil time.Duration
@@ -201,10 +201,11 @@ func (p *process) Send(to cluster.NodeID, id cluster.Shard, message wire.Message
 func (p *process) ScheduleShard(scheduled *shard.Shard) {
 	p.schedule(p.world.drawDuration(p.world.schedulingDelay), func() {
 		err := scheduled.Run()
-		if err != nil && !errors.Is(err, errDiskFull) {
+		if err != nil && !errors.Is(err, errDiskFull) && !p.isDishonest {
 			p.world.fail("node %v stopped: %v", p.id, err)
 		}
-		p.world.monitor.inspectReplicas(p, err != nil)
+		p.hasFailed = err != nil
+		p.world.monitor.inspectReplicas(p)
 		if err != nil {
 			p.kill()
 		}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/alarm"
+	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/ledger"
+)
+
+// cloneNodes starts a second node with the same identity and disk for each of originals. An operator
+// that runs such clones in different partitions votes and signs in all of them.
+func (s *scenario) cloneNodes(originals []*node) (clones []*node) {
+	for _, original := range originals {
+		clone := s.addNode(original.id)
+		clone.isDishonest, clone.storage.disks, clone.storage.trust = true, original.storage.disks.clone(), disk.TrustProven
+		clone.start()
+		clones = append(clones, clone)
+	}
+	return clones
+}
+
+// connectSides leaves only the routes within each side, and waits for elections.
+func (s *scenario) connectSides(sides ...[]*node) {
+	s.network.impair(s.nodes, s.nodes, impairment{isCut: true})
+	for _, side := range sides {
+		s.network.impair(side, side, impairment{})
+	}
+	s.runFor(3 * time.Second)
+}
+
+// spend offers each node of side more than the cap, and returns the amount that was signed.
+func (s *scenario) spend(side []*node) (total api.Amount) {
+	for _, n := range side {
+		for range capPaymentCount + 1 {
+			n.process.set.Submit(0, s.signPayment(s.newValidPayment()), func(outcome ledger.Outcome, _ error) {
+				if outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned {
+					total += paymentAmount
+				}
+			})
+		}
+	}
+	s.runFor(time.Second)
+	return total
+}
+
+func TestForkedLogMultipliesCapByAtMostForkCount(t *testing.T) {
+	runWithDishonest(t, 1, func(s *scenario, dishonest []*node) {
+		s.monitor.references = nil
+		honest := slices.Clone(s.nodes[len(dishonest):])
+		var sides [][]*node
+		for members := range slices.Chunk(honest, 3-len(dishonest)) {
+			sides = append(sides, slices.Concat(s.cloneNodes(dishonest), members))
+		}
+		s.connectSides(sides...)
+		var total api.Amount
+		for _, side := range sides {
+			total += s.spend(side)
+		}
+		expected := api.Amount(1+len(dishonest)) * dailyCap
+		s.require(total == expected, "the forks signed %s, expected %s", total, expected)
+
+		// The original dishonest nodes still have an unspent budget. No honest replica follows them back.
+		for i, first := range honest {
+			for _, second := range honest[:i] {
+				side := slices.Concat(s.cloneNodes(dishonest), []*node{first, second})
+				s.connectSides(side)
+				s.require(s.spend(side) == 0, "nodes %v and %v signed beyond the cap", first.id, second.id)
+				for _, clone := range side[:len(dishonest)] {
+					clone.kill()
+				}
+			}
+		}
+		s.connectSides(honest)
+		s.require(s.hasAlarm(alarm.HeadConflict, honest...), "no honest node noticed the fork")
+	})
+}
+
+// dropLog restarts n with its state and without the log that led to it.
+func (s *scenario) dropLog(n *node) {
+	mustSucceed(n.process.set.Close())
+	stored := n.storage.disks[0].Clone()
+	n.kill()
+	base := must(stored.Log().Load())
+	base.BaseIndex = must(ledger.ReadAppliedIndex(stored.State()))
+	base.BaseTerm = readEntries(stored.Log(), base.BaseIndex-1, base.BaseIndex)[0].Term
+	base.HardState.Commit = base.BaseIndex
+	installation := memorydisk.NewInstallation(func(installed *memorydisk.Disk) { n.storage.disks[0] = installed })
+	mustSucceed(stored.State().Scan(nil, nil, false, func(key, value []byte) bool { return installation.Set(key, value) == nil }))
+	mustSucceed(installation.Commit(base))
+	n.start()
+}
+
+// This shows a limit. A replica cannot tell whether a checkpoint extends its own log, so one dishonest
+// leader can replace a fork that has spent the cap with one that has not.
+func TestCheckpointOfAnotherForkResetsCap(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.monitor.references, s.nodes[0].isDishonest = nil, true
+		clone := s.cloneNodes(s.nodes[:1])[0]
+		spent, unspent := slices.Clone(s.nodes[:3]), []*node{clone, s.nodes[3], s.nodes[4]}
+		s.connectSides(spent, unspent)
+		s.require(s.spend(spent) == dailyCap, "the first fork did not spend the cap")
+
+		// The other fork grows longer, by payments that it refuses.
+		for clone.getStatus(0).Applied <= spent[1].getStatus(0).LastIndex {
+			for _, n := range unspent {
+				refused := s.newValidPayment()
+				refused.body.Intent.Amount++
+				n.process.set.Submit(0, s.signPayment(refused), func(ledger.Outcome, error) {})
+			}
+			s.runFor(stepDuration)
+		}
+		s.dropLog(clone)
+		s.runFor(time.Second)
+		s.forceLeader(unspent, func() bool { return clone.getStatus(0).IsLeader })
+		s.connectSides(slices.Concat(unspent, spent[1:]))
+		s.require(s.hasAlarm(alarm.ReplicaRebuilt, spent[1]) && s.hasAlarm(alarm.ReplicaRebuilt, spent[2]), "a replica raised no alarm")
+
+		spent[0] = s.cloneNodes(unspent[:1])[0]
+		s.connectSides(spent, unspent)
+		s.require(s.spend(spent)+s.spend(unspent) == 2*dailyCap, "the second fork did not spend the cap twice more")
+	})
+}
