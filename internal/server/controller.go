@@ -64,6 +64,8 @@ func (i *interval) isCongested() bool {
 type controller struct {
 	// measureSchedulerDelay returns the mean wait for a CPU since its previous call.
 	measureSchedulerDelay func() time.Duration
+	// minQueue, unless zero, replaces minOverloadQueue for calls that cost far more than a Solana payment.
+	minQueue int
 
 	startedAt time.Time
 	current   interval
@@ -134,7 +136,7 @@ func (c *controller) getBaseLatency() time.Duration {
 
 func (c *controller) updateState() {
 	if !c.isOverloaded {
-		if c.isQueueStarved() || c.history[0].inFlight >= minOverloadQueue && (c.isQueueGrowing() || c.isQueueStanding()) {
+		if c.isQueueStarved() || c.history[0].inFlight >= cmp.Or(c.minQueue, minOverloadQueue) && (c.isQueueGrowing() || c.isQueueStanding()) {
 			_, c.capacity = c.measureRates(growthIntervals)
 			c.isOverloaded = true
 		}

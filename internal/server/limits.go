@@ -40,4 +40,4 @@ const (
 	classCount
 )
 
-var classLimits = [classCount]int{classPayment: 32768, classBasePayment: 1024, classAdmin: 4096, classRead: 8192, classHold: 32768}
+var classLimits = [classCount]int{classPayment: 32768, classBasePayment: 384, classAdmin: 4096, classRead: 8192, classHold: 32768}
