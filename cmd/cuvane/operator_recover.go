@@ -98,7 +98,7 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 	for _, source := range slices.Sorted(maps.Keys(shards)) {
 		fmt.Fprintf(output, "Shards %v continue from the log of node %s.\n", shards[source], source)
 		if needsCopy[source] {
-			fmt.Fprintln(output, "  That log does not start at index 1. Before apply, copy a survivor's data_dir to the empty nodes, until three operators hold each shard.")
+			fmt.Fprintln(output, "  That log does not start at index 1. Before apply, copy a survivor's data_dir to the empty nodes, until four operators hold each shard.")
 		}
 	}
 	if len(approval.LostShards) > 0 {

@@ -35,7 +35,7 @@ func (a *archiver) archiveOldEntries(ctx context.Context) error {
 	a.samples = a.samples[1:]
 	for _, id := range a.node.store.ListShards() {
 		if status := shards[id].GetStatus(); ctx.Err() == nil && status.IsTrusted() {
-			if err := a.archiveShard(id, min(oldIndexes[id], a.node.set.GetArchivableIndex(id))); err != nil {
+			if err := a.archiveShard(ctx, id, min(oldIndexes[id], a.node.set.GetArchivableIndex(id))); err != nil {
 				return err
 			}
 		}
@@ -43,7 +43,14 @@ func (a *archiver) archiveOldEntries(ctx context.Context) error {
 	return nil
 }
 
-func (a *archiver) archiveShard(id cluster.Shard, throughIndex uint64) error {
+func (a *archiver) archiveShard(ctx context.Context, id cluster.Shard, throughIndex uint64) error {
+	released := make(chan uint64, 1)
+	a.node.set.GetShards()[id].ReleaseLog(throughIndex, func(index uint64) { released <- index })
+	select {
+	case throughIndex = <-released:
+	case <-ctx.Done():
+		return nil
+	}
 	directory := a.node.settings.ArchiveDir
 	baseIndex, err := a.node.store.ArchiveLog(id, throughIndex, directory, ledger.ReadAppliedIndex)
 	if errors.Is(err, storage.ErrClosed) { // The replica has moved or been rebuilt meanwhile.

@@ -28,7 +28,7 @@ type Plan struct {
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
 	// NeedsCopy says that the source's log does not start at index 1. An empty node cannot replay it,
-	// and there is no checkpoint either until three operators hold the shard again.
+	// and there is no checkpoint either until four voters let the shard commit again.
 	NeedsCopy bool `json:"needs_copy"`
 }
 

@@ -51,3 +51,12 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 	}
 	return disk.LogWrite{HardState: hardState, Metadata: stored.encodeMetadata()}, nil
 }
+
+// ReleaseLog makes the replica stop reading the applied entries up to index, so that the host can
+// archive them. A follower that lacks one of them then needs a checkpoint.
+func (r *Replica) ReleaseLog(index uint64) {
+	defer r.recoverPanic()
+	if index = min(index, r.applied); index > r.log.baseIndex {
+		r.log.baseIndex, r.log.baseTerm = index, r.log.getTerm(index)
+	}
+}

@@ -1,0 +1,29 @@
+package shard
+
+import "github.com/cuvane/cuvane/internal/ledger"
+
+// ReleaseLog makes the replica stop reading its log up to index, and then calls done on the event
+// loop with the index up to which the log may be archived.
+func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
+	s.call(func() {
+		if s.member == nil {
+			done(0)
+			return
+		}
+		index = min(index, s.member.status.Applied)
+		s.member.replica.ReleaseLog(index)
+		done(index)
+	})
+}
+
+// ReadReplica calls read on the event loop with this node's own ledger, which may be behind the
+// leader's, or with nil unless the replica is trusted. read must be quick and must not keep the ledger.
+func (s *Shard) ReadReplica(read func(*ledger.Ledger)) {
+	s.call(func() {
+		if m := s.member; m != nil && m.status.IsTrusted() {
+			read(m.ledger)
+		} else {
+			read(nil)
+		}
+	})
+}
