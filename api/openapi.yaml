@@ -107,6 +107,43 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/audit/records:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listAuditRecords
+      tags: [businesses]
+      summary: List the business's events in their stored form, oldest first (admins)
+      parameters:
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The sequence number before the first record.}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The records, and the head of the whole history.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/audit/attestation:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: attestHistory
+      tags: [businesses]
+      summary: Get this node's operator's signature on a recent head of the history (admins)
+      description: >
+        The node answers from its own replica and never forwards the call. It returns 503 if it has
+        no caught-up replica or fewer events, and 409 if the hash is wrong or about 250,000 events old.
+      parameters:
+        - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: >
+            A signature over "cuvane-audit-v1\n", the cluster ID, the count as 8 big-endian bytes, the
+            hash and the business's ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OperatorSignature"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/changes:
     parameters: [$ref: "#/components/parameters/business"]
     get:
@@ -528,6 +565,21 @@ components:
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
         banned_operators: {type: array, items: {type: integer}, description: Operators that the node has caught cheating.}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+    AuditHead:
+      type: object
+      additionalProperties: false
+      required: [count, hash]
+      description: The number of a business's events, and the head of the hash chain over them.
+      properties:
+        count: {type: integer, format: int64}
+        hash: {$ref: "#/components/schemas/Hash"}
+    AuditPage:
+      type: object
+      additionalProperties: false
+      required: [head, records]
+      properties:
+        head: {$ref: "#/components/schemas/AuditHead"}
+        records: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
     PeerStatus:
       type: object
       additionalProperties: false

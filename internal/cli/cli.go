@@ -26,7 +26,7 @@ func Register(root *cobra.Command) {
 		{"Setup:", []*cobra.Command{newProfileCommand(), newKeyCommand(), newBusinessCommand(), newWalletCommand()}},
 		{"Policies:", []*cobra.Command{newPolicyCommand(), newChangeCommand(), newFreezeCommand(), newUnfreezeCommand(), newBudgetCommand()}},
 		{"Payments:", []*cobra.Command{
-			newPayCommand(), newShowCommand(), newListCommand(), newExportCommand(), newEventsCommand(),
+			newPayCommand(), newShowCommand(), newListCommand(), newExportCommand(), newEventsCommand(), newAuditCommand(),
 			newApproveCommand(), newRejectCommand(), newCancelCommand(), newConsoleCommand(),
 		}},
 	}

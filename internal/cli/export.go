@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/csv"
 	"encoding/hex"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/mr-tron/base58"
 	"github.com/spf13/cobra"
 
@@ -40,15 +40,7 @@ apostrophe. With --output, the file appears only when it is complete.`,
 		if *path == "" {
 			return s.exportPayments(s.output, payments, *writesMark)
 		}
-		file, err := renameio.NewPendingFile(*path, renameio.WithExistingPermissions())
-		if err != nil {
-			return err
-		}
-		defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
-		if err := s.exportPayments(file, payments, *writesMark); err != nil {
-			return err
-		}
-		return file.CloseAtomicallyReplace()
+		return writeAtomically(*path, func(output *bufio.Writer) error { return s.exportPayments(output, payments, *writesMark) })
 	})
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	return command

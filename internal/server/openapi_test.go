@@ -34,6 +34,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.Change{}, api.Event{}, api.NewWallet{}, api.CreateWalletsRequest{}, api.CreateWalletsResponse{}, api.Wallet{}, api.Budget{},
 		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{},
 		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
+		api.AuditHead{}, api.AuditPage{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {
@@ -57,6 +58,7 @@ func TestEveryRoute(t *testing.T) {
 			f := newFixture(t, entryIndex)
 			f.exercisePayments()
 			f.exerciseAdministration()
+			f.exerciseAudit()
 			f.expect(200, nil, "GET", "/healthz", nil)
 			f.expect(200, nil, "GET", "/readyz", nil)
 			f.expect(200, nil, "GET", "/v1/status", nil, f.entry.ID.String())
@@ -114,4 +116,16 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=tra", nil, f.address.String())
 	f.expect(200, admin, "GET", businessPath+"/history?wallet=travel", nil, `"version":4`)
 	f.expect(200, admin, "GET", businessPath+"/events?after=1&wait=30s", nil, `"sequence":2`, "order-2")
+}
+
+func (f *fixture) exerciseAudit() {
+	const recordsPath, attestationPath = businessPath + "/audit/records", businessPath + "/audit/attestation?count=%d&hash=%s"
+	head := decode[api.AuditPage](f.expect(200, admin, "GET", recordsPath+"?after=1&limit=2", nil)).Head
+	f.pay(422, "after-head", api.Dollar, "business_frozen")
+	f.expect(200, admin, "GET", fmt.Sprintf(attestationPath, head.Count, head.Hash), nil, fmt.Sprintf(`"operator":%d`, f.entry.ID.Operator()))
+	f.expect(409, admin, "GET", fmt.Sprintf(attestationPath, head.Count-1, head.Hash), nil, "is not this replica's")
+	f.expect(503, admin, "GET", fmt.Sprintf(attestationPath, head.Count+9, head.Hash), nil)
+	f.expect(400, admin, "GET", fmt.Sprintf(attestationPath, 0, head.Hash), nil, "count and hash are required")
+	f.expect(403, approver, "GET", fmt.Sprintf(attestationPath, head.Count, head.Hash), nil)
+	f.expect(403, approver, "GET", recordsPath, nil)
 }

@@ -19,6 +19,8 @@ type reader struct {
 	get func(l *ledger.Ledger, now int64) (any, error)
 	// list runs on the call's goroutine, on a snapshot.
 	list func(*ledger.Lister) (any, error)
+	// If attested is set, the answer after a successful read is the operator's signature on it.
+	attested *api.AuditHead
 	// A long poll is held for up to wait while shouldWait reports true for its result.
 	wait       time.Duration
 	shouldWait func(result any) bool
@@ -41,6 +43,9 @@ func (s *Server) read(c *call) response {
 		result, err := s.runReader(c, &r)
 		if err != nil {
 			return s.newErrorResponse(c, err)
+		}
+		if r.attested != nil {
+			result = s.config.Backend.SignAuditHead(c.business, *r.attested)
 		}
 		if r.wait == 0 || !r.shouldWait(result) {
 			return s.newJSONResponse(http.StatusOK, result)
@@ -91,15 +96,19 @@ func (s *Server) runReader(c *call, r *reader) (any, error) {
 	}
 }
 
-// readLedger runs get behind a read barrier. If get succeeds after the backend has given up on it,
-// its result goes to discard.
+// readLedger runs get behind a read barrier, unless the route is local. If get succeeds after the backend
+// has given up on it, its result goes to discard.
 func readLedger[T any](ctx context.Context, s *Server, c *call, get func(*ledger.Ledger, int64) (T, error), discard func(T)) (T, error) {
 	var result T
 	var getErr error
 	// isSettled is set by the callback when it has a result, or by this goroutine when it gives up.
 	var isSettled atomic.Bool
 	now := s.config.Backend.Now().UnixMilli()
-	err := s.config.Backend.Read(ctx, c.shard, func(l *ledger.Ledger) {
+	read := s.config.Backend.Read
+	if c.getRoute().isLocal {
+		read = s.config.Backend.ReadReplica
+	}
+	err := read(ctx, c.shard, func(l *ledger.Ledger) {
 		if result, getErr = get(l, now); isSettled.Swap(true) && getErr == nil {
 			discard(result)
 		}

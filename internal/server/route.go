@@ -22,6 +22,8 @@ type route struct {
 	maxBodySize  int
 	// timeout is how long the leader may take, if that is longer than callTimeout.
 	timeout time.Duration
+	// isLocal marks a read of the receiving node's own replica, which is never forwarded.
+	isLocal bool
 
 	serve       func(*Server) response
 	prepareRead func(*call, *query) (reader, error)
@@ -52,6 +54,8 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/changes", class: classRead, prepareRead: prepareListChanges},
 	{method: "GET", path: businessPath + "/history", class: classRead, prepareRead: prepareListHistory},
 	{method: "GET", path: businessPath + "/events", class: classRead, prepareRead: prepareListEvents},
+	{method: "GET", path: businessPath + "/audit/records", class: classRead, prepareRead: prepareListAuditRecords},
+	{method: "GET", path: businessPath + "/audit/attestation", class: classRead, prepareRead: prepareAttestHistory, isLocal: true},
 
 	{method: "GET", path: "/v1/cluster", serve: (*Server).serveCluster},
 	{method: "GET", path: "/v1/status", serve: (*Server).serveStatus},

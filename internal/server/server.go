@@ -41,6 +41,11 @@ type Backend interface {
 	// Read calls read on the shard's goroutine after a linearizable barrier, and returns nil after
 	// read has returned. read is quick. If ctx ends first, read may still run later.
 	Read(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
+	// ReadReplica is Read on this node's own replica, without a barrier. It returns an *api.Problem
+	// unless that replica is caught up.
+	ReadReplica(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
+	// SignAuditHead signs api.AppendAuditStatement with the operator's identity key.
+	SignAuditHead(business string, head api.AuditHead) api.OperatorSignature
 	// WatchBusiness returns a channel that is closed at the business's next event or at a loss of
 	// leadership. The server calls it only after a caller has proved a role in that business.
 	WatchBusiness(shard cluster.Shard, business string) <-chan struct{}
@@ -98,6 +103,7 @@ func New(config Config) *Server {
 	for _, class := range [...]class{classPayment, classBasePayment} {
 		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
 	}
+	s.gates[classBasePayment].controller.minQueue = minSaturatedQueue
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
 	s.initializeHTTP()

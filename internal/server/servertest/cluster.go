@@ -184,6 +184,19 @@ func (n *Node) Read(_ context.Context, shard cluster.Shard, read func(*ledger.Le
 	return nil
 }
 
+// ReadReplica implements server.Backend. All nodes share one replica.
+func (n *Node) ReadReplica(_ context.Context, _ cluster.Shard, read func(*ledger.Ledger)) error {
+	n.cluster.shard.read(read)
+	return nil
+}
+
+// SignAuditHead implements server.Backend.
+func (n *Node) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {
+	operator := n.ID.Operator()
+	signature := ed25519.Sign(n.cluster.shard.keys[operator-1].Identity, api.AppendAuditStatement(nil, n.cluster.ID, business, head))
+	return api.OperatorSignature{Operator: int(operator), Signature: signature}
+}
+
 // WatchBusiness implements server.Backend.
 func (n *Node) WatchBusiness(cluster.Shard, string) <-chan struct{} { return n.cluster.shard.watch() }
 

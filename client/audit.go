@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+const attestationRetryInterval = 100 * time.Millisecond
+
+// GetAuditRecords returns, for an admin, up to limit stored events whose sequence numbers are above
+// after. The page is one node's word until its events lead to a head that three operators attest.
+func (c *Client) GetAuditRecords(ctx context.Context, business string, after uint64, limit int) (*api.AuditPage, error) {
+	request := c.newCall(http.MethodGet, businessPath+"/audit/records", business)
+	request.target += fmt.Sprintf("?after=%d&limit=%d", after, limit)
+	return fetch(ctx, c, request, func(page *api.AuditPage) error {
+		if len(page.Records) == 0 && after < page.Head.Count {
+			return fmt.Errorf("the page after event %d of %d is empty", after, page.Head.Count)
+		}
+		return nil
+	})
+}
+
+// AttestHistory returns, for an admin, three operators' verified signatures on a recent head of the
+// business's history. Each operator checks it against its own replica, so the call asks every node.
+func (c *Client) AttestHistory(ctx context.Context, business string, head api.AuditHead) ([]api.OperatorSignature, error) {
+	request := c.newCall(http.MethodGet, businessPath+"/audit/attestation", business)
+	if request.target += fmt.Sprintf("?count=%d&hash=%s", head.Count, head.Hash); request.err != nil {
+		return nil, request.err
+	}
+	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	type result struct {
+		signature api.OperatorSignature
+		err       error
+	}
+	results, statement := make(chan result, len(description.Nodes)), api.AppendAuditStatement(nil, c.clusterID, business, head)
+	for _, node := range description.Nodes {
+		go func() {
+			signature, err := c.requestAttestation(ctx, node.URL, request, statement)
+			if err != nil {
+				err = fmt.Errorf("node %d.%d: %w", node.Operator, node.Number, err)
+			}
+			results <- result{signature, err}
+		}()
+	}
+	var signatures []api.OperatorSignature
+	var failures []error
+	for range description.Nodes {
+		next := <-results
+		if failures = append(failures, next.err); next.err != nil {
+			continue
+		}
+		index, isKnown := slices.BinarySearchFunc(signatures, next.signature, func(a, b api.OperatorSignature) int { return a.Operator - b.Operator })
+		if !isKnown {
+			signatures = slices.Insert(signatures, index, next.signature)
+		}
+		if len(signatures) == cluster.Threshold {
+			return signatures, nil
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("%d operators attested the history, expected %d", len(signatures), cluster.Threshold), errors.Join(failures...))
+}
+
+// requestAttestation asks one node until it signs, rejects the call, or ctx ends.
+func (c *Client) requestAttestation(ctx context.Context, nodeURL string, request *call, statement []byte) (signed api.OperatorSignature, err error) {
+	for {
+		var answer *response
+		if answer, err = c.send(ctx, nodeURL, request, c.signCall(request, time.Now())); err == nil {
+			if err = answer.decode(&signed); answer.status != http.StatusServiceUnavailable && answer.status != http.StatusTooManyRequests {
+				break
+			}
+		}
+		if sleep(ctx, attestationRetryInterval) != nil {
+			break
+		}
+	}
+	if err == nil && (signed.Operator < 1 || signed.Operator > cluster.OperatorCount || len(signed.Signature) != ed25519.SignatureSize ||
+		!c.manifest.VerifyStatement(cluster.Operator(signed.Operator), statement, [ed25519.SignatureSize]byte(signed.Signature))) {
+		err = fmt.Errorf("the signature is not one by operator %d", signed.Operator)
+	}
+	return signed, err
+}
