@@ -71,7 +71,6 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`"100.50"`, `100.50`, "`amount_above = 100.50`"},
 		{`"100.50"`, `"1,000"`, `deny.amount_above: amount "1,000"`},
 		{`manifest_file`, "node_number = 0\nmanifest_file", "node_number = 0: expected 1 to 64"},
-		{`manifest_file`, "background_workers = -1\nmanifest_file", "background_workers = -1: expected 1 to 1024"},
 		{`manifest_file`, "node_number = 300\nmanifest_file", "`node_number = 300`"},
 		{`manifest_file`, "log_level = \"loud\"\nmanifest_file", `log_level = "loud"`},
 		{`data.anchor`, `data/anchor`, `anchor_file = "/var/lib/cuvane/data/anchor": expected a path outside data_dir`},

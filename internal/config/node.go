@@ -21,10 +21,9 @@ import (
 )
 
 const (
-	maxFileSize          = 16 << 20
-	defaultLogRetention  = 6 * time.Hour
-	maxBackgroundWorkers = 1024
-	minLogRetention      = time.Second
+	maxFileSize         = 16 << 20
+	defaultLogRetention = 6 * time.Hour
+	minLogRetention     = time.Second
 )
 
 // Node is the configuration of one node. After Load, its paths are absolute and its defaults set.
@@ -46,8 +45,6 @@ type Node struct {
 	ArchiveDir string `toml:"archive_dir,omitempty"`
 	// LogRetention is in the form of time.ParseDuration, or empty for the default.
 	LogRetention string `toml:"log_retention,omitempty"`
-	// BackgroundWorkers is the number of cores for ECDSA and key generation, or zero for half of all.
-	BackgroundWorkers int `toml:"background_workers,omitempty"`
 
 	APIListen string `toml:"api_listen"`
 	// APIURL is the URL under which clients reach APIListen.

@@ -45,9 +45,6 @@ func (n *Node) validate() error {
 		n.validatePeers(),
 		denyError,
 	}
-	if n.BackgroundWorkers != 0 {
-		problems = append(problems, checkRange("background_workers", n.BackgroundWorkers, maxBackgroundWorkers))
-	}
 	if n.MetricsListen != "" {
 		problems = append(problems, checkText("metrics_listen", n.MetricsListen, checkListenAddress))
 	}

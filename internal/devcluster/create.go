@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"runtime"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -193,9 +192,6 @@ func (c *creation) writeConfigs(addresses []nodeAddresses, listensOnAllInterface
 			PeerListen:    getListenAddress(addresses[i].peer),
 			PeerAddress:   addresses[i].peer,
 			MetricsListen: getListenAddress(addresses[i].metrics),
-		}
-		if !listensOnAllInterfaces { // The nodes share this machine, so they share half of its cores.
-			node.BackgroundWorkers = 1 + (runtime.GOMAXPROCS(0)-1)/(2*len(ids))
 		}
 		for j, peer := range ids {
 			if peer != id {

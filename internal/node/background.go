@@ -5,7 +5,8 @@ import "time"
 // backgroundTimeSlice is how long a background worker stays with one queue, so that none starves.
 const backgroundTimeSlice = 2 * time.Millisecond
 
-// wakeBackgroundWorkers wakes a worker for each queued task of key generation and ECDSA.
+// wakeBackgroundWorkers wakes a worker for each queued task of key generation and ECDSA. There are
+// workers for half of the cores.
 func (s *scheduler) wakeBackgroundWorkers() {
 	taskCount := 0
 	for _, queue := range s.backgroundQueues {

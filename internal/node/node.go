@@ -148,7 +148,7 @@ func (n *Node) buildCore(options Options) error {
 		options.Now = time.Now
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
-	n.scheduler = newScheduler(n.store, n.settings.BackgroundWorkers, n.fail)
+	n.scheduler = newScheduler(n.store, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -66,11 +65,11 @@ type scheduler struct {
 	scheduled []*shard.Shard
 }
 
-func newScheduler(store *storage.Store, backgroundWorkerCount int, fail func(error)) *scheduler {
+func newScheduler(store *storage.Store, fail func(error)) *scheduler {
 	return &scheduler{
 		store: store, fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
 		turn: make(chan struct{}, 1), helpers: make(chan func()),
-		backgroundWakeups: make(chan struct{}, cmp.Or(backgroundWorkerCount, runtime.GOMAXPROCS(0)/2, 1)),
+		backgroundWakeups: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
