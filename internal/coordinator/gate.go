@@ -45,6 +45,10 @@ func (g *gates) countUnsealed(request *wire.Request, change int) {
 func (c *Coordinator) admit(submission *Submission) {
 	request := submission.Request
 	key := scope{request.Business, request.Wallet}
+	if c.intake.proposed[request.Signature] != nil {
+		c.proposeRequest(submission) // a retry joins the original, and must not close a gate again
+		return
+	}
 	switch request.Kind {
 	case wire.PutBusiness, wire.PutWalletPolicy:
 		held := c.gates.closed[key]

@@ -137,7 +137,7 @@ func (c *Coordinator) chooseSigners(p *payment, eligible cluster.OperatorSet) (s
 		if c.now < c.avoidedUntil[operator-1] {
 			rank |= penaltyAvoided
 		}
-		if !peer.IsResponsive {
+		if !peer.IsResponsive || !view.HasCorrectClock(peer) {
 			rank |= penaltySilent
 		}
 		ranks = append(ranks, rank)

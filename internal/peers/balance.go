@@ -88,6 +88,14 @@ func computeGain(from, to pressure, weight int64) int64 {
 	return before - max(from.add(-weight), to.add(weight))
 }
 
+// IsCongested reports whether self is further from a quorum than another node, by more than load explains.
+func (v *View) IsCongested(self cluster.NodeID) bool {
+	own := v.GetPeer(self)
+	return own != nil && slices.ContainsFunc(v.Peers, func(peer Peer) bool {
+		return peer.IsResponsive && own.Status.QuorumRoundTrip > peer.Status.QuorumRoundTrip+queueingAllowance
+	})
+}
+
 func isDistant(peer, reference *Peer) bool {
 	return peer.Status.QuorumRoundTrip > reference.Status.QuorumRoundTrip*3/2+distanceMargin
 }
@@ -101,7 +109,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 	weight := computeWeight(led.Load)
 	for i := range v.Peers {
 		peer := &v.Peers[i]
-		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining && v.hasCorrectClock(peer) &&
+		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining && v.HasCorrectClock(peer) &&
 			(own.Status.IsDraining || !isDistant(peer, own)) &&
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
 				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID

@@ -18,8 +18,8 @@ const (
 	silenceTimeout = 4 * StatusInterval
 	// maxRoundTrip bounds a round trip sample, which the peer can falsify.
 	maxRoundTrip = time.Second
-	// queueingAllowance is how far the mean round trip may exceed the minimum before the peer counts as
-	// that much further away. It leaves room for load, and not for a link that keeps retransmitting.
+	// queueingAllowance is how far the mean round trip may exceed the minimum before it counts as the
+	// peer's distance. It leaves room for load, and not for a link that keeps retransmitting.
 	queueingAllowance = 80 * time.Millisecond
 )
 
@@ -33,6 +33,13 @@ type Peer struct {
 	IsResponsive bool
 
 	receivedAt, meanRoundTrip time.Duration
+}
+
+func (p *Peer) getEffectiveRoundTrip() time.Duration {
+	if p.meanRoundTrip > p.RoundTrip+queueingAllowance {
+		return p.meanRoundTrip
+	}
+	return p.RoundTrip
 }
 
 func (p *Peer) isResponsiveAt(now time.Duration) bool {

@@ -86,7 +86,7 @@ func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
 	}
 	for _, peer := range v.Peers {
 		if index := peer.ID.Operator() - 1; peer.IsResponsive {
-			nearest[index] = min(nearest[index], max(peer.RoundTrip, peer.meanRoundTrip-queueingAllowance))
+			nearest[index] = min(nearest[index], peer.getEffectiveRoundTrip())
 		}
 	}
 	nearest[self-1] = 0
@@ -100,7 +100,8 @@ func IsClockNear(a, b int64) bool {
 	return uint64(max(a, b))-uint64(min(a, b)) <= uint64(api.MaxClockSkew.Milliseconds())
 }
 
-func (v *View) hasCorrectClock(peer *Peer) bool {
+// HasCorrectClock reports false if peer's clock is known to be too far from cluster time for it to sign.
+func (v *View) HasCorrectClock(peer *Peer) bool {
 	return !v.hasClockQuorum || IsClockNear(peer.Status.WallTime, v.clockOffset+peer.receivedAt.Milliseconds())
 }
 

@@ -144,8 +144,9 @@ func (r *Replica) chooseSuccessor() *follower {
 // replica leads and that voter responds. Propose fails until the transfer ends, within 200 ms.
 func (r *Replica) TransferLeadership(to cluster.Operator) {
 	defer r.recoverPanic()
-	// A pending change may remove the successor.
-	if !to.IsValid() || !r.isActive() || r.isChangePending {
+	// A pending change, or a learner of the same operator, may be about to remove the successor.
+	isReplacing := func(f follower) bool { return f.isLearner && f.id.Node().Operator() == to }
+	if !to.IsValid() || !r.isActive() || r.isChangePending || slices.ContainsFunc(r.followers, isReplacing) {
 		return
 	}
 	if f := r.findFollower(r.membership.voters[to-1]); f != nil && r.canSucceed(f) {
@@ -157,6 +158,15 @@ func (r *Replica) TransferLeadership(to cluster.Operator) {
 				r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
 			}
 		})
+	}
+}
+
+// Resign makes a leader a follower, which starts an ordinary election.
+func (r *Replica) Resign() {
+	defer r.recoverPanic()
+	if r.isActive() && r.role == raft.StateLeader {
+		r.adoptTerm(r.term + 1)
+		r.resetElectionTimer()
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	flushInterval   = 4 * time.Second
 	// loadInterval is the period over which a leader measures its request rate.
 	loadInterval = time.Second
-	// clockTimeout is how long a leader stays one without a quorum of clocks.
+	// clockTimeout is how long a leader stays one while its clock is not known to be correct.
 	clockTimeout = 200 * time.Millisecond
 	// checkpointInterval is the least time between two checkpoints that a leader proposes.
 	checkpointInterval = 500 * time.Millisecond
@@ -54,6 +54,10 @@ type member struct {
 	// coordinator is set while the replica leads in coordinatorTerm.
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
+
+	// transferTerm is the last term in which handOver tried a transfer, which has failed by resignAt.
+	transferTerm uint64
+	resignAt     time.Duration
 
 	now    time.Duration
 	status Status
@@ -208,8 +212,8 @@ func (m *member) tick() {
 	m.tickHeads()
 	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
-	// Without a quorum of clocks the leader cannot propose (I9). Another may hear more nodes.
-	if _, hasClockQuorum := m.set.Peers.GetClusterTime(); hasClockQuorum || !m.status.IsLeader {
+	// Without a quorum of clocks the leader cannot propose, and with a wrong clock it cannot sign (I9).
+	if !m.status.IsLeader || m.set.hasCorrectClock() {
 		m.clockDeadline = m.now + clockTimeout
 	}
 	if m.status.IsLeader && (m.status.IsHalted || m.now >= m.clockDeadline) {
@@ -245,6 +249,19 @@ func (m *member) advance() (hasMore bool, err error) {
 		m.logger.Debug("leading", "term", m.status.Term)
 	}
 	return hasMore, nil
+}
+
+// handOver transfers leadership. Over congested links that can fail every time, so with mayResign the
+// second attempt in a term starts an ordinary election.
+func (m *member) handOver(to cluster.NodeID, mayResign bool) {
+	if mayResign && m.transferTerm == m.status.Term && m.now >= m.resignAt {
+		m.replica.Resign()
+		return
+	}
+	if m.transferTerm != m.status.Term {
+		m.transferTerm, m.resignAt = m.status.Term, m.now+balanceInterval/2
+	}
+	m.replica.TransferLeadership(to.Operator())
 }
 
 func (m *member) stopCoordinator() {

@@ -137,6 +137,7 @@ type Set struct {
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
 	nextStatus, nextBalance time.Duration
+	wasCongested            bool
 	placement               placement
 }
 
@@ -264,10 +265,13 @@ func (s *Set) Tick() {
 	s.Pool.Tick(now)
 	s.signer.Tick(now)
 	s.reviewPlacement(now)
-	if now >= s.nextBalance || s.isDraining.Load() {
+	// A node whose links have just become slow does not wait for the next interval.
+	isCongested := s.Peers.GetView().IsCongested(s.config.Self)
+	isNewlyCongested := isCongested && !s.wasCongested
+	if s.wasCongested = isCongested; now >= s.nextBalance || s.isDraining.Load() || isNewlyCongested {
 		s.nextBalance = now + balanceInterval
 		for _, transfer := range s.Peers.GetView().PlanTransfers(s.config.Self) {
-			s.shards[transfer.Shard].post(func(m *member) { m.replica.TransferLeadership(transfer.To.Operator()) })
+			s.shards[transfer.Shard].post(func(m *member) { m.handOver(transfer.To, isCongested && !isNewlyCongested) })
 		}
 	}
 	for _, shard := range s.shards {
@@ -305,10 +309,14 @@ func (s *Set) LocateLeader(shard cluster.Shard) cluster.NodeID {
 	return 0
 }
 
+func (s *Set) hasCorrectClock() bool {
+	clusterTime, hasClockQuorum := s.Peers.GetClusterTime()
+	return hasClockQuorum && peers.IsClockNear(clusterTime, s.config.Clock.GetWallTime())
+}
+
 // IsReady reports whether every replica of this node is a caught-up voter that can sign.
 func (s *Set) IsReady() bool {
-	clusterTime, hasClockQuorum := s.Peers.GetClusterTime()
-	if !hasClockQuorum || !peers.IsClockNear(clusterTime, s.config.Clock.GetWallTime()) || s.isDraining.Load() {
+	if !s.hasCorrectClock() || s.isDraining.Load() {
 		return false
 	}
 	view, self := s.Peers.GetView(), s.config.Self

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -45,14 +46,21 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.edits), "-failfast",
-				"-run", "^TestRandomFaults$", ".", "-seeds", "1000")
-			output, err := command.CombinedOutput()
-			violation := regexp.MustCompile(`seed \d+ at \S+: .*(` + bug.expected + `).*`).Find(output)
-			if err == nil || violation == nil {
-				t.Fatalf("expected a violation that matches %q, but the output is:\n%s", bug.expected, output)
+			binary := filepath.Join(t.TempDir(), "sim.test")
+			build := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-vet=off", "-overlay", writeOverlay(t, bug.edits))
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("build: %v\n%s", err, output)
 			}
-			t.Logf("%s", violation)
+			const batchSize, maxSeed = 8, 1000
+			expected := regexp.MustCompile(`seed \d+ at \S+: .*(` + bug.expected + `).*`)
+			for seed := 1; seed <= maxSeed; seed += batchSize {
+				run := exec.CommandContext(t.Context(), binary, "-test.run", "^TestRandomFaults$", "-first-seed", strconv.Itoa(seed), "-seeds", strconv.Itoa(batchSize))
+				if output, err := run.CombinedOutput(); err != nil && expected.Match(output) {
+					t.Logf("%s", expected.Find(output))
+					return
+				}
+			}
+			t.Errorf("none of %d seeds gave a violation that matches %q", maxSeed, bug.expected)
 		})
 	}
 }
