@@ -78,7 +78,9 @@ their key derivation labels.
 ## Known limits
 
 - The last dealer sees the other commitments first and can bias the public key, as in any Pedersen
-  DKG. It cannot learn the key.
+  DKG. It cannot learn the key. I took that for harmless, but on secp256k1 it allowed one forged
+  signature; `cryptography-review.md` has the forgery and the tweak that prevents it, which postdates
+  the figures above.
 - Two dishonest dealers can give all three honest operators wrong shares. That is why a wallet is
   returned only after three operators have verified theirs.
 - `crypto/hpke` takes no random source. Keys are a function of the caller's reader, but ciphertexts

@@ -7,7 +7,8 @@
 //  2. Every replica calls [VerifyDealing], and then [DerivePublicKeys] on the accepted dealings.
 //  3. Each operator calls [OpenShares], at once or whenever it next needs its shares.
 //
-// A key is the sum of the dealers' secrets, so it is unknown to any two operators. Only the
+// A key is the sum of the dealers' secrets, so it is unknown to any two operators. On secp256k1 a
+// hash of the commitments is added, so that the last dealer cannot choose the public key. Only the
 // recipient can tell whether an encrypted share is correct. An operator that was dealt a wrong one
 // obtains its shares from three others with [ContributeRepair] and [OpenRepair].
 //

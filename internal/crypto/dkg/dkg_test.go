@@ -106,7 +106,7 @@ func TestVerifyDealingRejectsRogueKey(t *testing.T) {
 				copy(rogue.Data[getCommitmentOffset(keyIndex, 0):], commitment[:])
 			}
 			f.replaceProof(rogue)
-			if !bytes.Equal(requireValue(DerivePublicKeys(f.batch, f.dealings))[0], own[0][0].MultiplyGenerator().Encode()) {
+			if !bytes.Equal(requireValue(f.batch.sumCommitments(f.dealings, 0, 0)).Encode(), own[0][0].MultiplyGenerator().Encode()) {
 				f.Fatal("the test dealing does not control the key")
 			}
 			f.assertDealerError(VerifyDealing(f.batch, 4, rogue.Data), 4, ErrInvalidProof)

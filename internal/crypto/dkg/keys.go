@@ -20,7 +20,7 @@ func DerivePublicKeys(batch Batch, dealings []Dealing) ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if publicKey.IsIdentity() {
+		if publicKey = batch.applyTweak(publicKey, dealings, keyIndex); publicKey.IsIdentity() {
 			return nil, fmt.Errorf("dkg: public key %d is the identity", keyIndex)
 		}
 		publicKeys[keyIndex] = publicKey.Encode()
@@ -41,7 +41,7 @@ func DerivePublicShare(batch Batch, dealings []Dealing, keyIndex int, operator c
 	if err != nil {
 		return nil, err
 	}
-	return publicShare.Encode(), nil
+	return batch.applyTweak(publicShare, dealings, keyIndex).Encode(), nil
 }
 
 // OpenShares returns recipient's share of each key, verified against the commitments. If a dealer
@@ -75,7 +75,8 @@ func OpenShares(batch Batch, dealings []Dealing, recipient cluster.Operator, dec
 	return nil, sumErr
 }
 
-// sumAndVerifyShares adds the summands of each key and compares the sum with operator's public share.
+// sumAndVerifyShares adds the summands of each key, compares the sum with the commitments' value at
+// operator, and adds the tweak.
 func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator, summands [][]group.FieldElement) ([]group.Scalar, error) {
 	shares := make([]group.Scalar, b.KeyCount)
 	for keyIndex := range shares {
@@ -90,7 +91,7 @@ func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator
 		if !share.MultiplyGenerator().Equal(expected) {
 			return nil, fmt.Errorf("key %d: %w", keyIndex, ErrInvalidShare)
 		}
-		shares[keyIndex] = share.Encode()
+		shares[keyIndex] = share.Add(b.deriveTweak(dealings, keyIndex)).Encode()
 	}
 	return shares, nil
 }

@@ -52,6 +52,7 @@ func ContributeRepair(repair Repair, helper cluster.Operator, decryptionKey [32]
 		if err != nil {
 			return nil, fmt.Errorf("dkg: share of key %d: %w", keyIndex, err)
 		}
+		share = share.Subtract(batch.deriveTweak(repair.Dealings, keyIndex)) // The target adds it again.
 		summands[keyIndex] = summands[keyIndex].Add(coefficient.Multiply(share))
 	}
 	ciphertext, err := batch.encryptScalars(repair.Target, append(label, byte(helper)), summands)
