@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strconv"
 	"sync"
 
 	"github.com/cuvane/cuvane/internal/cluster"
@@ -9,8 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// peerProtocol names the version of the messages in packages wire, replica and server.
-const peerProtocol = "node/1"
+// peerProtocol is the name that the transport's handshake compares.
+var peerProtocol = "node/" + strconv.Itoa(wire.PeerVersion)
 
 var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -75,9 +76,17 @@ func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) {
 		}
 		shard, message, err := wire.DecodeMessage(encoded)
 		if err != nil {
-			h.node.logger.Debug("dropped a peer message", "peer", link.Peer, "error", err)
+			h.reportMalformedMessage(link, err)
 			continue
 		}
 		h.node.set.HandleMessage(convertLink(link), shard, message)
+	}
+}
+
+// reportMalformedMessage warns at most once for each connection, so that no peer can flood the log.
+func (h linkHandler) reportMalformedMessage(link transport.Link, err error) {
+	reported := &h.node.reportedEpochs[link.Peer.Operator()-1]
+	if previous := reported.Load(); link.Epoch > previous && reported.CompareAndSwap(previous, link.Epoch) {
+		h.node.logger.Warn("dropped a peer message that cannot be decoded", "peer", link.Peer.String(), "error", err)
 	}
 }

@@ -35,6 +35,8 @@ const (
 	// handoverTimeout and requestsTimeout bound the two waits of a graceful shutdown.
 	handoverTimeout = 2 * time.Second
 	requestsTimeout = 2 * time.Second
+	// unreadyLogInterval is the period at which a starting node logs why it is not ready.
+	unreadyLogInterval = 10 * time.Second
 )
 
 var tuning = shard.Tuning{
@@ -78,6 +80,8 @@ type Node struct {
 	transport *transport.Transport
 	// hasTransport is closed once transport is set.
 	hasTransport chan struct{}
+	// reportedEpochs holds each operator's latest connection that has carried a malformed message.
+	reportedEpochs [cluster.OperatorCount]atomic.Uint64
 }
 
 type clock struct {
@@ -220,14 +224,18 @@ func (n *Node) serve(ctx context.Context) error {
 func (n *Node) waitForStop(ctx context.Context) error {
 	ticker := time.NewTicker(shard.TickInterval)
 	defer ticker.Stop()
-	for {
+	for nextLog := time.Now().Add(unreadyLogInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case err := <-n.failures:
 			return err
-		case <-ticker.C:
-			if !n.set.IsReady() {
+		case now := <-ticker.C:
+			if reason := n.set.CheckReadiness(); reason != nil {
+				if now.After(nextLog) {
+					nextLog = now.Add(unreadyLogInterval)
+					n.logger.Warn("not ready yet", "reason", reason)
+				}
 				continue
 			}
 			ticker.Stop()

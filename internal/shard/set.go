@@ -9,6 +9,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -315,22 +316,28 @@ func (s *Set) hasCorrectClock() bool {
 }
 
 // IsReady reports whether every replica of this node is a caught-up voter that can sign.
-func (s *Set) IsReady() bool {
-	if !s.hasCorrectClock() || s.isDraining.Load() {
-		return false
+func (s *Set) IsReady() bool { return s.CheckReadiness() == nil }
+
+// CheckReadiness returns the first reason why IsReady is false, or nil.
+func (s *Set) CheckReadiness() error {
+	if s.isDraining.Load() {
+		return errors.New("the node is stopping")
+	}
+	if !s.hasCorrectClock() {
+		return errors.New("fewer than three operators have reported clocks that agree with this node's")
 	}
 	view, self := s.Peers.GetView(), s.config.Self
 	for _, shard := range s.shards {
 		status, reported := shard.GetStatus(), view.GetShard(shard.id)
 		if status.IsHosted && !status.IsRemoved {
 			if !status.IsTrusted() || status.Leader == 0 {
-				return false
+				return fmt.Errorf("the replica of shard %d has no leader, is catching up or has halted", shard.id)
 			}
 		} else if voter := reported.Voters[self.Operator()-1]; voter == 0 || voter == self {
-			return false
+			return fmt.Errorf("no node of this operator holds shard %d", shard.id)
 		}
 	}
-	return true
+	return nil
 }
 
 // GetArchivableIndex returns the index up to which no replica of shard needs this node's log: all five

@@ -8,7 +8,11 @@ import (
 	"github.com/cuvane/cuvane/internal/cluster"
 )
 
-// Message is a message from one node to another. The link's handshake carries the format version.
+// PeerVersion is the version of the encodings of all messages, those of packages replica and server
+// included. Nodes connect only if theirs are equal, so every change of an encoding must raise it.
+const PeerVersion = 2
+
+// Message is a message from one node to another. The link's handshake carries PeerVersion.
 type Message interface {
 	getKind() messageKind
 	appendTo(data []byte) []byte

@@ -2,7 +2,9 @@ package wire
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -57,6 +59,19 @@ func TestMessagesRoundTrip(t *testing.T) {
 		if message := newMessage(kind); message != nil && !hasSample[kind] {
 			t.Errorf("listSampleMessages has no %T", message)
 		}
+	}
+}
+
+// Nodes whose encodings differ under one version connect, and then drop each other's messages.
+func TestPeerVersionPinsTheEncodings(t *testing.T) {
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b"}
+	var encoded []byte
+	for _, message := range listSampleMessages() {
+		encoded = AppendMessage(encoded, 1, message)
+	}
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256(encoded)); digest != pinnedDigests[PeerVersion] {
+		t.Errorf("the samples have digest %s, expected %q for PeerVersion %d: raise PeerVersion and add its digest",
+			digest, pinnedDigests[PeerVersion], PeerVersion)
 	}
 }
 
