@@ -36,9 +36,10 @@ type opening struct {
 	// isRetry says that an earlier opening failed, and that keys holds its dealings.
 	isRetry bool
 
-	// isSealBad says that the seal opens to an invalid signature, because of the faulty signers.
-	isSealBad bool
-	faulty    cluster.OperatorSet
+	// isSealBad says that the seal opens to an invalid signature. The faulty signers' own messages prove
+	// their shares wrong. The shares of suspects are wrong only according to the others' mask shares.
+	isSealBad        bool
+	faulty, suspects cluster.OperatorSet
 }
 
 // HandleMaskShare takes an operator's mask share, which may arrive before this replica applies the seal.
@@ -137,29 +138,34 @@ func (s *Service) openSeals(jobs []*opening) {
 
 // diagnose decides whether the seal itself is bad, which takes four mask shares that agree, and if
 // so finds the signers whose shares were wrong.
+//
+// Two dishonest operators can shift their mask shares so that they agree with two honest ones on a wrong
+// polynomial. A signer is therefore banned only if its own mask share is among those that agree.
 func (s *Service) diagnose(job *opening) {
 	id := job.keys.Batch.Group
-	var agreeing cluster.OperatorSet
+	var agreeing, openers cluster.OperatorSet
 	for excluded := range cluster.AllOperators.All() {
 		if subset := job.holders.Without(excluded); mask.AreConsistent(id, subset, &job.shares) {
-			agreeing, job.isSealBad = subset, true
+			agreeing, job.isSealBad = agreeing|subset, true
+			openers = subset & (subset - 1) // all but the lowest
 		}
 	}
 	sealed := job.sealedRound
-	if !job.isSealBad || sealed == nil || sealed.replies[0] == nil || !bytes.HasPrefix(job.seal.R, sealed.replies[0].R) {
+	if !job.isSealBad || sealed == nil {
 		return
 	}
-	openers := agreeing & (agreeing - 1) // all but the lowest
 	for rank, reply := range sealed.replies {
-		if reply == nil {
+		// An earlier leader may have sealed another round of the same signers, which has another mask.
+		if reply == nil || !bytes.Equal(reply.R, job.seal.R) {
 			continue
 		}
 		operator := sealed.signers[rank].Operator()
 		share, err := mask.Remove(id, operator, job.seal.Signers, reply.Masked, openers, &job.shares)
 		if err == nil && s.schemes[id].isShareInvalid(sealed, rank, share, job.keys) {
-			job.faulty = job.faulty.With(operator)
+			job.suspects = job.suspects.With(operator)
 		}
 	}
+	job.faulty, job.suspects = job.suspects&agreeing, job.suspects&^agreeing
 	for operator := range job.faulty.All() {
 		s.config.Bans.Add(operator)
 		s.config.Alarms.Raise(alarm.FaultySigner, job.coordinator.config.Shard, fmt.Sprintf("operator %d sent an invalid signature share", operator))
@@ -177,6 +183,9 @@ func (o *opening) finish() {
 		c.setPhase(p, phaseRecording)
 		c.proposer.addRecord(c.now, wire.NewRecord(o.seal, o.candidate.signature))
 	case o.isSealBad:
+		for operator := range o.suspects.All() {
+			c.avoidedUntil[operator-1] = c.now + suspectAvoidDuration
+		}
 		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard,
 			fmt.Sprintf("the seal of the payment evaluated at log index %d does not open to a valid signature", p.evaluation.Index))
 		c.setPhase(p, phaseRecording)

@@ -21,6 +21,8 @@ const (
 	maxRoundTimeout = 600 * time.Millisecond
 	// avoidDuration is how long an operator that abstained or timed out is chosen only as a last resort.
 	avoidDuration = 250 * time.Millisecond
+	// suspectAvoidDuration is the same for a signer whose share seems wrong, but cannot be proved so.
+	suspectAvoidDuration = time.Hour
 	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
 	immediateRetryLimit = 4
 )
@@ -168,7 +170,7 @@ func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uin
 }
 
 func (c *Coordinator) avoid(node cluster.NodeID) {
-	c.avoidedUntil[node.Operator()-1] = c.now + avoidDuration
+	c.avoidedUntil[node.Operator()-1] = max(c.avoidedUntil[node.Operator()-1], c.now+avoidDuration)
 }
 
 // HandleDisconnect restarts the rounds that wait for a node whose connection has closed.
