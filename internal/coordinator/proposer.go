@@ -11,6 +11,9 @@ import (
 const (
 	// entrySizeTarget is the size at which an entry takes no more commands.
 	entrySizeTarget = 128 << 10
+	// maxKeyMessageSize is several times the largest valid message. An entry beyond
+	// replica.MaxEntryBytes could never be proposed, and would block all later ones.
+	maxKeyMessageSize = 128 << 10
 	// recordDelay is how long a record waits to share an entry with other commands.
 	recordDelay = 250 * time.Millisecond
 	// expiryInterval is the least time between entries whose only purpose is to advance log time.
@@ -45,7 +48,9 @@ func (p *proposer) addRecord(now time.Duration, record wire.Record) {
 	if len(p.commands) == 0 {
 		p.recordDeadline = now + recordDelay
 	}
-	p.commands = wire.AppendRecord(p.commands, record)
+	if p.commands = wire.AppendRecord(p.commands, record); len(p.commands) >= entrySizeTarget {
+		p.add(p.commands)
+	}
 }
 
 // propose appends the collected commands to the log. While the operators' clocks have no quorum
@@ -84,7 +89,7 @@ type dealerCount struct {
 // HandleKeyProposal appends an operator's key message, unless it is a dealing that is not needed.
 // The operator repeats a message that has no effect.
 func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message wire.KeyMessage) {
-	if message.Operator != from || len(c.proposer.full) >= maxBacklogEntries {
+	if message.Operator != from || len(message.Data) > maxKeyMessageSize || len(c.proposer.full) >= maxBacklogEntries {
 		return
 	}
 	if message.Kind == wire.KeyDealing {

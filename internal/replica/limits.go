@@ -33,8 +33,9 @@ const (
 	catchUpLifetime = time.Second
 )
 
-// MaxEntryBytes is the size limit of one entry.
-const MaxEntryBytes = 8 << 20
+// MaxEntryBytes is the size limit of one entry. It holds the largest client request, of 8 MiB, and
+// the commands that precede it.
+const MaxEntryBytes = 9 << 20
 
 const (
 	maxAppendBytes = 256 << 10
