@@ -36,6 +36,8 @@ type Chain interface {
 	Check(transaction []byte, transfer Transfer, limits Limits) (payload []byte, reason *api.Reason)
 	// DerivePayload returns what the key signs for a transaction that Check accepted.
 	DerivePayload(transaction []byte) ([]byte, error)
+	// VerifySignature reports whether the chain accepts signature for transaction from address.
+	VerifySignature(address api.Address, transaction, signature []byte) bool
 	// Compact appends a lossless short form of any byte string to destination, leaving out what
 	// transfer and requestID determine. The result is a stored format.
 	Compact(destination, transaction []byte, transfer Transfer, requestID string) []byte

@@ -129,6 +129,11 @@ func VerifySignature(address api.Address, transaction, signature []byte) bool {
 	return err == nil && hashPublicKey(key) == address
 }
 
+// VerifySignature implements chain.Chain.
+func (*Chain) VerifySignature(address api.Address, transaction, signature []byte) bool {
+	return VerifySignature(address, transaction, signature)
+}
+
 // checkTransfer compares the fields that both formats have.
 func (c *Chain) checkTransfer(chainID *uint256.Int, token, payee api.Address, amount *uint256.Int, transfer chain.Transfer) *api.Reason {
 	switch {

@@ -79,6 +79,15 @@ func (s *store) authorizeWallet(
 	}
 }
 
+// authorize checks the caller's role in the business, or in the wallet if walletID is set.
+func (s *store) authorize(caller api.Key, allowed roleSet, businessID, walletID string, now int64) (*business, *wallet, *api.Problem) {
+	if walletID != "" {
+		return s.authorizeWallet(caller, allowed, businessID, walletID, now)
+	}
+	b, problem := s.authorizeBusiness(caller, allowed, businessID)
+	return b, nil, problem
+}
+
 func (l *Ledger) authorizePayment(
 	caller api.Key, allowed roleSet, businessID, walletID, requestID string, now int64,
 ) (*Payment, *api.Problem) {

@@ -53,7 +53,7 @@ func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
 	case request.Kind == wire.PutPayment && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
 		return Outcome{Open: a.payment}
 	}
-	return Outcome{Payment: a.payment.Describe()}
+	return a.payment.describeOutcome()
 }
 
 func (l *Ledger) reportAnswer(request *wire.Request, a answer) {

@@ -63,11 +63,13 @@ type Observer interface {
 	HandleCheckpoint()
 }
 
-// Outcome is the answer to a request. Exactly one field is set. All but Open are immutable and may
-// be read on any goroutine.
+// Outcome is the answer to a request. Apart from Verifier, exactly one field is set. All but Open are
+// immutable and may be read on any goroutine.
 type Outcome struct {
 	Problem *api.Problem
 	Payment *api.Payment
+	// Verifier is set if the signature of Payment comes from the log.
+	Verifier *RecordVerifier
 	// Open is set for a PUT of a payment that is signing or sealed.
 	Open           *Payment
 	BusinessPolicy *api.BusinessPolicy

@@ -38,6 +38,13 @@ type Lister struct {
 	budget        int
 }
 
+// CheckAnyRole returns the error that every list gives a caller without a role in the business, or in
+// the wallet if walletID is set. Anyone can make a key, so it must precede OpenLister, which is costly.
+func (l *Ledger) CheckAnyRole(caller api.Key, businessID, walletID string, now int64) error {
+	_, _, problem := l.authorize(caller, roleAdmin|roleApprover|roleAgent, businessID, walletID, l.startRead(now))
+	return l.checkRead(problem)
+}
+
 // OpenLister flushes, and returns a Lister of the state at the head. The caller must close it.
 func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*Lister, error) {
 	if err := l.Flush(); err != nil {
@@ -58,12 +65,7 @@ func (r *Lister) startPage(allowed roleSet, walletID string) (b *business, w *wa
 	r.wallets.trim()
 	r.keyBatches.trim()
 	r.budget, r.walletRecords = pageBudget, make(map[string]*wallet)
-	var problem *api.Problem
-	if walletID == "" {
-		b, problem = r.authorizeBusiness(r.caller, allowed, r.businessID)
-	} else {
-		b, w, problem = r.authorizeWallet(r.caller, allowed, r.businessID, walletID, r.now)
-	}
+	b, w, problem := r.authorize(r.caller, allowed, r.businessID, walletID, r.now)
 	return b, w, r.checkRead(problem)
 }
 

@@ -57,13 +57,19 @@ func (l *Ledger) GetWallet(caller api.Key, businessID, walletID string, now int6
 	return &description, l.err
 }
 
-// GetPayment returns a payment to its wallet's agents, the approvers and the admins.
+// GetPayment returns a payment, as the log records it, to its wallet's agents, the approvers and the admins.
 func (l *Ledger) GetPayment(caller api.Key, businessID, walletID, requestID string, now int64) (*api.Payment, error) {
+	outcome, err := l.GetPaymentOutcome(caller, businessID, walletID, requestID, now)
+	return outcome.Payment, err
+}
+
+// GetPaymentOutcome is GetPayment with the verifier of the payment's signature.
+func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, requestID string, now int64) (Outcome, error) {
 	p, problem := l.authorizePayment(caller, roleAdmin|roleApprover|roleAgent, businessID, walletID, requestID, l.startRead(now))
 	if err := l.checkRead(problem); err != nil {
-		return nil, err
+		return Outcome{}, err
 	}
-	return p.Describe(), nil
+	return p.describeOutcome(), nil
 }
 
 // CheckPayment tells a wallet's agents and the admins what a new payment would get, and reserves

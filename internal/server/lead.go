@@ -83,9 +83,9 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 	case outcome.Problem != nil:
 		return newProblemResponse(outcome.Problem)
 	case outcome.Payment != nil && c.routeIndex == paymentRoute:
-		return s.describeSubmittedPayment(c, *outcome.Payment)
+		return s.describeSubmittedPayment(c, *s.verifyPayment(c, outcome))
 	case outcome.Payment != nil:
-		return s.newJSONResponse(http.StatusOK, outcome.Payment)
+		return s.newJSONResponse(http.StatusOK, s.verifyPayment(c, outcome))
 	case outcome.Pending != nil:
 		return s.newJSONResponse(http.StatusAccepted, outcome.Pending)
 	case outcome.BusinessPolicy != nil:
@@ -96,6 +96,18 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 		return s.newJSONResponse(http.StatusOK, api.CreateWalletsResponse{Wallets: outcome.Wallets})
 	}
 	return unavailableResponse
+}
+
+// verifyPayment returns the outcome's payment, but never with a signature that the chain would reject.
+func (s *Server) verifyPayment(c *call, outcome *ledger.Outcome) *api.Payment {
+	if outcome.Verifier == nil {
+		return outcome.Payment
+	}
+	payment, isValid := outcome.Verifier.Verify(outcome.Payment)
+	if !isValid {
+		s.config.Logger.Error("the log records an invalid signature", "business", c.business, "wallet", c.wallet, "request_id", c.requestID)
+	}
+	return payment
 }
 
 // describeSubmittedPayment omits the transaction, which the caller has just sent.

@@ -19,6 +19,8 @@ type reader struct {
 	get func(l *ledger.Ledger, now int64) (any, error)
 	// list runs on the call's goroutine, on a snapshot.
 	list func(*ledger.Lister) (any, error)
+	// listedWallet is the wallet whose agents may call list, if any.
+	listedWallet string
 	// If attested is set, the answer after a successful read is the operator's signature on it.
 	attested *api.AuditHead
 	// A long poll is held for up to wait while shouldWait reports true for its result.
@@ -43,6 +45,9 @@ func (s *Server) read(c *call) response {
 		result, err := s.runReader(c, &r)
 		if err != nil {
 			return s.newErrorResponse(c, err)
+		}
+		if outcome, isPayment := result.(ledger.Outcome); isPayment {
+			result = s.verifyPayment(c, &outcome)
 		}
 		if r.attested != nil {
 			result = s.config.Backend.SignAuditHead(c.business, *r.attested)
@@ -81,7 +86,12 @@ func (s *Server) runReader(c *call, r *reader) (any, error) {
 			s.config.Logger.Warn("cannot close a snapshot", "error", err)
 		}
 	}
-	openLister := func(l *ledger.Ledger, now int64) (*ledger.Lister, error) { return l.OpenLister(caller, business, now) }
+	openLister := func(l *ledger.Ledger, now int64) (*ledger.Lister, error) {
+		if err := l.CheckAnyRole(caller, business, r.listedWallet, now); err != nil {
+			return nil, err
+		}
+		return l.OpenLister(caller, business, now)
+	}
 	lister, err := readLedger(ctx, s, c, openLister, closeLister)
 	if err != nil {
 		return nil, err
@@ -138,7 +148,7 @@ func prepareGetPayment(c *call, q *query) (reader, error) {
 	caller, business, wallet, requestID := c.key, c.business, c.wallet, c.requestID
 	return reader{
 		get: func(l *ledger.Ledger, now int64) (any, error) {
-			return l.GetPayment(caller, business, wallet, requestID, now)
+			return l.GetPaymentOutcome(caller, business, wallet, requestID, now)
 		},
 		wait: q.takeWait(),
 		shouldWait: func(result any) bool {
@@ -170,7 +180,7 @@ func prepareListPayments(c *call, q *query) (reader, error) {
 		filter.Wallet = q.takeID("wallet")
 	}
 	cursor, limit := q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) }}, nil
+	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) }, listedWallet: filter.Wallet}, nil
 }
 
 func prepareListChanges(_ *call, q *query) (reader, error) {

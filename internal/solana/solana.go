@@ -4,6 +4,7 @@
 package solana
 
 import (
+	"crypto/ed25519"
 	"fmt"
 
 	"github.com/mr-tron/base58"
@@ -75,6 +76,11 @@ func (*Chain) DeriveAddress(publicKey []byte) (api.Address, error) {
 
 // DerivePayload returns transaction, because a Solana key signs the message itself.
 func (*Chain) DerivePayload(transaction []byte) ([]byte, error) { return transaction, nil }
+
+// VerifySignature implements chain.Chain.
+func (*Chain) VerifySignature(address api.Address, transaction, signature []byte) bool {
+	return ed25519.Verify(address.Bytes[:], transaction, signature)
+}
 
 func newInvalidReason(format string, arguments ...any) *api.Reason {
 	return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf(format, arguments...)}

@@ -154,6 +154,9 @@ func (c *Cluster) WrapSubmit(wrap func(SubmitFunc) SubmitFunc) {
 	c.submit.Store(new(wrap(c.shard.submit)))
 }
 
+// CorruptRecords makes the log record a wrong signature for each later payment, as a dishonest leader can.
+func (c *Cluster) CorruptRecords() { c.shard.corruptsRecords.Store(true) }
+
 // Stop closes the node's listener and idle connections. It waits only briefly for running calls.
 func (n *Node) Stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), 50*time.Millisecond)

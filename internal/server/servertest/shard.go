@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -30,6 +31,8 @@ type shard struct {
 	manifest  *cluster.Manifest
 	clusterID cluster.ID
 	keys      [cluster.OperatorCount]*keyfile.Keys
+
+	corruptsRecords atomic.Bool
 
 	mutex   sync.Mutex
 	ledger  *ledger.Ledger
@@ -117,7 +120,11 @@ func (s *shard) sign(payment *ledger.Payment) {
 		mustSucceed(task.Err)
 		seal.Masked = must(group.Ed25519.Add(seal.Masked, task.Share))
 	}
-	s.apply(wire.AppendRecord(wire.AppendSeal(nil, seal), wire.NewRecord(&seal, append(seal.R, seal.Masked[:]...))))
+	signature := append(seal.R, seal.Masked[:]...)
+	if s.corruptsRecords.Load() {
+		signature[len(seal.R)]++
+	}
+	s.apply(wire.AppendRecord(wire.AppendSeal(nil, seal), wire.NewRecord(&seal, signature)))
 }
 
 func (s *shard) read(read func(*ledger.Ledger)) {
