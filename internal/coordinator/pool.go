@@ -24,6 +24,8 @@ type pooledCommitment struct {
 type supply struct {
 	link        peers.Link
 	commitments []pooledCommitment // oldest first
+	// nextID is above every nonce ID received. A commitment that was pooled twice would fail a round.
+	nextID uint64
 	// requestedCount commitments are on their way until deadline.
 	requestedCount int
 	deadline       time.Duration
@@ -77,9 +79,10 @@ func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	supply := p.findSupply(link.Peer)
-	if supply == nil || supply.link != link || len(message.Commitments) > signer.MaxNoncesPerRequest {
+	if supply == nil || supply.link != link || len(message.Commitments) > signer.MaxNoncesPerRequest || message.FirstID < supply.nextID {
 		return
 	}
+	supply.nextID = message.FirstID + uint64(len(message.Commitments))
 	for i, commitment := range message.Commitments {
 		supply.commitments = append(supply.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -255,7 +254,7 @@ func (f *injector) resetLinks(n *node) {
 
 func (f *injector) partitionNodes(n *node) {
 	side := f.drawOperators(f.targets, f.random.IntN(2)).With(n.id.Operator())
-	f.logFault("partition", n, "side", fmt.Sprint(slices.Collect(side.All())))
+	f.logFault("partition", n, "side", formatOperators(side))
 	f.network.partition(f.listNodes(side), f.listNodes(cluster.AllOperators&^side))
 }
 
@@ -276,9 +275,9 @@ func (f *injector) degradeRoutes(n *node) {
 		lossPercent: drawItem(f.world, 0, 5, 30), duplicatePercent: drawItem(f.world, 0, 20),
 		delay: drawItem(f.world, 0, f.drawDuration(maxDelay)), jitter: drawItem(f.world, 0, f.drawDuration(maxDelay)),
 	}
-	// P5 is promised over TCP, where a lost packet costs time and never a message.
+	// P5 is promised over TCP, where a lost or late packet delays its lane and leaves the order intact.
 	if f.targets != cluster.AllOperators {
-		faults.lossPercent, faults.retransmissionPercent = 0, faults.lossPercent
+		faults = impairment{delay: faults.delay, retransmissionPercent: faults.lossPercent, orderedJitter: faults.jitter}
 	}
 	f.logFault("degraded routes", n, "impairment", faults)
 	f.network.impair([]*node{n}, f.nodes, faults)

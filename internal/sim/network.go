@@ -38,6 +38,8 @@ type impairment struct {
 	lossPercent, duplicatePercent int
 	// retransmissionPercent is the packet loss that TCP hides, by stalling the lane for a timeout.
 	retransmissionPercent int
+	// orderedJitter is the bound of a random delay that also holds back the later messages of the lane.
+	orderedJitter time.Duration
 	// jitter is the bound of a random delay, by which messages also overtake each other.
 	delay, jitter time.Duration
 }
@@ -184,7 +186,7 @@ func (n *network) transmit(l *link, sent *packet, faults impairment) {
 	if sent.isBulk {
 		lastArrival = &l.lastArrival[1]
 	}
-	delay := w.latency + w.drawDuration(w.latency/8) + faults.delay
+	delay := w.latency + w.drawDuration(w.latency/8+faults.orderedJitter) + faults.delay
 	if faults.retransmissionPercent > 0 && w.drawPercent(faults.retransmissionPercent) {
 		delay += retransmissionTimeout
 	}

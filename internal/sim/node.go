@@ -176,7 +176,7 @@ func (p *process) Send(to cluster.NodeID, id cluster.Shard, message wire.Message
 	if !p.isStopped && p.crashPoint != nil && p.crashPoint(message) {
 		p.isStopped = true
 		p.world.schedule(0, func() {
-			if p.node.process == p {
+			if p.process == p {
 				p.onCrash()
 			}
 		})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -123,7 +122,7 @@ func (w *world) needsCheckpoint(operators cluster.OperatorSet) bool {
 // healOperators ends the faults of some operators' nodes, and all faults of the network. Operators that
 // have kept their data vouch for it.
 func (w *world) healOperators(operators cluster.OperatorSet) {
-	w.logger.Info("healing", "operators", fmt.Sprint(slices.Collect(operators.All())))
+	w.logger.Info("healing", "operators", formatOperators(operators))
 	w.network.heal()
 	for _, n := range w.listNodes(operators) {
 		isUnproven := n.storage.trust == disk.TrustUnproven && !w.monitor.damaged.Contains(n.id.Operator())

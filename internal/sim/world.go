@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
@@ -85,7 +86,7 @@ func simulate(seed uint64, log io.Writer, scenario func(*world)) (w *world, err 
 		case nil:
 		case violation:
 			err = fmt.Errorf("seed %d at %v: %s", seed, w.now, cause)
-			w.logReplicas()
+			w.logUnfinishedWork()
 		default:
 			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
 		}
@@ -101,7 +102,12 @@ func (w *world) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 	return attribute
 }
 
-func (w *world) logReplicas() {
+func formatOperators(operators cluster.OperatorSet) string {
+	return fmt.Sprintf("%d", slices.Collect(operators.All()))
+}
+
+// logUnfinishedWork describes the state in which a run has failed.
+func (w *world) logUnfinishedWork() {
 	for _, p := range w.payments {
 		if !w.history.GetState(p.id).IsFinal() {
 			w.logger.Info("unfinished", "payment", p.id, "answer", fmt.Sprintf("%+v", p.answer))
