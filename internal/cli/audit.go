@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -21,6 +22,9 @@ func newAuditCommand() *cobra.Command {
 
 // writeAtomically creates the file at path only if write succeeds.
 func writeAtomically(path string, write func(*bufio.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("--output %q is not a regular file, and the export would replace it", path)
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithExistingPermissions())
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func (s *session) streamEvents(options *eventOptions) error {
 	for {
 		events, next, err := s.client.GetEvents(s.ctx, s.business, cursor.After, wait)
 		switch {
-		case options.follows && s.ctx.Err() != nil:
+		case options.follows && errors.Is(err, context.Canceled):
 			return nil
 		case options.follows && errors.Is(err, context.DeadlineExceeded):
 			s.printMessage("The cluster is unavailable, and the stream resumes after event %d: %v", cursor.After, err)

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -53,6 +54,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"expect-exit": expectExit, "capture": captureOutput, "replace": replaceText, "create-business": createBusiness,
+			"wait-for-text": waitForText,
 		},
 	})
 }
@@ -91,6 +93,15 @@ func replaceText(script *testscript.TestScript, _ bool, arguments []string) {
 		script.Fatalf("%s does not contain %q", arguments[0], arguments[1])
 	}
 	script.Check(os.WriteFile(script.MkAbs(arguments[0]), []byte(strings.Replace(text, arguments[1], arguments[2], 1)), 0o600))
+}
+
+// waitForText implements: wait-for-text FILE TEXT.
+func waitForText(script *testscript.TestScript, _ bool, arguments []string) {
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(script.ReadFile(arguments[0]), arguments[1]); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			script.Fatalf("%s does not contain %q", arguments[0], arguments[1])
+		}
+	}
 }
 
 // createBusiness implements: create-business. It makes the keys admin, approver and agent, a

@@ -12,13 +12,13 @@ export function parseAmount(amount) {
 }
 
 /**
- * Returns exact dollars with two to six decimals.
+ * Returns exact dollars with two or six decimals. Three would read as a thousands group.
  * @param {string} amount
  * @returns {string}
  */
 export function formatDollars(amount) {
   const [dollars = "", fraction = ""] = amount.split(".");
-  return `$${BigInt(dollars).toLocaleString("en-US")}.${fraction.replace(/0+$/, "").padEnd(2, "0")}`;
+  return `$${BigInt(dollars).toLocaleString("en-US")}.${fraction.padEnd(AMOUNT_DECIMALS, "0").replace(/0000$/, "")}`;
 }
 
 /**

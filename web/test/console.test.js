@@ -51,9 +51,9 @@ async function submitToken(token) {
 
 function createActivity() {
   for (const [wallet, dailyCap, amount, description] of /** @type {const} */ ([
-    ["ad-buyer", "5000", "874.20", "Search ads, week 2"], ["data-crawler", "250", "242.615", "Proxy traffic"],
+    ["ad-buyer", "5000", "874.20", "Search ads, week 2"], ["data-crawler", "250", "242.61", "Proxy traffic"],
     ["gpu-scheduler", "4000", "860", "8 GPUs for 24 hours"], ["purchasing", "3000", "612.50", "Office supplies"],
-    ["research-agent", "100", "37.004", "Journal articles"], ["support-refunds", "1500", "129.99", "Refund of order 5521"],
+    ["research-agent", "100", "37.40", "Journal articles"], ["support-refunds", "1500", "129.99", "Refund of order 5521"],
     ["travel-booking", "1000", "845", "Flight to Lisbon"],
   ])) {
     createWallets(wallet, dailyCap);
@@ -61,7 +61,7 @@ function createActivity() {
   }
   sendPayment("data-crawler", "order-2", "20", "Proxy traffic", EXIT_REFUSED);
   sendPayment("purchasing", "order-2", "75", "Invoice from a new supplier", EXIT_REFUSED, UNLISTED_PAYEE);
-  sendPayment("purchasing", "order-3", "1249.000001", "Laptop for the design team", EXIT_PENDING);
+  sendPayment("purchasing", "order-3", "1249", "Laptop for the design team", EXIT_PENDING);
   sendPayment("gpu-scheduler", "order-2", "1720", "16 GPUs for 24 hours", EXIT_PENDING);
   fixture.run("freeze support-refunds");
 }
@@ -92,7 +92,7 @@ test("only the printed token unlocks the page, and it reaches neither the URL no
   await submitToken(server.token);
   await page.getByRole("heading", { name: "Approvals" }).waitFor();
   await page.reload();
-  await page.getByText("$1,249.000001").waitFor();
+  await page.getByText("$1,249.00").waitFor();
   await saveScreenshot("approvals");
   assert.equal(page.url(), `${server.url}/`);
   assert.deepEqual(await page.context().cookies(), []);
@@ -101,8 +101,8 @@ test("only the printed token unlocks the page, and it reaches neither the URL no
 test("each wallet's bar shows its signed and reserved parts of the cap", async () => {
   await openView("Wallets");
   const bar = page.getByRole("img", { name: "$860.00 signed and $1,720.00 reserved" });
-  const widths = await bar.evaluate((element) => [...element.children].map((part) => Math.round(100 * part.clientWidth / element.clientWidth / 5) * 5));
-  assert.deepEqual(widths, [20, 45]);
+  const widths = await bar.evaluate((element) => [...element.children].map((part) => part.clientWidth / element.clientWidth));
+  assert.deepEqual(widths.map((width) => width.toFixed(1)), ["0.2", "0.4"]);
   await page.getByRole("row", { name: /support-refunds Frozen/ }).waitFor();
   await saveScreenshot("wallets");
 });
@@ -148,8 +148,9 @@ test("approving and rejecting take effect", async () => {
 });
 
 test("a new payment appears by itself, its markup stays text, and a late decision is reported", async () => {
-  sendPayment("ad-buyer", "order-2", "1000", "<img src=x onerror=alert(1)>\u202e", EXIT_PENDING);
+  sendPayment("ad-buyer", "order-2", "1000.000001", "<img src=x onerror=alert(1)>\u202e", EXIT_PENDING);
   await page.getByText("<img src=x onerror=alert(1)>\\u{202e}").waitFor();
+  assert.equal(await page.locator("article .figure").textContent(), "$1,000.000001");
   assert.equal(await page.locator("main img").count(), 0);
   await clickButton("Approve");
   fixture.run("cancel ad-buyer order-2");

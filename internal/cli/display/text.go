@@ -71,12 +71,8 @@ func EscapeJSON(document []byte) []byte {
 	return escaped
 }
 
-// FormatAmount returns exact dollars with two to six decimals, in a form that api.ParseAmount reads.
-func FormatAmount(amount api.Amount) string {
-	text := amount.String()
-	centsEnd := len(text) - api.AmountDecimals + 2
-	return text[:centsEnd] + strings.TrimRight(text[centsEnd:], "0")
-}
+// FormatAmount returns exact dollars with two or six decimals. Three would read as a thousands group.
+func FormatAmount(amount api.Amount) string { return strings.TrimSuffix(amount.String(), "0000") }
 
 // FormatTime returns an RFC 3339 time in UTC, the zone of budget days, or "" for the zero time.
 func FormatTime(instant time.Time) string {

@@ -3,7 +3,7 @@ package policyfile
 import (
 	"strings"
 
-	"github.com/aymanbagabas/go-udiff"
+	"github.com/rogpeppe/go-internal/diff"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/cuvane/cuvane/api"
@@ -57,7 +57,7 @@ func Diff[T any](before, after *T) (_ string, err error) {
 			return "", err
 		}
 	}
-	const contextLineCount = 3
-	unified, err := udiff.ToUnified("", "", texts[0], udiff.Lines(texts[0], texts[1]), contextLineCount)
-	return strings.TrimPrefix(unified, "--- \n+++ \n"), err
+	// This diff anchors on unique lines, so it stays minimal for many edits to a long list of payees.
+	_, hunks, _ := strings.Cut(string(diff.Diff("before", []byte(texts[0]), "after", []byte(texts[1]))), "+++ after\n")
+	return hunks, nil
 }

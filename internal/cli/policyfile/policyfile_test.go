@@ -105,6 +105,20 @@ func FuzzParsedPolicySurvivesFormatting(f *testing.F) {
 	})
 }
 
+func TestDiffOfALongListShowsOnlyTheEdits(t *testing.T) {
+	var before, after api.WalletPolicy
+	for i := range 5000 {
+		payee := api.Address{Chain: api.ChainSolana, Bytes: [32]byte{1, byte(i >> 8), byte(i)}}
+		if before.Payees = append(before.Payees, payee); i%10 != 0 {
+			after.Payees = append(after.Payees, payee)
+		}
+	}
+	diff, err := policyfile.Diff(&before, &after)
+	if removed, added := strings.Count(diff, "\n-"), strings.Count(diff, "\n+"); err != nil || removed != 500 || added != 0 {
+		t.Errorf("the diff removes %d lines and adds %d (error %v), expected 500 and 0", removed, added, err)
+	}
+}
+
 // expandPayees replaces $A and $B with two addresses, and $TYPO with a damaged one.
 var expandPayees = strings.NewReplacer("$A", solanaPayee, "$B", basePayee, "$TYPO", solanaPayee[:40]+"0OIl").Replace
 

@@ -1,4 +1,4 @@
-/** @import { Health, NodeHealth } from "../types.js" */
+/** @import { Health, NodeHealth, NodeStatus } from "../types.js" */
 import { fetchResource } from "../api.js";
 import { createBadge, createElement, createErrorNotice, createNotice, createTable, createView } from "../components.js";
 import { scheduleRefresh } from "../paging.js";
@@ -62,7 +62,7 @@ function createReport({ threshold, nodes }) {
 
 /**
  * @param {string} title
- * @param {(status: import("../types.js").NodeStatus) => string | number} getValue
+ * @param {(status: NodeStatus) => string | number} getValue
  * @returns {{ title: string, className: string, render: (node: NodeHealth) => string[] }}
  */
 function createNumberColumn(title, getValue) {

@@ -37,6 +37,7 @@ function createPaymentTable(payments) {
     { title: "Wallet", render: (payment) => [createWalletLink(payment.wallet)] },
     {
       title: "Request",
+      className: "request",
       render: (payment) => [createUntrustedText(payment.request_id), createElement("p", "muted small", createUntrustedText(payment.intent.description ?? ""))],
     },
     { title: "Payee", render: (payment) => [createShortCode(payment.intent.payee)] },
