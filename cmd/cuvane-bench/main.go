@@ -7,12 +7,18 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
+// maxCores is enough for 50,000 requests/s. On more, Go spends the rest on waking idle threads, which
+// slows nodes on the same machine.
+const maxCores = 10
+
 func main() {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxCores))
 	// The first signal cancels the command's context, and a second one terminates the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

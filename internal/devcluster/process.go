@@ -8,9 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
 )
 
 const (
@@ -34,6 +37,8 @@ func startProcess(name, logFile string, arguments ...string) (*process, error) {
 	}
 	defer log.Close()
 	p := &process{name: name, logFile: logFile, command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
+	// A later entry wins, so the caller's own setting stays in force.
+	p.command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getCoresPerProcess())}, os.Environ()...)
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = log, log, newChildAttributes()
 	started := make(chan error)
 	go func() {
@@ -124,3 +129,7 @@ func (p *process) readLogTail() string {
 	tail, _ := io.ReadAll(io.NewSectionReader(log, max(0, size-logTailSize), logTailSize))
 	return fmt.Sprintf("; %s ends with:\n%s", p.logFile, strings.TrimSpace(string(tail)))
 }
+
+// getCoresPerProcess divides the machine between the five operators. A Go process that believes it
+// has every core spends the idle ones on spinning and garbage collection, at its neighbors' expense.
+func getCoresPerProcess() int { return max(2, runtime.NumCPU()/cluster.OperatorCount) }

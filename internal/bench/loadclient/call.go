@@ -119,11 +119,19 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 	defer timer.Stop()
 	var overloaded Response
 	var lastError error
+	// Thousands of calls would contend for the lock of ctx.Done, so a short call checks ctx at its timer.
+	var canceled <-chan struct{}
+	if e.call.IsSlow {
+		canceled = ctx.Done()
+	}
 	for failureCount := 0; overloaded.Status == 0 || e.running != 0; {
 		select {
-		case <-ctx.Done():
+		case <-canceled:
 			return Response{}, ctx.Err()
 		case <-timer.C:
+			if err := ctx.Err(); err != nil {
+				return Response{}, err
+			}
 			if overloaded.Status != 0 {
 				return overloaded, nil
 			}

@@ -29,6 +29,8 @@ type dispatcher struct {
 	// earlier lists the payments of the background traffic at key 0, and those of each hot wallet at its number.
 	earlier        map[int][]history.PaymentID
 	conflictCounts map[history.PaymentID]api.Amount
+	// due holds the payments that are ready to start.
+	due []func()
 }
 
 // Run sends the workload's arrivals, counted from start, and returns once the phases have ended and
@@ -41,7 +43,11 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	defer logPeriodically(progressInterval, d.logProgress)()
 	defer d.payments.Wait()
+	defer d.startDue()
 	for arrival := range g.Population.Schedule() {
+		if len(d.due) >= maxDueCount || time.Since(start) < arrival.Offset || len(d.inFlight) == cap(d.inFlight) {
+			d.startDue()
+		}
 		if err := faults.SleepUntil(ctx, start.Add(arrival.Offset)); err != nil {
 			return err
 		}
@@ -52,6 +58,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 			d.dispatchPayment(ctx, arrival)
 		}
 	}
+	d.startDue()
 	return faults.SleepUntil(ctx, start.Add(g.workload.GetDuration()))
 }
 
@@ -91,10 +98,27 @@ func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arriv
 			task.route = loadclient.RouteTwoNodes
 		}
 	}
-	d.payments.Go(func() {
+	d.due = append(d.due, func() {
 		task.run(ctx)
 		<-d.inFlight
 	})
+}
+
+// maxDueCount bounds the payments that start together.
+const maxDueCount = 32
+
+// startDue starts the due payments from another goroutine. Starting one can wake a thread, which takes
+// tens of microseconds in a virtual machine and would cap a single dispatcher near 10,000 a second.
+func (d *dispatcher) startDue() {
+	if due := d.due; len(due) > 0 {
+		d.due = nil
+		d.payments.Go(func() {
+			for _, payment := range due[1:] {
+				d.payments.Go(payment)
+			}
+			due[0]()
+		})
+	}
 }
 
 // drawEarlier returns the payment that a retry or a conflict refers to: an earlier one of the same
