@@ -21,13 +21,14 @@ const (
 	shardCost  = 2 * time.Microsecond
 	inputCost  = 8 * time.Microsecond
 	// goroutineCost is the work for which waking another thread pays.
-	goroutineCost = 200 * time.Microsecond
+	goroutineCost = 400 * time.Microsecond
 
-	// Passes start at least pacePerRate times the node's signatures and shares per second apart, up to
-	// maxPace. An idle node never waits, and a busy one trades a few milliseconds for larger batches
-	// (journal/scheduling.md).
-	pacePerRate = 120 * time.Nanosecond
-	maxPace     = 2500 * time.Microsecond
+	// Passes start pacePerRate apart for each signature or share per second that the node computes beyond
+	// unpacedRate, up to maxPace. A lightly loaded node never waits, and a busy one trades a few
+	// milliseconds for larger batches (journal/scheduling.md).
+	unpacedRate = 3000
+	pacePerRate = 200 * time.Nanosecond
+	maxPace     = 3 * time.Millisecond
 	// rateWindow is the period over which that rate is measured.
 	rateWindow = 100 * time.Millisecond
 	// A pass delays the next for at most the pace, or minPassTimeout if that is longer.
@@ -116,7 +117,7 @@ func (s *scheduler) runTicks(set *shard.Set) {
 		set.Tick()
 		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
 			rate := float64(s.itemCount.Swap(0)) / elapsed.Seconds()
-			s.pace.Store(int64(min(time.Duration(rate)*pacePerRate, maxPace)))
+			s.pace.Store(int64(min(time.Duration(max(0, rate-unpacedRate))*pacePerRate, maxPace)))
 			windowStart = time.Now()
 		}
 		select {

@@ -226,7 +226,7 @@ func (m *member) tick() {
 	if m.now >= m.nextLoad {
 		count := m.coordinator.GetRequestCount()
 		rate := (count - m.requestCount) * uint64(time.Second) / uint64(m.now-m.nextLoad+loadInterval)
-		m.status.Load, m.requestCount, m.nextLoad = rate, count, m.now+loadInterval
+		m.status.Load, m.requestCount, m.nextLoad = (m.status.Load+rate)/2, count, m.now+loadInterval
 	}
 }
 

@@ -36,7 +36,8 @@ const (
 	maxQueuedSubmissions = 1 << 16
 	maxQueuedTasks       = 1 << 14
 	// balanceInterval leaves time for a transfer to show in the peers' statuses before the next.
-	balanceInterval = 500 * time.Millisecond
+	balanceInterval   = 500 * time.Millisecond
+	minImbalanceCount = 3
 )
 
 // ErrBadSignature means that a request's key did not sign it.
@@ -138,6 +139,7 @@ type Set struct {
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
 	nextStatus, nextBalance time.Duration
+	imbalanceCount          int
 	wasCongested            bool
 	placement               placement
 }
@@ -266,17 +268,29 @@ func (s *Set) Tick() {
 	s.Pool.Tick(now)
 	s.signer.Tick(now)
 	s.reviewPlacement(now)
-	// A node whose links have just become slow does not wait for the next interval.
-	isCongested := s.Peers.GetView().IsCongested(s.config.Self)
-	isNewlyCongested := isCongested && !s.wasCongested
-	if s.wasCongested = isCongested; now >= s.nextBalance || s.isDraining.Load() || isNewlyCongested {
-		s.nextBalance = now + balanceInterval
-		for _, transfer := range s.Peers.GetView().PlanTransfers(s.config.Self) {
-			s.shards[transfer.Shard].post(func(m *member) { m.handOver(transfer.To, isCongested && !isNewlyCongested) })
-		}
-	}
+	s.balanceLeaders(now)
 	for _, shard := range s.shards {
 		shard.tick()
+	}
+}
+
+// balanceLeaders transfers leadership once several plans in a row ask for it, because a transfer delays
+// the shard's payments and a burst is no reason for one. A draining or congested node does not wait.
+func (s *Set) balanceLeaders(now time.Duration) {
+	view, isDraining := s.Peers.GetView(), s.isDraining.Load()
+	isCongested := view.IsCongested(s.config.Self)
+	isNewlyCongested := isCongested && !s.wasCongested
+	if s.wasCongested = isCongested; now < s.nextBalance && !isDraining && !isNewlyCongested {
+		return
+	}
+	s.nextBalance = now + balanceInterval
+	transfers := view.PlanTransfers(s.config.Self)
+	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isDraining && !isCongested {
+		return
+	}
+	s.imbalanceCount = 0
+	for _, transfer := range transfers {
+		s.shards[transfer.Shard].post(func(m *member) { m.handOver(transfer.To, isCongested && !isNewlyCongested) })
 	}
 }
 
