@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/internal/bench"
+	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/workload"
 )
 
@@ -59,7 +60,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags, options := command.Flags(), &f.options
 	flags.BoolVar(&f.printsJSON, "json", false, "print the result as one line of JSON")
 	flags.StringVar(&options.ClusterFile, "cluster", "", "use the running nodes in `FILE`, in the form of dev.json")
-	flags.IntVar(&options.ShardCount, "shards", 0, "shard count of the local cluster (default 64)")
+	flags.IntVar(&options.ShardCount, "shards", 0, fmt.Sprintf("shard count of the local cluster (default %d)", cluster.DefaultShardCount))
 	flags.StringVar(&options.ParentDirectory, "dir", "", "create the local cluster under `DIR` instead of the temporary directory")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
 	flags.IntVar(&options.MaxConnections, "connections", 4096, "most connections to each node")

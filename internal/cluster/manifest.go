@@ -20,7 +20,7 @@ const (
 	// ManifestVersion is the version of the manifest format.
 	ManifestVersion = 1
 	// DefaultShardCount keeps the busiest shard's part of skewed traffic small.
-	DefaultShardCount = 64
+	DefaultShardCount = 32
 	// MaxShardCount bounds Manifest.ShardCount.
 	MaxShardCount = 4096
 	// MaxPlatformKeys bounds the length of Manifest.PlatformKeys.
