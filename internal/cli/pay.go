@@ -120,7 +120,7 @@ func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *
 	if current, readError := wallet.GetPayment(s.ctx, requestID, 0); readError == nil {
 		return current, nil
 	}
-	return nil, errors.Join(client.ErrOutcomeUnknown, ctx.Err())
+	return nil, fmt.Errorf("%w: the cluster did not report the status of payment %s after --wait", client.ErrOutcomeUnknown, requestID)
 }
 
 // getVerdict returns nil only for a signed payment.
