@@ -138,11 +138,15 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	var predecessor replica.Predecessor
 	if m != nil {
 		predecessor = m.replica.ExportPredecessor()
+	}
+	// A new replica that tried to replay an archived log has nothing to keep or to report.
+	hasEntries := m != nil && m.status.LastIndex > 0
+	if hasEntries {
 		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
 			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
 	}
 	s.replaceDisk(func() error {
-		if m != nil {
+		if hasEntries {
 			if err := s.set.config.Storage.SetAsideShard(s.id); err != nil {
 				return err
 			}
