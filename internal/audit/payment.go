@@ -35,13 +35,9 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 	case api.StatusSigned:
 		v.summary.SignedCount++
 		v.summary.SignedAmount += min(record.Intent.Amount, math.MaxUint64-v.summary.SignedAmount)
-		sequence := v.head.Count
-		v.signatureChecks.Go(func() error {
-			if !verifySignature(address, payment) {
-				return fmt.Errorf("record %d: the signature of payment %.160q is not one by wallet %s", sequence, payment.RequestID, address)
-			}
-			return nil
-		})
+		if v.unverified = append(v.unverified, signedPayment{v.head.Count, address, payment}); len(v.unverified) == signatureBatchSize {
+			v.startSignatureChecks()
+		}
 	case api.StatusRefused:
 		v.summary.RefusedCount++
 	case api.StatusFailed:
@@ -53,11 +49,33 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 	return payment, nil
 }
 
-func verifySignature(address api.Address, payment *api.Payment) bool {
-	if address.Chain == api.ChainBase {
-		return evm.VerifySignature(address, payment.Transaction, payment.Signature)
+// signatureBatchSize makes a task long enough to repay waking a thread.
+const signatureBatchSize = 256
+
+type signedPayment struct {
+	sequence uint64
+	address  api.Address
+	*api.Payment
+}
+
+func (p *signedPayment) hasValidSignature() bool {
+	if p.address.Chain == api.ChainBase {
+		return evm.VerifySignature(p.address, p.Transaction, p.Signature)
 	}
-	return ed25519.Verify(address.Bytes[:], payment.Transaction, payment.Signature)
+	return ed25519.Verify(p.address.Bytes[:], p.Transaction, p.Signature)
+}
+
+func (v *verifier) startSignatureChecks() {
+	batch := v.unverified
+	v.unverified = nil
+	v.signatureChecks.Go(func() error {
+		for _, payment := range batch {
+			if !payment.hasValidSignature() {
+				return fmt.Errorf("record %d: the signature of payment %.160q is not one by wallet %s", payment.sequence, payment.RequestID, payment.address)
+			}
+		}
+		return nil
+	})
 }
 
 // checkDecisions checks that each approval, rejection and cancellation was signed for this payment.

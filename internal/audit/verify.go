@@ -60,8 +60,9 @@ type verifier struct {
 	// addresses holds the wallets whose proofs are valid, and roots the Merkle roots that three operators signed.
 	addresses map[string]api.Address
 	roots     map[api.Hash]bool
-	// signatureChecks verifies the payments' signatures on all cores.
+	// signatureChecks verifies the payments' signatures on all cores, and unverified holds its next batch.
 	signatureChecks errgroup.Group
+	unverified      []signedPayment
 }
 
 func newChains(manifest *cluster.Manifest) map[api.Chain]chain.Chain {
@@ -77,6 +78,7 @@ func Verify(manifest *cluster.Manifest, export io.Reader, visit Visitor) (*Summa
 	}
 	v.signatureChecks.SetLimit(runtime.GOMAXPROCS(0))
 	err := v.readLines(export)
+	v.startSignatureChecks()
 	if err := cmp.Or(v.signatureChecks.Wait(), err); err != nil {
 		return nil, err
 	}
