@@ -1,0 +1,117 @@
+# Prometheus alert rules for the nodes of one operator, scraped as job="cuvane". See docs/operations.md.
+groups:
+  - name: cuvane
+    rules:
+      - alert: CuvaneNodeDown
+        expr: up{job="cuvane"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node does not answer."
+      - alert: CuvaneNodeNotReady
+        expr: cuvane_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has not been a caught-up voter for 15 minutes."
+      - alert: CuvaneNodeRestarting
+        expr: changes(process_start_time_seconds{job="cuvane"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The node keeps restarting. Its log names the error."
+      - alert: CuvaneShardWithoutLeader
+        expr: count without (shard) (cuvane_shard_has_leader == 0) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas know no leader."
+      - alert: CuvaneNoRedundancy
+        expr: min without (shard) (cuvane_shard_caught_up_operators) <= 3
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure stops a shard. Restart no node."
+      - alert: CuvaneOperatorDown
+        expr: cuvane_operator_responsive == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node of operator {{ $labels.operator }} answers."
+      - alert: CuvaneReplicaLagging
+        expr: max without (shard) (cuvane_shard_lag_entries) > 1000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica is {{ $value }} entries behind."
+      - alert: CuvaneIntegrityAlarm
+        expr: cuvane_alarms_total{kind!="replica_rebuilt"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Alarm {{ $labels.kind }} was raised. Run cuvane status, and keep the node's log."
+      - alert: CuvaneReplicaRebuilt
+        expr: >-
+          cuvane_alarms_total{kind="replica_rebuilt"} > 0 unless on (instance) time() - process_start_time_seconds > 3600
+          or increase(cuvane_alarms_total{kind="replica_rebuilt"}[1h]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "A replica was replaced by a checkpoint, and its data was set aside."
+      - alert: CuvaneOperatorBanned
+        expr: cuvane_operator_banned == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The node no longer signs with operator {{ $labels.operator }}."
+      - alert: CuvaneClockOffset
+        expr: abs(cuvane_clock_offset_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock is {{ $value }} s off. At 300 s the node stops signing."
+      - alert: CuvaneNoClockQuorum
+        expr: cuvane_clock_quorum == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The node does not hear three operators whose clocks agree."
+      - alert: CuvaneUnavailableResponses
+        expr: >-
+          sum without (route, status) (rate(cuvane_http_responses_total{route=~"PUT .*", status="503"}[5m]))
+          / sum without (route, status) (rate(cuvane_http_responses_total{route=~"PUT .*"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of payments and edits get 503."
+      - alert: CuvaneOverloaded
+        expr: avg_over_time(cuvane_overloaded[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node sheds payments with 429. Add a node."
+      - alert: CuvaneSlowPayments
+        expr: histogram_quantile(0.99, rate(cuvane_payment_duration_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of payment latency is {{ $value }} s."
+      - alert: CuvaneDiskLow
+        expr: cuvane_filesystem_available_bytes / cuvane_filesystem_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 10% of the file system of {{ $labels.directory }} is free."
+      - alert: CuvaneDiskFilling
+        expr: predict_linear(cuvane_filesystem_available_bytes{directory="data_dir"}[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "data_dir will be full within a day, and the node will then stop."
+      - alert: CuvaneTaskFailing
+        expr: cuvane_task_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The task {{ $labels.task }} fails. The node's log names the error."
+      - alert: CuvaneCertificateExpiring
+        expr: cuvane_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API's certificate expires within a week."
