@@ -40,13 +40,13 @@ func (s *scheduler) serveBackgroundQueues() (hasRun bool) {
 		for start := time.Now(); queue.Len() > 0; {
 			if process, count := queue.Take(1); count > 0 {
 				process()
-				s.flush()
 				s.wakeBackgroundWorkers() // for the tasks that this one queued
 			}
 			if hasRun = true; time.Since(start) >= backgroundTimeSlice {
 				break
 			}
 		}
+		s.flush()
 	}
 	return hasRun
 }

@@ -64,8 +64,10 @@ func (i *interval) isCongested() bool {
 type controller struct {
 	// measureSchedulerDelay returns the mean wait for a CPU since its previous call.
 	measureSchedulerDelay func() time.Duration
-	// minQueue, unless zero, replaces minOverloadQueue for calls that cost far more than a Solana payment.
-	minQueue int
+	// minQueue and maxBaseLatency, unless zero, replace minOverloadQueue and excessiveLatency as bounds.
+	// Calls that cost milliseconds need lower ones to be answered within 2 s during an overload.
+	minQueue       int
+	maxBaseLatency time.Duration
 
 	startedAt time.Time
 	current   interval
@@ -131,7 +133,7 @@ func (c *controller) updateBaseLatency() {
 }
 
 func (c *controller) getBaseLatency() time.Duration {
-	return min(cmp.Or(c.baseLatencies[0], minBaseLatency), cmp.Or(c.baseLatencies[1], excessiveLatency), excessiveLatency)
+	return min(cmp.Or(c.baseLatencies[0], minBaseLatency), cmp.Or(c.baseLatencies[1], excessiveLatency), cmp.Or(c.maxBaseLatency, excessiveLatency))
 }
 
 func (c *controller) updateState() {

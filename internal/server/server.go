@@ -103,7 +103,8 @@ func New(config Config) *Server {
 	for _, class := range [...]class{classPayment, classBasePayment} {
 		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
 	}
-	s.gates[classBasePayment].controller.minQueue = minSaturatedQueue
+	base := s.gates[classBasePayment].controller
+	base.minQueue, base.maxBaseLatency = minSaturatedQueue, excessiveLatency/2
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
 	s.initializeHTTP()
