@@ -1,0 +1,91 @@
+# The whole-cluster simulation
+
+## Problem
+
+The shard, coordinator, signer and checkpoint code had passed only a smoke test and a few benchmark runs.
+Those see what a client sees, and reach only the interleavings that real timing gives.
+
+## Design
+
+`internal/sim` drives the production `shard.Set` from one event queue, and encodes and decodes every message.
+
+- **Seeds run in parallel.** `crypto/hpke` draws from `crypto/rand`, and `cryptotest.SetGlobalRandom` forbids
+  parallel tests. Ciphertext bytes steer nothing, so they stay random. The trace that
+  `TestSeedReproducesRun` compares covers each message's time, ends and size, and every signature.
+- **The monitor does not see a coordinator's own share,** which never leaves the process. A hook would have been a
+  test switch in production code. It checks something stricter instead: every mask share belongs to the one
+  committed seal, and no share of another round verifies as sent.
+- **Planted bugs are source edits** compiled with `go test -overlay`.
+- **A dishonest leader is its own program** on the real replica package. It signs one valid payment first, so an
+  attack cannot fail merely because the attacker is broken. **A fork** needs no dishonest code at all: two clones of one
+  node run in different partitions.
+
+10,000 seeds took 3 min 52 s on 14 cores of a loaded machine (0.3 s of CPU each). They signed 1,230,691 payments,
+with 8,255 rollbacks, 6,462 checkpoint installs, 3,129 replica moves and 272,937 shares of unsealed rounds.
+
+| Planted bug | Seed reported | Violation |
+| --- | --- | --- |
+| No mask | 3 | unmasked share |
+| No version check at the seal | 4 | stale seal |
+| Acknowledging before fsync | 8 | entry is not durable |
+| Reusing a nonce | 10 | nonce reuse |
+| Voting from an old disk | 59 | replicas disagree |
+
+## Bugs found
+
+Seed numbers are those of the commit at the time. Any change to the code reshuffles them.
+
+### Wrong answers and false claims
+
+1. **A signed payment read as `signing`** (seed 2494). A late approval was answered from the log, without the
+   barrier that waits for records. It now takes that barrier.
+2. **Two dishonest operators could fail a valid payment.** The design took four consistent mask shares as proof
+   of a bad seal. Adding 1 to the shares of operators 2 and 3 is consistent with the honest shares of 1 and 4. The
+   coordinator now waits up to 500 ms for the fifth share. If that operator is down, the attack still works.
+3. **The loss bound of 2× the cap was false.** It holds for a fork, but nothing checked that a checkpoint extends the
+   replica's own log. One dishonest leader moved two honest replicas to an unspent fork and signed 3× the cap,
+   and could have gone on. `docs/threat-model.md` has the current state.
+
+### Stalls
+
+4. **A backlog drained at one nonce pool per round trip.** Pools now request one commitment for each waiting round.
+5. **A voter that had merely fallen behind lost its vote** when a checkpoint replaced its log (seed 1), so two more
+   failures stopped the shard for good. It now keeps its ID, term and vote. My first fix left the leader waiting for
+   an acknowledgement that never came, in 13 of 2,000 seeds.
+6. **A leader with a short log kept leading** while the quorum needed a follower that it could not catch up. Found by
+   reading; it now hands over. If no live replica has the entries, three operators cannot recover alone (seed 1402).
+7. **Split votes** with three voters at a 70 ms round trip took up to 3 s (seeds 508, 568). See `recovery.md`.
+8. **Only confirmed operators were asked to sign.** A key confirmed by two live operators and two dead ones waited
+   for a resend of up to 2 s (seed 1054). Unconfirmed operators are now a later choice.
+9. **An empty pool sent rounds to dead nodes,** which still had commitments (seed 1284).
+10. **A leader with a wrong clock and two reachable peers never proposed again** (seed 598). It now hands over, and a
+    node with a wrong clock is neither made leader nor a preferred signer.
+11. **A leader with congested links kept leading** (seeds 130, 206). The round trip estimate followed the minimum, and
+    the transfer timed out before its acknowledgement arrived. The mean now counts once it is 80 ms above the minimum,
+    the request to campaign follows the entries at once, and a failed transfer ends in a resignation.
+12. **Load balancing gave leadership to a replica that was being moved away** (seeds 1443, 9290).
+13. **Each retry of a policy edit closed its gate again,** for up to 500 ms.
+14. **A duplicated message pooled a commitment twice** (seed 5785), and each copy failed a round.
+
+Failing seeds, in order: 55 of 600; 12 of 1,500 after bug 4 and the first correction below; 9 of 1,500 after 5 to 7;
+9 of 2,500 after 8 and 9; 13 of 10,000 after 1 and the first parts of 10 to 12; 5 of 10,000 after the rest. Several changes went into each step,
+so their single gains are not known.
+
+## Corrections to the test itself
+
+These were made after failures, and nobody else has checked them yet.
+
+- P5 was first required during continuous faults on two operators. Four deposed leaders in a row take over 2 s in any
+  leader-based protocol. Faults now come in bursts and stay in place, and the 2 s start with a burst's last fault.
+- Those runs first lost and reordered single messages on a live connection, which TCP cannot do. There, loss and
+  jitter are now delays that stall the lane. The other two thirds of the runs keep the harsher network.
+- The three healed operators exclude the victims of a bad dealer, and if they cannot catch up alone (bug 6), all five are healed.
+- The wait for convergence grows by one round trip for each checkpoint chunk, since chunks are shrunk to 4 KiB.
+- Answers from the pass in which a disk fails are dropped. The monitor cannot see that pass, and reported two stale seals.
+
+## Still failing
+
+Seeds 2047, 2493, 5738, 7697 and 9784 of commit 6236001 miss P5, all at a 70 ms round trip. In 2493, 5738 and 7697 the
+leader's links turn slow, and in two of them the successor crashes too. Noticing takes about 0.7 s, a failed transfer 0.5 s and the
+election 0.5 s. Seeds 2047 and 9784 miss by 308 ms and 2 ms just after an outage, for reasons not yet traced. A lower
+threshold than 80 ms should help, but could move all leaders at once under overload, which the simulation does not model.
