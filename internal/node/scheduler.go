@@ -35,6 +35,9 @@ const (
 	minPassTimeout = time.Millisecond
 	// minPassGoroutines lets passes go on while some wait for the disk, also on few cores.
 	minPassGoroutines = 8
+	// stageStallTimeout is how long a stage runs before one more goroutine joins it. It is far below
+	// the election timeout, so a shard that waits for the disk costs no other its leadership.
+	stageStallTimeout = 10 * time.Millisecond
 )
 
 // scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
@@ -93,6 +96,11 @@ func (s *scheduler) ScheduleWork() {
 func (s *scheduler) start(set *shard.Set, flush func()) {
 	s.queues, s.flush = set.Queues, flush
 	s.backgroundQueues = []work.Runner{s.queues.ECDSAOpenings, s.queues.ECDSASteps, s.queues.Background}
+	s.startWorkers()
+	s.running.Go(func() { s.runTicks(set) })
+}
+
+func (s *scheduler) startWorkers() {
 	s.turn <- struct{}{}
 	for range max(minPassGoroutines, runtime.GOMAXPROCS(0)) {
 		s.running.Go(s.runPasses)
@@ -101,7 +109,6 @@ func (s *scheduler) start(set *shard.Set, flush func()) {
 	for range cap(s.backgroundWakeups) {
 		s.running.Go(s.runBackgroundWorker)
 	}
-	s.running.Go(func() { s.runTicks(set) })
 }
 
 // stop returns once nothing is running.
@@ -193,6 +200,10 @@ func (s *scheduler) runPass(tasks *stage) {
 
 	s.itemCount.Add(int64(itemCount))
 	s.wakeBackgroundWorkers()
+	// An item that joined a queue while this pass was emptying it has caused no wake-up.
+	if s.queues.Submissions.Len()+s.queues.Rounds.Len()+s.queues.Openings.Len()+s.queues.Nonces.Len() > 0 {
+		s.ScheduleWork()
+	}
 }
 
 // stage is a group of independent tasks.
@@ -241,8 +252,23 @@ func (s *stage) run() {
 		}
 	}
 	helpers.Add(1)
-	drain()
+	if len(s.tasks) == 1 {
+		drain()
+	} else {
+		drainWithFallback(drain, &helpers)
+	}
 	helpers.Wait()
 	clear(s.tasks)
 	s.tasks, s.cost = s.tasks[:0], 0
+}
+
+// drainWithFallback calls drain, and does the same on a new goroutine if that takes stageStallTimeout.
+// Each call of drain ends one count of helpers.
+func drainWithFallback(drain func(), helpers *sync.WaitGroup) {
+	helpers.Add(1)
+	fallback := time.AfterFunc(stageStallTimeout, func() { drainWithFallback(drain, helpers) })
+	drain()
+	if fallback.Stop() {
+		helpers.Done()
+	}
 }
