@@ -1,0 +1,53 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/cluster"
+)
+
+func TestBansSurviveARestart(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "operator.key")
+	var expected cluster.OperatorSet
+	for _, operator := range []cluster.Operator{5, 2, 5, 1} {
+		bans, err := loadBans(keyFile, func(err error) { t.Error(err) })
+		if err != nil || bans.Get() != expected {
+			t.Fatalf("loadBans gave %v with error %v, expected operators %05b", bans, err, expected)
+		}
+		bans.Add(operator)
+		expected = expected.With(operator)
+	}
+}
+
+func TestDamagedBanFileIsAnError(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "operator.key")
+	for content, expected := range map[string]string{
+		"":                        "must start with",
+		"cuvane-bans-v2\n1\n":     "must start with",
+		"cuvane-bans-v1\n0\n":     `"0" is not an operator`,
+		"cuvane-bans-v1\n1\n6\n":  `"6" is not an operator`,
+		"cuvane-bans-v1\n257\n":   `"257" is not an operator`,
+		"cuvane-bans-v1\nthree\n": `"three" is not an operator`,
+	} {
+		if err := os.WriteFile(keyFile+banFileSuffix, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadBans(keyFile, nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("content %q gave error %v, expected one with %q", content, err, expected)
+		}
+	}
+}
+
+func TestUnstoredBanHoldsAndFailsTheNode(t *testing.T) {
+	var failure error
+	bans, err := loadBans(filepath.Join(t.TempDir(), "missing", "operator.key"), func(err error) { failure = err })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if bans.Add(3); failure == nil || !bans.Get().Contains(3) {
+		t.Errorf("operators %05b are banned with failure %v, expected operator 3 and a failure", bans.Get(), failure)
+	}
+}
