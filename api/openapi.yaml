@@ -164,6 +164,10 @@ paths:
       summary: List the admin changes that took effect, newest first (admins)
       parameters:
         - $ref: "#/components/parameters/walletFilter"
+        - name: kind
+          in: query
+          description: Only changes of this kind. It cannot be combined with `wallet`.
+          schema: {type: string, enum: [business_policy, wallet_policy, create_wallets]}
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:

@@ -136,6 +136,9 @@ func TestAdministration(t *testing.T) {
 	if history := collect(f.admin.ListHistory("acme", "travel").All(ctx)); history[0].WalletPolicy.Version != 3 {
 		t.Errorf("ListHistory = %+v, expected version 3 first", history)
 	}
+	if history := collect(f.admin.ListHistoryOfKind("acme", api.ChangeCreateWallets).All(ctx)); history[0].Kind != api.ChangeCreateWallets {
+		t.Errorf("ListHistoryOfKind = %+v, expected a creation first", history)
+	}
 	if status, err := f.admin.GetStatus(ctx, f.config.URLs[0]); err != nil || status.Node != "1.1" {
 		t.Errorf("GetStatus = %v, %v", status, err)
 	}

@@ -100,6 +100,13 @@ func (c *Client) ListHistory(business, wallet string) *List[api.Change] {
 	return &List[api.Change]{client: c, request: request, query: url.Values{"wallet": {wallet}}}
 }
 
+// ListHistoryOfKind lists the admin changes of one kind that took effect, newest first. Its cost does
+// not depend on the changes of other kinds.
+func (c *Client) ListHistoryOfKind(business string, kind api.ChangeKind) *List[api.Change] {
+	request := c.newCall(http.MethodGet, businessPath+"/history", business)
+	return &List[api.Change]{client: c, request: request, query: url.Values{"kind": {string(kind)}}}
+}
+
 // GetEvents returns the next events whose sequence numbers are above after, and the after of the
 // next call. A positive wait, at most api.MaxWait, holds the call until there is an event. Admins
 // get all events, and approvers those of payments.

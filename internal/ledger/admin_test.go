@@ -78,7 +78,7 @@ func TestRolesOfReads(t *testing.T) {
 		{getPayment("unknown", "w", "a"), no + no + no + missing + no},
 		{list(func(r *Lister) error { return getError(r.ListWallets("", "", 1)) }), ok + no + no + no + no},
 		{list(func(r *Lister) error { return getError(r.ListChanges("", 1)) }), ok + no + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListHistory("w", "", 1)) }), ok + no + no + no + no},
+		{list(func(r *Lister) error { return getError(r.ListHistory("w", "", "", 1)) }), ok + no + no + no + no},
 		{list(func(r *Lister) error { return getError(r.ListEvents(0, 1)) }), ok + ok + no + no + no},
 		{list(func(r *Lister) error { return getError(r.ListPayments(api.PaymentFilter{}, "", 1)) }), ok + ok + no + no + no},
 		{list(func(r *Lister) error { return getError(r.ListPayments(api.PaymentFilter{Wallet: "w"}, "", 1)) }), ok + ok + ok + no + no},

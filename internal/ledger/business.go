@@ -33,6 +33,8 @@ type business struct {
 type adminState struct {
 	// senders are the keys that sent the current business policy.
 	senders []api.Key
+	// lastChangeByKind starts the lists that Event.links continues, in the order of changeKinds.
+	lastChangeByKind [len(changeKinds)]uint64
 	// walletsByApproverCount and walletsByList count the wallets that need that many approvers, or
 	// that payee list, so that a business edit is checked without loading any wallet.
 	walletsByApproverCount map[int]int
@@ -89,7 +91,8 @@ func (b *business) readCounters(d *wire.Decoder) {
 }
 
 func (s *store) saveAdminState(b *business) {
-	data := appendUvarints(wire.AppendKeys(nil, b.senders), uint64(len(b.walletsByApproverCount)))
+	data := appendUvarints(wire.AppendKeys(nil, b.senders), b.lastChangeByKind[:]...)
+	data = appendUvarints(data, uint64(len(b.walletsByApproverCount)))
 	for _, approverCount := range slices.Sorted(maps.Keys(b.walletsByApproverCount)) {
 		data = appendUvarints(data, uint64(approverCount), uint64(b.walletsByApproverCount[approverCount]))
 	}
@@ -106,6 +109,9 @@ func (s *store) saveAdminState(b *business) {
 
 func (a *adminState) readAdminState(d *wire.Decoder) {
 	a.senders = d.ReadKeys()
+	for i := range a.lastChangeByKind {
+		a.lastChangeByKind[i] = d.ReadUvarint()
+	}
 	for range d.ReadCount(2) {
 		approverCount := int(d.ReadUvarint())
 		a.walletsByApproverCount[approverCount] = int(d.ReadUvarint())

@@ -27,7 +27,7 @@ type ChangeRecord struct {
 }
 
 // changeKinds gives each kind its stored number.
-var changeKinds = []api.ChangeKind{api.ChangeBusinessPolicy, api.ChangeWalletPolicy, api.ChangeCreateWallets}
+var changeKinds = [...]api.ChangeKind{api.ChangeBusinessPolicy, api.ChangeWalletPolicy, api.ChangeCreateWallets}
 
 func computeChangeID(kind api.ChangeKind, businessID, walletID string, contentHashes []byte) api.Hash {
 	data := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte("cuvane-change-v1\n"), kind), businessID), walletID)
@@ -97,7 +97,7 @@ func (c *ChangeRecord) append(data []byte) []byte {
 	if len(c.Calls) > 0 { // Growing in steps would copy a large change several times.
 		data = slices.Grow(data, len(c.content)+len(c.Calls[0].Body)+len(c.Calls)*1024)
 	}
-	data = append(append(data, c.ID[:]...), byte(slices.Index(changeKinds, c.Kind)))
+	data = append(append(data, c.ID[:]...), byte(slices.Index(changeKinds[:], c.Kind)))
 	data = appendUvarints(wire.AppendBytes(wire.AppendBytes(data, c.Wallet), c.content), uint64(c.Required))
 	data = wire.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)
 	if c.FreezeAll != nil {
@@ -124,8 +124,9 @@ func (c *ChangeRecord) read(d *wire.Decoder) {
 func (l *Ledger) commitChange(b *business, c *ChangeRecord) {
 	// Decoding the stored form makes the state in memory equal to what a restart would load.
 	change := l.describeChange(c, l.head.Time)
-	links, sequence := eventLinks{inBusiness: b.lastChange}, b.eventCount+1
-	b.lastChange = sequence
+	lastOfKind := &b.lastChangeByKind[slices.Index(changeKinds[:], c.Kind)]
+	links, sequence := eventLinks{inBusiness: b.lastChange, inSubset: *lastOfKind}, b.eventCount+1
+	b.lastChange, *lastOfKind = sequence, sequence
 	switch c.Kind {
 	case api.ChangeBusinessPolicy:
 		b.policy, b.senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy

@@ -205,7 +205,7 @@ func (l *Ledger) finishPayment(p *Payment) {
 	links, sequence := eventLinks{inWallet: w.lastPayment}, b.eventCount+1
 	w.lastPayment = sequence
 	if p.record.Status != api.StatusSigned {
-		links.inBusiness, links.unsignedInWallet = b.lastUnsigned, w.lastUnsigned
+		links.inBusiness, links.inSubset = b.lastUnsigned, w.lastUnsigned
 		b.lastUnsigned, w.lastUnsigned = sequence, sequence
 	}
 	l.markWalletDirty(w)

@@ -27,8 +27,9 @@ type eventLinks struct {
 	inWallet uint64
 	// inBusiness leads to the business's previous refused or failed payment, or to its previous change.
 	inBusiness uint64
-	// unsignedInWallet leads to the wallet's previous refused or failed payment.
-	unsignedInWallet uint64
+	// inSubset leads to the wallet's previous refused or failed payment, or to the business's previous
+	// change of the same kind.
+	inSubset uint64
 }
 
 const (
@@ -38,7 +39,7 @@ const (
 
 func (e *Event) append(data []byte) []byte {
 	data = appendUvarints(append(data, formatVersion),
-		uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.unsignedInWallet)
+		uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.inSubset)
 	if e.Payment != nil {
 		return e.Payment.append(append(data, eventKindPayment), e.Time)
 	}

@@ -50,12 +50,21 @@ func TestListHistoryAndEvents(t *testing.T) {
 	f.call(admin2, "POST", "/wallets/b/freeze", nil)
 	summarizeChange := func(c *api.Change) string { return fmt.Sprint(c.Kind, ":", c.Wallet, len(c.Wallets)) }
 	lister := f.openLister(admin1.key)
-	for walletID, expected := range map[string][]string{
-		"":  {"wallet_policy:b0", "wallet_policy:w0", "create_wallets:2", "create_wallets:1", "business_policy:0"},
-		"b": {"wallet_policy:b0", "create_wallets:1"},
+	for filter, expected := range map[struct {
+		walletID string
+		kind     api.ChangeKind
+	}][]string{
+		{}: {"wallet_policy:b0", "wallet_policy:w0", "create_wallets:2", "create_wallets:1", "business_policy:0"},
+
+		{walletID: "b"}:                  {"wallet_policy:b0", "create_wallets:1"},
+		{kind: api.ChangeBusinessPolicy}: {"business_policy:0"},
+		{kind: api.ChangeWalletPolicy}:   {"wallet_policy:b0", "wallet_policy:w0"},
+		{kind: api.ChangeCreateWallets}:  {"create_wallets:2", "create_wallets:1"},
 	} {
 		var history []string
-		for _, c := range collectPages(func(cursor string) (api.Page[api.Change], error) { return lister.ListHistory(walletID, cursor, 1) }) {
+		for _, c := range collectPages(func(cursor string) (api.Page[api.Change], error) {
+			return lister.ListHistory(filter.walletID, filter.kind, cursor, 1)
+		}) {
 			history = append(history, summarizeChange(&c))
 		}
 		expectEqual(t, "history", history, expected)
@@ -73,6 +82,23 @@ func TestListHistoryAndEvents(t *testing.T) {
 	expectEqual(t, "an approver's events", statuses, []string{"5pending_approval", "6approved", "7signed"})
 	expectEqual(t, "last cursor", after, 8)
 	expectEqual(t, "an admin's events", len(must(f.openLister(admin1.key).ListEvents(0, 100)).Items), 8)
+}
+
+func TestListHistoryOfKindSkipsOtherKinds(t *testing.T) {
+	f := newFixture(t)
+	f.editWallet(func(*api.WalletPolicy) {})
+	f.call(admin1, "POST", "/freeze", nil)
+	lister := f.openLister(admin1.key)
+	page := must(lister.ListHistory("", api.ChangeBusinessPolicy, "", 1))
+	expectEqual(t, "newest version", page.Items[0].BusinessPolicy.Version, 2)
+	expectEqual(t, "next cursor", page.NextCursor, "h1")
+	for name, err := range map[string]error{
+		"an unknown kind":          getError(lister.ListHistory("", "payment", "", 1)),
+		"a kind and a wallet":      getError(lister.ListHistory("w", api.ChangeWalletPolicy, "", 1)),
+		"a cursor of another kind": getError(lister.ListHistory("", api.ChangeWalletPolicy, "h1", 1)),
+	} {
+		expectEqual(t, "result for "+name, summarizeError(err), "invalid_request")
+	}
 }
 
 func TestCursorCannotReachAnotherWallet(t *testing.T) {
@@ -99,9 +125,9 @@ func TestPageEndsAtItsSizeBound(t *testing.T) {
 		f.editWallet(func(p *api.WalletPolicy) { p.Payees = large.Payees })
 	}
 	lister := f.openLister(admin1.key)
-	if page := must(lister.ListHistory("w", "", 100)); len(page.Items) >= 5 || page.NextCursor == "" {
+	if page := must(lister.ListHistory("w", "", "", 100)); len(page.Items) >= 5 || page.NextCursor == "" {
 		t.Fatalf("page has %d items and cursor %q, expected it to end early", len(page.Items), page.NextCursor)
 	}
-	changes := collectPages(func(cursor string) (api.Page[api.Change], error) { return lister.ListHistory("w", cursor, 100) })
+	changes := collectPages(func(cursor string) (api.Page[api.Change], error) { return lister.ListHistory("w", "", cursor, 100) })
 	expectEqual(t, "change count", len(changes), 5)
 }

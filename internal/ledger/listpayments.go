@@ -150,7 +150,7 @@ func (q *paymentQuery) seekLinked() (start uint64) {
 func (q *paymentQuery) followFinal(start uint64) bool {
 	sequence, getNext := q.business.lastUnsigned, func(links eventLinks) uint64 { return links.inBusiness }
 	if q.wallet != nil && q.selectsUnsigned() {
-		sequence, getNext = q.wallet.lastUnsigned, func(links eventLinks) uint64 { return links.unsignedInWallet }
+		sequence, getNext = q.wallet.lastUnsigned, func(links eventLinks) uint64 { return links.inSubset }
 	} else if q.wallet != nil {
 		sequence, getNext = q.wallet.lastPayment, func(links eventLinks) uint64 { return links.inWallet }
 	}

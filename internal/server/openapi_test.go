@@ -115,6 +115,7 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "GET", businessPath, nil, `"version":3`)
 	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=tra", nil, f.address.String())
 	f.expect(200, admin, "GET", businessPath+"/history?wallet=travel", nil, `"version":4`)
+	f.expect(200, admin, "GET", businessPath+"/history?kind=create_wallets&limit=1", nil, `"kind":"create_wallets"`)
 	f.expect(200, admin, "GET", businessPath+"/events?after=1&wait=30s", nil, `"sequence":2`, "order-2")
 }
 

@@ -189,8 +189,8 @@ func prepareListChanges(_ *call, q *query) (reader, error) {
 }
 
 func prepareListHistory(_ *call, q *query) (reader, error) {
-	wallet, cursor, limit := q.takeID("wallet"), q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListHistory(wallet, cursor, limit) }}, nil
+	wallet, kind, cursor, limit := q.takeID("wallet"), api.ChangeKind(q.takeText("kind")), q.takeText("cursor"), q.takeLimit()
+	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListHistory(wallet, kind, cursor, limit) }}, nil
 }
 
 func prepareListEvents(_ *call, q *query) (reader, error) {

@@ -116,7 +116,7 @@ func findBusinessPolicy(ctx context.Context, c *client.Client, business string, 
 	if current, err := c.GetBusiness(ctx, business); err != nil || current.Version == version {
 		return current, err
 	}
-	for change, err := range c.ListHistory(business, "").All(ctx) {
+	for change, err := range c.ListHistoryOfKind(business, api.ChangeBusinessPolicy).All(ctx) {
 		if err != nil || change.BusinessPolicy != nil && change.BusinessPolicy.Version == version {
 			return change.BusinessPolicy, err
 		}
