@@ -14,7 +14,8 @@ type Kind string
 
 // The kinds of alarm. The operator guide says what to do about each.
 const (
-	// HeadConflict means that another operator signed a hash chain head that differs from ours.
+	// HeadConflict means that another operator signed a hash chain head that differs from ours,
+	// or that three signed a checkpoint that does not extend our state.
 	HeadConflict Kind = "head_conflict"
 	// ReplicaHalted means that three operators did, so this replica no longer signs or opens.
 	ReplicaHalted Kind = "replica_halted"

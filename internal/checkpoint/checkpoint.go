@@ -3,7 +3,8 @@
 // A plain Raft snapshot would let one leader hand a follower a forged policy (I1). Here the leader
 // only appends a checkpoint command. Each replica that applies it takes a snapshot of its own state,
 // hashes it and signs the digest; that is a [Source]. A [Fetcher] streams the state from any one of
-// them, and installs it only if it matches a digest that three operators signed.
+// them, and installs it only if it matches a digest that three operators signed. Three
+// operators may be on another fork, so a replica that has data also requires a ledger.ExtensionCheck.
 //
 // Checkpoints are made on request, so they cost nothing per payment. Sources and fetchers run on a
 // shard's event loop and leave reading, hashing and writing to background tasks.

@@ -10,6 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/alarm"
 	"github.com/cuvane/cuvane/internal/checkpoint"
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/peers"
 	"github.com/cuvane/cuvane/internal/replica"
 	"github.com/cuvane/cuvane/internal/wire"
@@ -21,6 +23,8 @@ const (
 	// rejoinDelay keeps a node from claiming a replica that it has just handed over, on the strength
 	// of statuses that still name it.
 	rejoinDelay = 2 * time.Second
+	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
+	refetchDelay = time.Minute
 )
 
 // lifecycle is the state of a node's part in a shard, apart from the running replica.
@@ -28,10 +32,25 @@ type lifecycle struct {
 	// isWanted says that the node should hold a replica, and isStored that it has a disk for one.
 	isWanted, isStored bool
 	fetcher            *checkpoint.Fetcher
+	// extension compares the fetcher's checkpoint with the replica's state at extensionIndex. It is
+	// nil if there is no replica.
+	extension      *ledger.ExtensionCheck
+	extensionIndex uint64
+	refetchAt      time.Duration
 	// isBusy says that a background task is replacing or deleting the disk.
 	isBusy   bool
 	rejoinAt time.Duration
 	err      error
+}
+
+// checkedInstallation passes each record of a checkpoint to extension too.
+type checkedInstallation struct {
+	disk.Installation
+	extension *ledger.ExtensionCheck
+}
+
+func (i checkedInstallation) Set(key, value []byte) error {
+	return cmp.Or(i.extension.AddRecord(key, value), i.Installation.Set(key, value))
 }
 
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
@@ -98,8 +117,9 @@ func (s *Shard) canReplay() bool {
 }
 
 func (s *Shard) startFetch(now time.Duration) error {
-	reported := s.set.Peers.GetView().GetShard(s.id)
-	if !reported.HasVoters {
+	reported, m := s.set.Peers.GetView().GetShard(s.id), s.member
+	// A restarted replica first replays its log, so that the checkpoint must extend that too.
+	if !reported.HasVoters || now < s.refetchAt || m != nil && m.status.Applied < m.initialCommit {
 		return nil
 	}
 	if s.set.fetchCount.Add(1) > maxFetches {
@@ -115,25 +135,40 @@ func (s *Shard) startFetch(now time.Duration) error {
 		return err
 	}
 	after := reported.Applied
-	if s.member != nil {
-		after = max(after, s.member.status.LastIndex)
+	if m != nil {
+		if s.extension, err = m.ledger.NewExtensionCheck(); err != nil {
+			installation.Abort()
+			return err
+		}
+		s.extensionIndex, installation = m.ledger.GetHead().Index, checkedInstallation{installation, s.extension}
+		after = max(after, m.status.LastIndex)
 	}
 	s.fetcher = checkpoint.NewFetcher(now, s.getCheckpointEnvironment(), after, binary.LittleEndian.Uint64(choice[:]), installation)
 	return nil
 }
 
 func (s *Shard) advanceFetch(now time.Duration) error {
-	fetcher, m := s.fetcher, s.member
+	fetcher, extension, m := s.fetcher, s.extension, s.member
 	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
 	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.IsIdle() {
 		return err
 	}
-	s.fetcher = nil
+	s.fetcher, s.extension = nil, nil
 	s.set.fetchCount.Add(-1)
-	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk.
-	if state == checkpoint.Failed || m != nil && (!m.status.NeedsRebuild || m.status.LastIndex >= fetcher.GetIndex()) {
+	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk. One
+	// that has applied more entries must compare a checkpoint with those too, so it fetches again.
+	if state == checkpoint.Failed || m != nil &&
+		(!m.status.NeedsRebuild || m.status.LastIndex >= fetcher.GetIndex() || m.ledger.GetHead().Index != s.extensionIndex) {
 		fetcher.Abort()
 		return err
+	}
+	if m != nil && !extension.IsExtension() {
+		fetcher.Abort()
+		s.refetchAt = now + refetchDelay
+		s.set.Alarms.Raise(alarm.HeadConflict, s.id, fmt.Sprintf(
+			"the checkpoint that three operators signed at index %d lacks events or seals that this replica has at index %d; it was not installed",
+			fetcher.GetIndex(), s.extensionIndex))
+		return nil
 	}
 	var predecessor replica.Predecessor
 	if m != nil {

@@ -49,6 +49,8 @@ type member struct {
 	checkpoints *checkpoint.Source
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
+	// initialCommit is the stored commit index at start. The replica may have applied that far before.
+	initialCommit uint64
 	// isCheckpointDue says that the entry being applied asks for a checkpoint.
 	isCheckpointDue bool
 	// coordinator is set while the replica leads in coordinatorTerm.
@@ -99,6 +101,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
+	m.initialCommit = m.replica.GetStatus().Commit
 	notePersisted := func() { m.replica.HandlePersisted(1) }
 	m.handleAppended = func(err error) {
 		if err == nil {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,33 +96,73 @@ func (s *scenario) dropLog(n *node) {
 	n.start()
 }
 
-// This shows a limit. A replica cannot tell whether a checkpoint extends its own log, so one dishonest
-// leader can replace a fork that has spent the cap with one that has not.
-func TestCheckpointOfAnotherForkResetsCap(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		s.monitor.references, s.nodes[0].isDishonest = nil, true
-		clone := s.cloneNodes(s.nodes[:1])[0]
-		spent, unspent := slices.Clone(s.nodes[:3]), []*node{clone, s.nodes[3], s.nodes[4]}
-		s.connectSides(spent, unspent)
-		s.require(s.spend(spent) == dailyCap, "the first fork did not spend the cap")
-
-		// The other fork grows longer, by payments that it refuses.
-		for clone.getStatus(0).Applied <= spent[1].getStatus(0).LastIndex {
-			for _, n := range unspent {
-				refused := s.newValidPayment()
-				refused.body.Intent.Amount++
-				n.process.set.Submit(0, s.signPayment(refused), func(ledger.Outcome, error) {})
-			}
-			s.runFor(stepDuration)
+// extendLog makes the first node of side apply more than index entries, by payments that it refuses.
+func (s *scenario) extendLog(side []*node, index uint64) {
+	for side[0].getStatus(0).Applied <= index {
+		for _, n := range side {
+			refused := s.newValidPayment()
+			refused.body.Intent.Amount++
+			n.process.set.Submit(0, s.signPayment(refused), func(ledger.Outcome, error) {})
 		}
-		s.dropLog(clone)
-		s.runFor(time.Second)
-		s.forceLeader(unspent, func() bool { return clone.getStatus(0).IsLeader })
-		s.connectSides(slices.Concat(unspent, spent[1:]))
-		s.require(s.hasAlarm(alarm.ReplicaRebuilt, spent[1]) && s.hasAlarm(alarm.ReplicaRebuilt, spent[2]), "a replica raised no alarm")
+		s.runFor(stepDuration)
+	}
+}
 
-		spent[0] = s.cloneNodes(unspent[:1])[0]
-		s.connectSides(spent, unspent)
-		s.require(s.spend(spent)+s.spend(unspent) == 2*dailyCap, "the second fork did not spend the cap twice more")
+// forceCheckpoint makes the first node of side lead with a log that starts after that of lagging ends.
+func (s *scenario) forceCheckpoint(side []*node, lagging *node) {
+	s.extendLog(side, lagging.getStatus(0).LastIndex)
+	s.dropLog(side[0])
+	s.runFor(time.Second)
+	s.forceLeader(side, func() bool { return side[0].getStatus(0).IsLeader })
+}
+
+// A dishonest leader offers honest replicas that have spent the cap a checkpoint of a fork that has not.
+func TestCheckpointOfAnotherForkIsNotInstalled(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "after a crash": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.monitor.references, s.nodes[0].isDishonest = nil, true
+				clone := s.cloneNodes(s.nodes[:1])[0]
+				spent, unspent := slices.Clone(s.nodes[:3]), []*node{clone, s.nodes[3], s.nodes[4]}
+				s.connectSides(spent, unspent)
+				s.require(s.spend(spent) == dailyCap, "the first fork did not spend the cap")
+				lagging := spent[1:]
+				for _, n := range lagging {
+					if isRestarted {
+						n.kill()
+						n.start()
+					}
+				}
+				s.runFor(time.Second)
+				s.extendLog(unspent, lagging[1].getStatus(0).LastIndex)
+				s.forceCheckpoint(unspent, lagging[0])
+				s.connectSides(slices.Concat(unspent, lagging))
+				for _, n := range lagging {
+					s.require(!s.hasAlarm(alarm.ReplicaRebuilt, n), "node %v installed the checkpoint", n.id)
+					s.require(slices.ContainsFunc(n.process.set.Alarms.GetAll(), func(raised alarm.Alarm) bool {
+						return raised.Kind == alarm.HeadConflict && strings.Contains(raised.Message, "checkpoint")
+					}), "node %v raised no alarm about the checkpoint", n.id)
+				}
+
+				spent[0] = s.cloneNodes(unspent[:1])[0]
+				s.connectSides(spent, unspent)
+				s.require(s.spend(spent) == 0, "the replicas of the first fork spent the cap again")
+				s.require(s.spend(unspent) == dailyCap, "the second fork did not spend the cap once")
+			})
+		})
+	}
+}
+
+func TestLaggingReplicaInstallsCheckpointOfItsOwnLog(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.require(s.spend(s.nodes) == dailyCap, "the cluster did not spend the cap")
+		side, lagging := s.nodes[:4], s.nodes[4]
+		s.connectSides(side)
+		s.forceCheckpoint(side, lagging)
+		s.connectSides(s.nodes)
+		s.require(s.hasAlarm(alarm.ReplicaRebuilt, lagging) && lagging.getStatus(0).IsCaughtUp, "the replica was not rebuilt")
+		s.require(!s.hasAlarm(alarm.HeadConflict, s.nodes...), "a node reported a fork")
+		s.connectSides(s.nodes[2:])
+		s.require(s.spend(s.nodes[2:]) == 0, "the rebuilt replica signed beyond the cap")
 	})
 }
