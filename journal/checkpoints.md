@@ -29,6 +29,26 @@ Five processes on one shared 32-core machine, load average about 60, 200,000 pay
 
 So at this size a checkpoint only halves the time. Its real gain is that the log need not exist. Larger histories were not measured here.
 
+## A checkpoint must extend the replica's own state
+
+Three signatures show that one honest operator holds the state, but not that it is on this replica's fork. The first version checked nothing more. In the simulation one dishonest leader moved two replicas that had spent the cap to a fork that had not, and signed three caps.
+
+The log's hash chain cannot settle it, because the entries between the two heads are archived. Only the last option was built.
+
+| Option | Cost |
+| --- | --- |
+| Sources attest the fetcher's head | They have the hashes of recent entries only. |
+| Store 16 bytes of the chain hash for each entry with a seal or a policy change | Up to 16 bytes per payment, for ever. The leader chooses the entries of both forks, so it needs only a collision: about 2^64 hashes. |
+| Compare the state itself while it streams in | Chosen. No stored byte, no work in Apply, no change to a message, and full SHA-256. |
+
+Each business already has a hash chain over its events, which hold every policy change and every final payment, and are never deleted. The fetcher hashes the checkpoint's first events, as many as the replica has, and must reach the replica's own head.
+
+- **Events are not enough.** A sealed payment has no event until its signature is recorded, and a dishonest leader need never record it. So each open seal must also appear in the checkpoint, open or final.
+- **The replica may apply entries during the fetch.** It then discards the checkpoint and fetches again. That needs no snapshot of its own state. After a restart it first replays its log up to the stored commit index. No test forces either case: with the second condition removed, the test with a crash still passes, because its log is short.
+- **Cost.** Scanning and checking a state of a million payments and 40,000 wallets took 1.4 s on one core of the shared machine (`BenchmarkLargeBusiness/extension-check`). Only a replica that has data pays it.
+- **Evidence.** With the check removed, `TestCheckpointOfAnotherForkIsNotInstalled` fails. In 2,000 random seeds with honest operators, 31 replicas that had data were replaced, and no seed ended with a `head_conflict`.
+- **Left open.** A commit index is stored only with the next log write, so a crash can make a replica forget that it applied its last seals. Closing that would put another fsync before each mask share.
+
 ## Archiving
 
 - **By age, not by length.** Shards share segment files, so a segment is freed only when every shard has left it. With "keep the last N entries", one idle shard would pin every segment. The node samples each shard's applied index eight times per retention period and archives up to the oldest sample. The samples are in memory, so a node that restarts more often than `log_retention` never archives.

@@ -155,7 +155,7 @@ func BenchmarkLargeEntries(b *testing.B) {
 	}
 }
 
-// BenchmarkLargeBusiness measures full pages and Open at 40,000 wallets and a million payments.
+// BenchmarkLargeBusiness measures full pages, an ExtensionCheck and Open at 40,000 wallets and a million payments.
 func BenchmarkLargeBusiness(b *testing.B) {
 	f, _ := newLoadedFixture(b, 40_000, 1_000_000)
 	f.entries = nil
@@ -169,6 +169,7 @@ func BenchmarkLargeBusiness(b *testing.B) {
 	}{
 		{"wallets", func(r *Lister) error { return getError(r.ListWallets("", "wallet-20000", api.MaxPageSize)) }},
 		{"history", func(r *Lister) error { return getError(r.ListHistory("", "", "", api.MaxPageSize)) }},
+		{"history/kind", func(r *Lister) error { return getError(r.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize)) }},
 		{"events", func(r *Lister) error { return getError(r.ListEvents(500_000, api.MaxPageSize)) }},
 		{"payments", listPayments(api.PaymentFilter{})},
 		{"payments/until", listPayments(api.PaymentFilter{Until: convertTime(startTime + 100_000)})},
@@ -186,6 +187,11 @@ func BenchmarkLargeBusiness(b *testing.B) {
 			}
 		})
 	}
+	b.Run("extension-check", func(b *testing.B) {
+		for b.Loop() {
+			expectEqual(b, "IsExtension", isExtension(f.Ledger, f.Ledger), true)
+		}
+	})
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			openLedger(f.state, &recorder{}, 0)
