@@ -51,7 +51,7 @@ Seed numbers are those of the commit at the time. Any change to the code reshuff
 4. **A backlog drained at one nonce pool per round trip.** Pools now request one commitment for each waiting round.
 5. **A voter that had merely fallen behind lost its vote** when a checkpoint replaced its log (seed 1), so two more
    failures stopped the shard for good. It now keeps its ID, term and vote. My first fix left the leader waiting for
-   an acknowledgement that never came, in 13 of 2,000 seeds.
+   an acknowledgement that never came, in about a dozen of 2,000 seeds.
 6. **A leader with a short log kept leading** while the quorum needed a follower that it could not catch up. Found by
    reading; it now hands over. If no live replica has the entries, three operators cannot recover alone (seed 1402).
 7. **Split votes** with three voters at a 70 ms round trip took up to 3 s (seeds 508, 568). See `recovery.md`.

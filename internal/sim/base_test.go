@@ -24,6 +24,9 @@ func runRandomFaultsOnBase(w *world) {
 
 // To reproduce a failure: go test ./internal/sim -run TestRandomFaultsOnBase -first-seed N -base-seeds 1 -log
 func TestRandomFaultsOnBase(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("one seed takes over 100 s under the race detector")
+	}
 	for seed := *firstSeed; seed < *firstSeed+*baseSeedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

@@ -18,7 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-var mutationSeedCount = flag.Uint64("mutation-seeds", 6, "number of seeds of TestMutatedMessagesStopNoNode")
+var mutationSeedCount = flag.Uint64("mutation-seeds", limitUnderRace(6), "number of seeds of TestMutatedMessagesStopNoNode")
 
 func corruptScalar(scalar *group.Scalar) { *scalar = must(group.Ed25519.Add(*scalar, group.Scalar{1})) }
 

@@ -36,7 +36,7 @@ func TestConcurrentDuplicatesGetOneSignature(t *testing.T) {
 
 func TestPaymentSurvivesLeaderCrashAtEveryMessage(t *testing.T) {
 	t.Parallel()
-	for sentCount := range 28 {
+	for sentCount := range int(limitUnderRace(28)) {
 		t.Run(fmt.Sprint(sentCount), func(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				leader := s.nodes[0]

@@ -12,9 +12,17 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 24, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", limitUnderRace(24), "number of seeds of TestRandomFaults")
 	hasLog    = flag.Bool("log", false, "print the logs of the nodes and of the simulator")
 )
+
+// limitUnderRace returns the number of runs to make of count.
+func limitUnderRace(count uint64) uint64 {
+	if isRaceBuild {
+		return 1
+	}
+	return count
+}
 
 // runScenario runs scenario in a new world, and fails the test on a violation.
 func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
@@ -55,7 +63,7 @@ func TestRandomFaults(t *testing.T) {
 func TestSeedReproducesRun(t *testing.T) {
 	t.Parallel()
 	var previous uint64
-	for seed := range uint64(3) {
+	for seed := range limitUnderRace(3) {
 		first, second := runScenario(t, seed, runRandomFaults).trace.Sum64(), runScenario(t, seed, runRandomFaults).trace.Sum64()
 		if first != second || first == previous {
 			t.Errorf("seed %d gave the traces %x and %x, and the seed before it %x", seed, first, second, previous)
