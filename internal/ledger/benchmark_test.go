@@ -169,7 +169,9 @@ func BenchmarkLargeBusiness(b *testing.B) {
 	}{
 		{"wallets", func(r *Lister) error { return getError(r.ListWallets("", "wallet-20000", api.MaxPageSize)) }},
 		{"history", func(r *Lister) error { return getError(r.ListHistory("", "", "", api.MaxPageSize)) }},
-		{"history/kind", func(r *Lister) error { return getError(r.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize)) }},
+		{"history/kind", func(r *Lister) error {
+			return getError(r.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize))
+		}},
 		{"events", func(r *Lister) error { return getError(r.ListEvents(500_000, api.MaxPageSize)) }},
 		{"payments", listPayments(api.PaymentFilter{})},
 		{"payments/until", listPayments(api.PaymentFilter{Until: convertTime(startTime + 100_000)})},
