@@ -9,7 +9,7 @@ import (
 // BenchmarkSignature measures the three signers together, with the precomputation that they consume.
 func BenchmarkSignature(b *testing.B) {
 	n := newNetwork(b, 0b00111)
-	for range maxPoolSize * usesPerGrowth {
+	for range maxPoolSize {
 		n.startRound(0b00111)
 	}
 	n.runUntilIdle()

@@ -9,10 +9,8 @@ import (
 // Bounds for each connection.
 const (
 	// maxPoolSize is the largest number of correlations that Bob keeps ready. A pool starts at one
-	// batch and grows by one for each usesPerGrowth uses, so an idle connection costs little, and a new
-	// one under load only a quarter more than it consumes.
-	maxPoolSize   = 512
-	usesPerGrowth = 4
+	// batch and grows by one with each use, so an idle connection costs little.
+	maxPoolSize = 512
 	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
 	maxOutstandingBatches = 8
 	// aliceWindowSize is the number of recent correlations that Alice keeps. Bob uses them in order,
@@ -47,7 +45,6 @@ type pool struct {
 	channel          *bobChannel
 	correlations     []bobCorrelation
 	targetSize       int
-	useCount         int
 	outstandingCount int
 	progressTick     uint64
 }
@@ -89,9 +86,7 @@ func (e *Engine) serveWaitingSessions(p *peer) {
 		s, correlation := p.waiting[0], pool.correlations[0]
 		p.waiting[0], pool.correlations[0] = nil, bobCorrelation{}
 		p.waiting, pool.correlations = p.waiting[1:], pool.correlations[1:]
-		if pool.useCount++; pool.useCount%usesPerGrowth == 0 {
-			pool.targetSize = min(pool.targetSize+1, maxPoolSize)
-		}
+		pool.targetSize = min(pool.targetSize+1, maxPoolSize)
 		e.sendPacket(p.node, s.signing.buildCommit(s.findCounterparty(p), correlation))
 		e.advanceSession(s)
 	}
