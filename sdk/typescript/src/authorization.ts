@@ -1,0 +1,124 @@
+// EIP-3009 authorizations. The SDK hashes them itself, so it verifies Base signatures without viem.
+
+import { numberToBytesBE } from "@noble/curves/utils";
+import { keccak_256 } from "@noble/hashes/sha3";
+import { base64, hex } from "@scure/base";
+
+import { parseBaseAddress, type Hex } from "./address.js";
+import { parseAmount } from "./amount.js";
+import { AlreadySignedError } from "./errors.js";
+import type { SignedPayment } from "./types.js";
+import { checkInteger } from "./validation.js";
+import type { TransactionBuilder } from "./wallet.js";
+
+/** The EIP-712 domain of a token contract. */
+export interface TokenDomain {
+  name: string;
+  version: string;
+  chainId: number;
+  verifyingContract: Hex;
+}
+
+/** The arguments of `transferWithAuthorization`. Integers are decimal strings. */
+export interface Authorization {
+  from: Hex;
+  to: Hex;
+  value: string;
+  validAfter: string;
+  validBefore: string;
+  nonce: Hex;
+}
+
+export const DEFAULT_VALIDITY_SECONDS = 600;
+const PRIMARY_TYPE = "TransferWithAuthorization";
+const DOMAIN_TYPE = "EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)";
+const FIELDS = [
+  { name: "from", type: "address" },
+  { name: "to", type: "address" },
+  { name: "value", type: "uint256" },
+  { name: "validAfter", type: "uint256" },
+  { name: "validBefore", type: "uint256" },
+  { name: "nonce", type: "bytes32" },
+] as const;
+const AUTHORIZATION_TYPE = `${PRIMARY_TYPE}(${FIELDS.map(({ name, type }) => `${type} ${name}`).join(",")})`;
+/** A token contract expects this added to the recovery ID. */
+const RECOVERY_ID_OFFSET = 27;
+
+/**
+ * Returns the builder of EIP-3009 authorizations, which anyone can submit to the token until
+ * `validitySeconds` have passed. The nonce derives from the request ID.
+ */
+export function createAuthorizationBuilder(validitySeconds = DEFAULT_VALIDITY_SECONDS): TransactionBuilder {
+  checkInteger("validitySeconds", validitySeconds, 1, 2 ** 32 - 1);
+  return ({ wallet, requestId, intent }) =>
+    encodeAuthorization(wallet.baseToken, {
+      from: parseBaseAddress(wallet.address),
+      to: parseBaseAddress(intent.payee),
+      value: parseAmount(intent.amount).toString(),
+      validAfter: "0",
+      validBefore: String(Math.floor(Date.now() / 1000) + validitySeconds),
+      nonce: `0x${hex.encode(keccak_256(`cuvane-nonce-v1\n${requestId}`))}`,
+    });
+}
+
+/** Returns a payment's authorization with the signature as the token and x402 facilitators expect it. */
+export function getSignedAuthorization(payment: SignedPayment): { authorization: Authorization; signature: Hex } {
+  const transaction = base64.decode(payment.transaction);
+  if (isEip1559Transaction(transaction)) {
+    throw new AlreadySignedError(payment);
+  }
+  const signature = base64.decode(payment.signature).map((byte, index) => (index === 64 ? byte + RECOVERY_ID_OFFSET : byte));
+  return { authorization: decodeAuthorization(transaction).message, signature: `0x${hex.encode(signature)}` };
+}
+
+/** Returns typed data as JSON, in the spelling that takes the least space in the cluster's log. */
+export function encodeAuthorization({ name, version, chainId, verifyingContract }: TokenDomain, authorization: Authorization): Uint8Array {
+  const domain = { name, version, chainId, verifyingContract: parseBaseAddress(verifyingContract) };
+  const message = normalizeAuthorization(authorization);
+  return Buffer.from(JSON.stringify({ types: { [PRIMARY_TYPE]: FIELDS }, primaryType: PRIMARY_TYPE, domain, message }));
+}
+
+export function isEip1559Transaction(transaction: Uint8Array): boolean {
+  return transaction[0] === 2;
+}
+
+/** Returns the hash that the wallet signs for either format of a Base transaction. */
+export function hashBaseTransaction(transaction: Uint8Array): Uint8Array {
+  if (isEip1559Transaction(transaction)) {
+    return keccak_256(transaction);
+  }
+  const { domain, message } = decodeAuthorization(transaction);
+  const domainHash = hashStruct(DOMAIN_TYPE, [
+    keccak_256(domain.name),
+    keccak_256(domain.version),
+    encodeWord(domain.chainId),
+    encodeWord(domain.verifyingContract),
+  ]);
+  const messageHash = hashStruct(AUTHORIZATION_TYPE, FIELDS.map(({ name }) => encodeWord(message[name])));
+  return keccak_256(Buffer.concat([Uint8Array.of(0x19, 0x01), domainHash, messageHash]));
+}
+
+function decodeAuthorization(transaction: Uint8Array): { domain: TokenDomain; message: Authorization } {
+  const { domain, message } = JSON.parse(Buffer.from(transaction).toString()) as { domain: TokenDomain; message: Authorization };
+  return { domain, message: normalizeAuthorization(message) };
+}
+
+/** Also accepts the other spellings of integers: numbers, bigints and 0x strings. */
+function normalizeAuthorization({ from, to, value, validAfter, validBefore, nonce }: Authorization): Authorization {
+  return {
+    from: parseBaseAddress(from),
+    to: parseBaseAddress(to),
+    value: BigInt(value).toString(),
+    validAfter: BigInt(validAfter).toString(),
+    validBefore: BigInt(validBefore).toString(),
+    nonce: nonce.toLowerCase() as Hex,
+  };
+}
+
+function hashStruct(type: string, words: Uint8Array[]): Uint8Array {
+  return keccak_256(Buffer.concat([keccak_256(type), ...words]));
+}
+
+function encodeWord(value: string | number): Uint8Array {
+  return numberToBytesBE(BigInt(value), 32);
+}

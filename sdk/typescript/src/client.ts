@@ -1,0 +1,209 @@
+import type { KeyObject } from "node:crypto";
+
+import { base64 } from "@scure/base";
+
+import { Connection, POLL_WAIT_MS, type CallOptions, type Config, type RequestOptions, type Resource, type WaitOptions } from "./connection.js";
+import { formatValue, TimeoutError } from "./errors.js";
+import { List } from "./list.js";
+import type {
+  Budget, BusinessEvent, BusinessPolicy, Change, CheckResult, Intent, NewWallet, Page, Payment, PaymentStatus, PublicKey,
+  WalletDetails, WalletPolicy,
+} from "./types.js";
+import { checkInteger, normalizeIntent } from "./validation.js";
+import { Wallet } from "./wallet.js";
+
+/** How long a healthy node may take to create wallets. */
+const KEY_GENERATION_MS = 10_000;
+
+/** Selects payments. `since` is inclusive and `until` is exclusive. */
+export interface PaymentFilter {
+  /** An agent must set this to its wallet. */
+  wallet?: string;
+  status?: PaymentStatus;
+  payee?: string;
+  since?: Date;
+  until?: Date;
+}
+
+/** Fetches the manifest from the first node that answers, and checks it against `config.clusterId`. */
+export async function connect(config: Config, options: CallOptions = {}): Promise<Client> {
+  return new Client(await Connection.open(config, options));
+}
+
+/**
+ * Calls one cluster with one key. It signs each request, sends it to the leader of the business's
+ * shard, and retries and hedges it on other nodes.
+ */
+export class Client {
+  readonly #connection: Connection;
+
+  /** Use {@link connect}. */
+  constructor(connection: Connection) {
+    this.#connection = connection;
+  }
+
+  /** The key that identifies the caller in policies. */
+  get publicKey(): PublicKey {
+    return this.#connection.publicKey;
+  }
+
+  /** Returns a client that signs with `key` and shares this one's connections. */
+  withKey(key: KeyObject): Client {
+    return new Client(this.#connection.withKey(key));
+  }
+
+  /** Closes the connections of all clients that share them. Idle ones do not keep a process alive. */
+  close(): void {
+    this.#connection.close();
+  }
+
+  /** Fetches a wallet, confirms its address, and returns the agent's handle on it. */
+  async openWallet(business: string, wallet: string, options?: CallOptions): Promise<Wallet> {
+    return new Wallet(this.#connection, business, await this.getWallet(business, wallet, options));
+  }
+
+  /** Creates a business, with version 1 and a platform key, or replaces its policy. */
+  putBusiness(business: string, policy: BusinessPolicy, options?: CallOptions): Promise<BusinessPolicy> {
+    return this.#connection.request("PUT", [business], { ...options, body: policy });
+  }
+
+  getBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
+    return this.#connection.request("GET", [business], { ...options });
+  }
+
+  /** Stops all of a business's payments. One admin suffices; lifting the freeze is a policy change. */
+  freezeBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
+    return this.#connection.request("POST", [business], { ...options, suffix: "/freeze" });
+  }
+
+  getBusinessBudget(business: string, options?: CallOptions): Promise<Budget> {
+    return this.#connection.request("GET", [business], { ...options, suffix: "/budget" });
+  }
+
+  /** Creates up to 1,000 wallets, all or none, with confirmed addresses. A repeat returns the same wallets. */
+  async createWallets(business: string, wallets: NewWallet[], options?: CallOptions): Promise<WalletDetails[]> {
+    const listIds = (list: NewWallet[]): string => JSON.stringify(list.map(({ id, chain }) => [id, chain]));
+    const expectedIds = listIds(wallets);
+    const created = await this.#connection.request<{ wallets: WalletDetails[] }>("POST", [business], {
+      ...options,
+      suffix: "/wallets",
+      body: { wallets },
+      holdMs: KEY_GENERATION_MS,
+      verify: (answer) => {
+        if (listIds(answer.wallets) !== expectedIds) {
+          throw new Error(`the answer has wallets ${formatValue(listIds(answer.wallets))}, expected ${formatValue(expectedIds)}`);
+        }
+        this.#connection.manifest.confirmAddresses(business, answer.wallets);
+      },
+    });
+    return created.wallets;
+  }
+
+  /** Returns a wallet with its policy, its budget and its confirmed address. */
+  getWallet(business: string, wallet: string, options?: CallOptions): Promise<WalletDetails> {
+    return this.#connection.request<WalletDetails>("GET", [business, wallet], {
+      ...options,
+      verify: (answer) => {
+        if (answer.id !== wallet) {
+          throw new Error(`the answer is wallet ${formatValue(answer.id)}, expected "${wallet}"`);
+        }
+        this.#connection.manifest.confirmAddresses(business, [answer]);
+      },
+    });
+  }
+
+  /** Replaces a wallet's policy. Once it resolves, no later payment is signed under an older version. */
+  putWalletPolicy(business: string, wallet: string, policy: WalletPolicy, options?: CallOptions): Promise<WalletPolicy> {
+    return this.#connection.request("PUT", [business, wallet], { ...options, suffix: "/policy", body: policy });
+  }
+
+  /** Stops a wallet's payments. One admin suffices; lifting the freeze is a policy change. */
+  freezeWallet(business: string, wallet: string, options?: CallOptions): Promise<WalletPolicy> {
+    return this.#connection.request("POST", [business, wallet], { ...options, suffix: "/freeze" });
+  }
+
+  /** Unlike {@link Wallet.getPayment}, does not verify the signature, so an approver's key can use it. */
+  getPayment(business: string, wallet: string, requestId: string, options?: WaitOptions): Promise<Payment> {
+    return this.#connection.request("GET", [business, wallet, requestId], { ...options });
+  }
+
+  /** Approves or rejects a payment. `payment.intent` is what the approver saw, and must be the stored one. */
+  async decidePayment(
+    business: string,
+    payment: Pick<Payment, "wallet" | "request_id" | "intent">,
+    decision: "approve" | "reject",
+    options?: CallOptions,
+  ): Promise<Payment> {
+    const body = { decision, intent: normalizeIntent(payment.intent) };
+    return this.#connection.request("POST", [business, payment.wallet, payment.request_id], { ...options, suffix: "/approvals", body });
+  }
+
+  /** Cancels a `pending_approval` or `approved` payment. It returns any other unchanged, so check the status. */
+  cancelPayment(business: string, wallet: string, requestId: string, options?: CallOptions): Promise<Payment> {
+    return this.#connection.request("DELETE", [business, wallet, requestId], { ...options });
+  }
+
+  /** Returns what the policy would say to a payment now. It reserves nothing. */
+  async checkPayment(
+    business: string,
+    wallet: string,
+    { intent, transaction }: { intent: Intent; transaction?: Uint8Array },
+    options?: CallOptions,
+  ): Promise<CheckResult> {
+    const body = { intent: normalizeIntent(intent), transaction: transaction && base64.encode(transaction) };
+    return this.#connection.request("POST", [business, wallet], { ...options, suffix: "/check", body, isMutation: false });
+  }
+
+  /** Lists the wallets whose IDs start with `prefix`, by ID, with confirmed addresses. */
+  listWallets(business: string, prefix?: string): List<WalletDetails> {
+    const verify = (page: Page<WalletDetails>): void => this.#connection.manifest.confirmAddresses(business, page.items);
+    return this.#createList([business], { suffix: "/wallets", query: { prefix }, verify });
+  }
+
+  /** Lists payments, newest first. The status `pending_approval` selects the approvers' inbox. */
+  listPayments(business: string, { wallet, status, payee, since, until }: PaymentFilter = {}): List<Payment> {
+    const query = { status, payee, since: since?.toISOString(), until: until?.toISOString() };
+    return this.#createList(wallet === undefined ? [business] : [business, wallet], { suffix: "/payments", query });
+  }
+
+  /** Lists the admin changes that wait for more admins. */
+  listChanges(business: string): List<Change> {
+    return this.#createList([business], { suffix: "/changes" });
+  }
+
+  /** Lists the admin changes that took effect, newest first, optionally those of one wallet. */
+  listHistory(business: string, wallet?: string): List<Change> {
+    return this.#createList([business], { suffix: "/history", query: { wallet } });
+  }
+
+  /**
+   * Yields each event once and in order, starting after the sequence number `after`. It resumes
+   * after an outage, and throws only when the signal aborts or the cluster rejects the call.
+   */
+  async *streamEvents(business: string, after = 0, options?: CallOptions): AsyncGenerator<BusinessEvent, never> {
+    let cursor = String(checkInteger("after", after, 0, Number.MAX_SAFE_INTEGER));
+    for (;;) {
+      try {
+        const page = await this.#connection.request<Required<Page<BusinessEvent>>>("GET", [business], {
+          ...options,
+          suffix: "/events",
+          query: { after: cursor, limit: "1000" },
+          waitMs: POLL_WAIT_MS,
+          verify: (answer) => checkInteger("next_cursor", Number(answer.next_cursor), Number(cursor), Number.MAX_SAFE_INTEGER),
+        });
+        cursor = page.next_cursor;
+        yield* page.items;
+      } catch (error) {
+        if (!(error instanceof TimeoutError)) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  #createList<T>(resource: Resource, request: RequestOptions<Page<T>>): List<T> {
+    return new List(({ cursor, limit, signal } = {}) =>
+      this.#connection.request("GET", resource, { ...request, signal, query: { ...request.query, cursor, limit: limit?.toString() } }),
+    );
+  }
+}

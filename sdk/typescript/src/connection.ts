@@ -1,0 +1,170 @@
+import { createHash, sign, type KeyObject } from "node:crypto";
+
+import { base64 } from "@scure/base";
+import { stringify } from "lossless-json";
+
+import { formatValue, PendingChangeError } from "./errors.js";
+import { executeCall, type Session } from "./execution.js";
+import { getPublicKey } from "./key.js";
+import { Manifest } from "./manifest.js";
+import { Router } from "./router.js";
+import { decodeResponse, Transport, type HttpRequest } from "./transport.js";
+import type { Change, ClusterDescription, PublicKey } from "./types.js";
+import { checkId, checkInteger } from "./validation.js";
+
+const DEFAULT_HEDGE_DELAY_MS = 400;
+const DEFAULT_TIMEOUT_MS = 30_000;
+const MAX_TIMEOUT_MS = 24 * 3600_000;
+const MAX_WAIT_MS = 60_000;
+const MAX_BODY_SIZE = 8 << 20;
+/** The wait of the SDK's own long polls. It bounds how long a hung node delays one. */
+export const POLL_WAIT_MS = 10_000;
+
+export interface Config {
+  /** At least one node, as https://host:port. The client learns the others from it. */
+  urls: readonly string[];
+  /** Pins the cluster. It is the hash of the manifest, which holds the operators' keys. */
+  clusterId: string;
+  /** The Ed25519 private key that signs requests. */
+  key: KeyObject;
+  /** PEM certificates that verify the nodes; Node's default roots if absent. */
+  ca?: string | Buffer;
+  /** How long a call waits for one node before it also asks another; 400 by default. */
+  hedgeDelayMs?: number;
+  /** Bounds one call with all its retries; 30,000 by default. A long poll adds its wait. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions {
+  /** Stops waiting. It does not undo a call that changes state, which then throws OutcomeUnknownError. */
+  signal?: AbortSignal;
+}
+
+export interface WaitOptions extends CallOptions {
+  /** Makes the call a long poll of at most this duration, up to 60,000. */
+  waitMs?: number;
+}
+
+/** The business, wallet and request ID that a path names. */
+export type Resource = [business: string, wallet?: string, requestId?: string];
+
+export interface RequestOptions<T> extends WaitOptions {
+  suffix?: string;
+  query?: Record<string, string | undefined>;
+  body?: object;
+  holdMs?: number;
+  isMutation?: boolean;
+  /** Throws if an answer is invalid, which sends the call on to another node. */
+  verify?: (answer: T) => void;
+}
+
+/** Sends signed calls to a pinned cluster. */
+export class Connection {
+  readonly publicKey: PublicKey;
+  readonly #key: KeyObject;
+
+  private constructor(private readonly session: Session, readonly manifest: Manifest, key: KeyObject) {
+    this.publicKey = getPublicKey(key);
+    this.#key = key;
+  }
+
+  static async open(config: Config, { signal }: CallOptions): Promise<Connection> {
+    if (!/^[0-9a-f]{64}$/i.test(config.clusterId)) {
+      throw new TypeError(`clusterId ${formatValue(config.clusterId)} must be 64 hex digits: get it from the cluster's operators`);
+    }
+    const session: Session = {
+      router: new Router(config.urls),
+      hedgeDelayMs: checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS),
+      timeoutMs: checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS),
+      transport: new Transport(config.ca),
+    };
+    const manifest = await executeCall(session, {
+      method: "GET",
+      target: "/v1/cluster",
+      body: "",
+      holdMs: 0,
+      isMutation: false,
+      signal,
+      accept: (response) => {
+        const description = decodeResponse(response) as ClusterDescription;
+        const pinned = new Manifest(config.clusterId.toLowerCase(), base64.decode(description.manifest));
+        session.router.update(description);
+        return pinned;
+      },
+    });
+    return new Connection(session, manifest, config.key);
+  }
+
+  withKey(key: KeyObject): Connection {
+    return new Connection(this.session, this.manifest, key);
+  }
+
+  close(): void {
+    this.session.transport.close();
+  }
+
+  async request<T>(method: HttpRequest["method"], resource: Resource, options: RequestOptions<T>): Promise<T> {
+    const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
+    const query = formatQuery({ ...options.query, wait: waitMs > 0 ? `${waitMs}ms` : undefined });
+    const isPayment = resource.length === 3;
+    const result = await executeCall(this.session, {
+      method,
+      target: formatPath(resource) + (options.suffix ?? "") + query,
+      body: encodeBody(options.body),
+      holdMs: options.holdMs ?? waitMs,
+      isMutation: options.isMutation ?? method !== "GET",
+      signal: options.signal,
+      route: { shard: this.manifest.locateShard(resource[0]), signRequest: (request) => this.#signRequest(request) },
+      accept: (response) => {
+        const answer = decodeResponse(response);
+        if (response.status === 202 && !isPayment) {
+          return new PendingChangeError(answer as Change);
+        }
+        options.verify?.(answer as T);
+        return answer as T;
+      },
+    });
+    if (result instanceof PendingChangeError) {
+      throw result;
+    }
+    return result;
+  }
+
+  #signRequest({ method, target, body }: HttpRequest): Record<string, string> {
+    const timestamp = String(Date.now());
+    const bodyHash = createHash("sha256").update(body).digest("hex");
+    const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
+    return {
+      "Content-Type": "application/json",
+      "Cuvane-Key": this.publicKey,
+      "Cuvane-Timestamp": timestamp,
+      "Cuvane-Signature": sign(null, Buffer.from(text), this.#key).toString("hex"),
+    };
+  }
+}
+
+/** Goes by the length of `resource`, so an undefined ID is an error and never selects the parent. */
+function formatPath(resource: Resource): string {
+  const [business, wallet = "", requestId = ""] = resource;
+  let path = `/v1/businesses/${checkId("business", business)}`;
+  if (resource.length > 1) {
+    path += `/wallets/${checkId("wallet", wallet)}`;
+  }
+  if (resource.length > 2) {
+    path += `/payments/${checkId("requestId", requestId)}`;
+  }
+  return path;
+}
+
+function formatQuery(parameters: Record<string, string | undefined>): string {
+  const query = new URLSearchParams(Object.entries(parameters).filter((entry): entry is [string, string] => Boolean(entry[1])));
+  return query.size > 0 ? `?${query.toString()}` : "";
+}
+
+function encodeBody(value: object | undefined): string {
+  const body = stringify(value) ?? "";
+  if (Buffer.byteLength(body) > MAX_BODY_SIZE) {
+    throw new RangeError(`the body has ${Buffer.byteLength(body)} bytes, and the maximum is ${MAX_BODY_SIZE}`);
+  }
+  return body;
+}

@@ -1,0 +1,92 @@
+import { inspect } from "node:util";
+
+import type { Change, OpenPayment, Payment, Problem, ProblemCode, Reason, SignedPayment } from "./types.js";
+
+/**
+ * The call may have taken effect. This is not a failure: repeat the call with the same request ID
+ * or purchase ID, never with a new one.
+ */
+export class OutcomeUnknownError extends Error {
+  override readonly name = "OutcomeUnknownError";
+
+  constructor(cause: unknown, detail = getErrorMessage(cause)) {
+    super(`outcome unknown, retry with the same ID: ${detail}`, { cause });
+  }
+}
+
+/** The payment is refused for good. No signature exists or ever will. */
+export class RefusedError extends Error {
+  override readonly name = "RefusedError";
+
+  constructor(readonly payment: Payment, readonly reason: Reason) {
+    super(`payment "${payment.request_id}" refused: ${reason.code}: ${reason.message}`);
+  }
+}
+
+/**
+ * A signer sent a bad share. The amount stays counted, and that operator may hold a valid
+ * signature: check the chain before paying again.
+ */
+export class FailedError extends Error {
+  override readonly name = "FailedError";
+
+  constructor(readonly payment: Payment, readonly reason: Reason) {
+    super(`payment "${payment.request_id}" failed and may still reach the chain: ${reason.message}`);
+  }
+}
+
+/** The payment waits for approvers. Call `Wallet.waitForDecision`, then sign again with the same purchase ID. */
+export class PendingApprovalError extends Error {
+  override readonly name = "PendingApprovalError";
+
+  constructor(readonly payment: OpenPayment) {
+    super(`payment "${payment.request_id}" has status ${payment.status}: wait for the decision, then retry with the same ID`);
+  }
+}
+
+/** The purchase is already signed, with bytes that this call cannot return. `payment` holds them. */
+export class AlreadySignedError extends Error {
+  override readonly name = "AlreadySignedError";
+
+  constructor(readonly payment: SignedPayment) {
+    super(`payment "${payment.request_id}" is already signed with other bytes: use error.payment, and do not pay again`);
+  }
+}
+
+/** The admin change is recorded but not in effect, because more admins must send it. */
+export class PendingChangeError extends Error {
+  override readonly name = "PendingChangeError";
+
+  constructor(readonly change: Change) {
+    super(`change ${change.id} is pending: ${change.sent_by.length} of ${change.required} admins have sent it`);
+  }
+}
+
+/** The cluster rejected the call, and the call changed nothing. */
+export class ProblemError extends Error implements Problem {
+  override readonly name = "ProblemError";
+  readonly status: number;
+  readonly code: ProblemCode;
+  readonly detail: string;
+
+  constructor(problem: Problem) {
+    super(`${problem.code}: ${problem.detail}`);
+    this.status = problem.status;
+    this.code = problem.code;
+    this.detail = problem.detail;
+  }
+}
+
+/** No node answered in time. A call that changes state throws OutcomeUnknownError instead. */
+export class TimeoutError extends Error {
+  override readonly name = "TimeoutError";
+}
+
+export function getErrorMessage(error: unknown): string {
+  return error instanceof Error ? error.message : formatValue(error);
+}
+
+/** Formats an untrusted value for an error message, escaped and truncated. */
+export function formatValue(value: unknown): string {
+  return inspect(value, { maxStringLength: 160, depth: 1, breakLength: Infinity });
+}

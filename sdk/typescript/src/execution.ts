@@ -1,0 +1,194 @@
+import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
+import type { ClusterNode, Router } from "./router.js";
+import { isConnectError, type HttpRequest, type HttpResponse, type Transport } from "./transport.js";
+import type { ProblemCode } from "./types.js";
+
+/** Lets a call pass two nodes that hang. */
+const MAX_CONCURRENT_ATTEMPTS = 3;
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
+/** Keeps the timestamp of a long series of retries within the cluster's 5 minutes. */
+const RESIGN_INTERVAL_MS = 60_000;
+/** Another attempt of the same call may have succeeded before these, for example before a key was revoked. */
+const AMBIGUOUS_REJECTIONS: ProblemCode[] = ["unauthenticated", "forbidden", "not_found", "version_conflict"];
+
+/** The state that all calls to one cluster share. */
+export interface Session {
+  transport: Transport;
+  router: Router;
+  hedgeDelayMs: number;
+  timeoutMs: number;
+}
+
+export interface Call<T> extends HttpRequest {
+  /** Is absent from a public call, which is unsigned and which each node gets at most once. */
+  route?: { shard: number; signRequest: (request: HttpRequest) => Record<string, string> };
+  /** Marks a call whose outcome is unknown if no answer arrives. */
+  isMutation: boolean;
+  /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
+  accept: (response: HttpResponse) => T;
+  signal?: AbortSignal;
+}
+
+/** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
+export function executeCall<T>(session: Session, call: Call<T>): Promise<T> {
+  return new Promise((resolve, reject) => new Execution(session, call, resolve, reject).start());
+}
+
+/** A call proceeds in rounds: a round asks each node at most once, and the next begins after a backoff. */
+class Execution<T> {
+  /** Maps the node of each running attempt to its start time. */
+  readonly #running = new Map<ClusterNode, number>();
+  #tried = new Set<ClusterNode>();
+  #headers: Record<string, string> = {};
+  #signedAt = -Infinity;
+  #attemptTimer?: NodeJS.Timeout;
+  #deadlineTimer?: NodeJS.Timeout;
+  #backoffMs = MIN_BACKOFF_MS;
+  /** The latest Retry-After. It delays the next round, and after a 429 every attempt. */
+  #retryAt = 0;
+  #isOverloaded = false;
+  #isSettled = false;
+  #mayHaveApplied = false;
+  #rejection?: ProblemError;
+  #lastError = "none";
+
+  constructor(
+    private readonly session: Session,
+    private readonly call: Call<T>,
+    private readonly resolve: (result: T) => void,
+    private readonly reject: (error: unknown) => void,
+  ) {}
+
+  start(): void {
+    const timeoutMs = this.session.timeoutMs + this.call.holdMs;
+    this.#deadlineTimer = setTimeout(() => {
+      this.#abandon(new TimeoutError(`no answer within ${timeoutMs} ms (last error: ${this.#lastError})`));
+    }, timeoutMs);
+    this.call.signal?.addEventListener("abort", this.#handleAbort);
+    if (this.call.signal?.aborted) {
+      this.#handleAbort();
+    } else {
+      this.#startAttempt();
+    }
+  }
+
+  readonly #handleAbort = (): void => this.#abandon(this.call.signal?.reason);
+
+  #scheduleAttempt(delayMs: number): void {
+    clearTimeout(this.#attemptTimer);
+    this.#attemptTimer = setTimeout(() => this.#startAttempt(), delayMs);
+  }
+
+  #startAttempt(): void {
+    const { router, hedgeDelayMs } = this.session;
+    const { route, holdMs } = this.call;
+    for (const [slowNode, startedAt] of this.#running) {
+      router.recordFailure(slowNode, startedAt);
+    }
+    if (this.#running.size === MAX_CONCURRENT_ATTEMPTS) {
+      return;
+    }
+    const node = router.chooseNode(route?.shard, this.#tried);
+    if (node === undefined && route === undefined) {
+      if (this.#running.size === 0) {
+        this.#fail(new Error(`no node gave a valid answer (last error: ${this.#lastError})`));
+      }
+      return;
+    }
+    if (node === undefined || this.#isOverloaded) {
+      this.#scheduleRound();
+      return;
+    }
+    const now = performance.now();
+    if (route !== undefined && now - this.#signedAt > RESIGN_INTERVAL_MS) {
+      this.#headers = route.signRequest(this.call);
+      this.#signedAt = now;
+    }
+    this.#running.set(node, now);
+    this.#tried.add(node);
+    this.#scheduleAttempt(hedgeDelayMs + holdMs);
+    void this.#runAttempt(node);
+  }
+
+  #scheduleRound(): void {
+    this.#tried = new Set(this.#running.keys());
+    this.#isOverloaded = false;
+    this.#scheduleAttempt(Math.max(this.#retryAt - performance.now(), 0) + (this.#backoffMs * (1 + Math.random())) / 2);
+    this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
+  }
+
+  /** An attempt that loses to a hedge runs to its end, because canceling it closes the connection. */
+  async #runAttempt(node: ClusterNode): Promise<void> {
+    const { transport, router } = this.session;
+    try {
+      const response = await transport.send(node.url, this.call, this.#headers);
+      if (this.#isSettled) {
+        return;
+      }
+      this.#retryAt = Math.max(this.#retryAt, performance.now() + response.retryAfterMs);
+      const result = this.call.accept(response);
+      router.recordAnswer(node);
+      if (this.call.route !== undefined) {
+        router.recordLeader(this.call.route.shard, response.leaderUrl ?? node.url);
+      }
+      this.#stop();
+      this.resolve(result);
+    } catch (error) {
+      if (!this.#isSettled) {
+        this.#handleError(node, error);
+      }
+    }
+  }
+
+  #handleError(node: ClusterNode, error: unknown): void {
+    this.#running.delete(node);
+    const problem = error instanceof ProblemError && error.status < 500 ? error : undefined;
+    if (problem === undefined) {
+      this.session.router.recordFailure(node, performance.now());
+    } else {
+      this.session.router.recordAnswer(node);
+    }
+    if (problem === undefined || problem.status === 429) {
+      this.#isOverloaded ||= problem !== undefined;
+      this.#mayHaveApplied ||= !isConnectError(error);
+      this.#lastError = `${node.url}: ${getErrorMessage(error)}`;
+    } else {
+      this.#rejection = problem;
+    }
+    if (this.#rejection === undefined) {
+      this.#scheduleAttempt(0);
+    } else {
+      this.#handleRejection(this.#rejection);
+    }
+  }
+
+  #handleRejection(rejection: ProblemError): void {
+    clearTimeout(this.#attemptTimer);
+    const isAmbiguous = this.call.isMutation && AMBIGUOUS_REJECTIONS.includes(rejection.code);
+    if (isAmbiguous && this.#running.size > 0) {
+      return; // An attempt that is still running may take effect despite the rejection.
+    }
+    if (isAmbiguous && this.#mayHaveApplied) {
+      this.#abandon(new Error(`one attempt ended with ${this.#lastError}, and another with ${rejection.message}`));
+    } else {
+      this.#fail(rejection);
+    }
+  }
+
+  #abandon(cause: unknown): void {
+    this.#fail(this.call.isMutation ? new OutcomeUnknownError(cause) : cause);
+  }
+
+  #fail(error: unknown): void {
+    this.#stop();
+    this.reject(error);
+  }
+
+  #stop(): void {
+    this.#isSettled = true;
+    clearTimeout(this.#attemptTimer);
+    clearTimeout(this.#deadlineTimer);
+    this.call.signal?.removeEventListener("abort", this.#handleAbort);
+  }
+}

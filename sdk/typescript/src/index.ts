@@ -1,0 +1,20 @@
+export { formatAmount, parseAmount } from "./amount.js";
+export { createAuthorizationBuilder, getSignedAuthorization, type Authorization, type TokenDomain } from "./authorization.js";
+export { connect, type Client, type PaymentFilter } from "./client.js";
+export type { CallOptions, Config, WaitOptions } from "./connection.js";
+export {
+  AlreadySignedError,
+  FailedError,
+  OutcomeUnknownError,
+  PendingApprovalError,
+  PendingChangeError,
+  ProblemError,
+  RefusedError,
+  TimeoutError,
+} from "./errors.js";
+export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js";
+export type { List, PageOptions } from "./list.js";
+export type { Purchase, Transfer } from "./purchase.js";
+export { verifySignature } from "./signature.js";
+export type * from "./types.js";
+export type { BuildRequest, TransactionBuilder, Wallet } from "./wallet.js";

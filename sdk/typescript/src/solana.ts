@@ -1,0 +1,132 @@
+// USDC on Solana, with @solana/kit.
+
+import { base64 } from "@scure/base";
+import {
+  findAssociatedTokenPda, getCreateAssociatedTokenIdempotentInstruction, getTransferCheckedInstruction, TOKEN_PROGRAM_ADDRESS,
+  TRANSFER_CHECKED_DISCRIMINATOR, TRANSFER_DISCRIMINATOR,
+} from "@solana-program/token";
+import {
+  address, appendTransactionMessageInstructions, assertIsTransactionWithinSizeLimit, compileTransaction, createNoopSigner,
+  createTransactionMessage, decompileTransactionMessage, getCompiledTransactionMessageDecoder,
+  getTransactionLifetimeConstraintFromCompiledTransactionMessage, getU64Decoder, pipe, setTransactionMessageFeePayer,
+  setTransactionMessageLifetimeUsingBlockhash, signatureBytes,
+  type Address, type Blockhash, type Instruction, type ReadonlyUint8Array, type Transaction, type TransactionMessageBytes,
+  type TransactionModifyingSigner, type TransactionWithinSizeLimit, type TransactionWithLifetime,
+} from "@solana/kit";
+
+import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
+import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
+import type { SignedPayment } from "./types.js";
+import type { TransactionBuilder, Wallet } from "./wallet.js";
+
+/** The only mint that Solana wallets pay with. */
+export const USDC_MINT: Address = address("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v");
+const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
+/** Maps the tag of each transfer instruction to the index of its destination account. */
+const DESTINATION_INDEXES = new Map<number | undefined, number>([[TRANSFER_DISCRIMINATOR, 1], [TRANSFER_CHECKED_DISCRIMINATOR, 2]]);
+
+export type SignedTransaction = Transaction & TransactionWithinSizeLimit & TransactionWithLifetime;
+
+export interface TransferOptions {
+  /** Returns a recent blockhash. */
+  getBlockhash: () => Blockhash | Promise<Blockhash>;
+  /** Pays the fee and any rent, and must also sign; the wallet if absent. */
+  feePayer?: Address;
+  /** Creates the payee's USDC account unless it exists. Its rent counts toward `max_fee_lamports`. */
+  createPayeeAccount?: boolean;
+}
+
+/**
+ * Returns the builder of USDC transfers for `Wallet.pay`. The request ID is the memo, so two payments
+ * of one amount under one blockhash have different bytes.
+ */
+export function createTransferBuilder({ getBlockhash, feePayer, createPayeeAccount }: TransferOptions): TransactionBuilder {
+  return async ({ wallet, requestId, intent }) => {
+    const authority = createNoopSigner(address(wallet.address));
+    const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
+    const [source, destination] = await Promise.all([findUsdcAccount(wallet.address), findUsdcAccount(intent.payee)]);
+    const amount = parseAmount(intent.amount);
+    const instructions: Instruction[] = [
+      getTransferCheckedInstruction({ source, mint: USDC_MINT, destination, authority, amount, decimals: USDC_DECIMALS }),
+      { programAddress: MEMO_PROGRAM, data: Buffer.from(requestId) },
+    ];
+    if (createPayeeAccount) {
+      instructions.unshift(getCreateAssociatedTokenIdempotentInstruction({ payer, ata: destination, owner: address(intent.payee), mint: USDC_MINT }));
+    }
+    const lifetime = { blockhash: await getBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
+    const message = pipe(
+      createTransactionMessage({ version: 0 }),
+      (draft) => setTransactionMessageFeePayer(payer.address, draft),
+      (draft) => setTransactionMessageLifetimeUsingBlockhash(lifetime, draft),
+      (draft) => appendTransactionMessageInstructions(instructions, draft),
+    );
+    return Uint8Array.from(compileTransaction(message).messageBytes);
+  };
+}
+
+/**
+ * Returns an @solana/kit signer for one purchase. The first transaction that it is given is signed.
+ * On a retry it replaces the new transaction with the stored one, so send the transaction that
+ * signing returns. A payment that needs approval throws PendingApprovalError.
+ */
+export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transfer): TransactionModifyingSigner {
+  checkPurchase(wallet, "solana", purchase);
+  return {
+    address: address(wallet.address),
+    modifyAndSignTransactions: async (transactions, config) => {
+      const [transaction] = transactions;
+      if (transaction === undefined || transactions.length > 1) {
+        throw new RangeError(`purchase "${purchase.purchaseId}" has ${transactions.length} transactions, expected 1`);
+      }
+      await checkTransfer(transaction.messageBytes, purchase);
+      const message = Buffer.from(transaction.messageBytes);
+      const payment = await signPurchase(wallet, { signal: config?.abortSignal, ...purchase }, purchase, message);
+      const signed = await getSignedTransaction(wallet, payment);
+      if (!message.equals(Buffer.from(signed.messageBytes))) {
+        return [signed];
+      }
+      const signatures = { ...transaction.signatures, [wallet.address]: signatureBytes(base64.decode(payment.signature)) };
+      return [{ ...signed, ...transaction, signatures }];
+    },
+  };
+}
+
+/**
+ * Returns a payment as an @solana/kit transaction. Other signers' signatures are null. The bytes do
+ * not hold the blockhash's last valid block height, so the lifetime has the greatest possible one.
+ */
+export async function getSignedTransaction(wallet: Wallet, payment: SignedPayment): Promise<SignedTransaction> {
+  const messageBytes = base64.decode(payment.transaction) as ReadonlyUint8Array as TransactionMessageBytes;
+  await checkTransfer(messageBytes, payment.intent);
+  const message = getCompiledTransactionMessageDecoder().decode(messageBytes);
+  const signature = signatureBytes(base64.decode(payment.signature));
+  const signers = message.staticAccounts.slice(0, message.header.numSignerAccounts);
+  const transaction = {
+    messageBytes,
+    signatures: Object.fromEntries(signers.map((signer) => [signer, signer === wallet.address ? signature : null])),
+    lifetimeConstraint: await getTransactionLifetimeConstraintFromCompiledTransactionMessage(message),
+  };
+  assertIsTransactionWithinSizeLimit(transaction);
+  return transaction;
+}
+
+/** Returns the associated token account that holds an owner's USDC. */
+export async function findUsdcAccount(owner: string): Promise<Address> {
+  const [account] = await findAssociatedTokenPda({ owner: address(owner), mint: USDC_MINT, tokenProgram: TOKEN_PROGRAM_ADDRESS });
+  return account;
+}
+
+/** The cluster never evaluates the bytes of a retry, so their payee and amount are compared here. */
+async function checkTransfer(messageBytes: ReadonlyUint8Array, { payee, amount }: Transfer): Promise<void> {
+  const { instructions } = decompileTransactionMessage(getCompiledTransactionMessageDecoder().decode(messageBytes));
+  const actual = instructions.filter(({ programAddress }) => programAddress === TOKEN_PROGRAM_ADDRESS).map(describeTransfer).join(" and ");
+  const expected = `${formatAmount(parseAmount(amount))} to token account ${await findUsdcAccount(payee)}`;
+  if (actual !== expected) {
+    throw new TypeError(`the transaction transfers ${actual || "nothing"}, expected ${expected} of payee ${payee}`);
+  }
+}
+
+function describeTransfer({ accounts = [], data = new Uint8Array() }: Instruction): string {
+  const destination = accounts[DESTINATION_INDEXES.get(data[0]) ?? -1];
+  return destination ? `${formatAmount(getU64Decoder().decode(data, 1))} to token account ${destination.address}` : "with an unsupported instruction";
+}

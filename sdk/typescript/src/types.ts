@@ -1,0 +1,210 @@
+// The JSON documents of the HTTP API, with its field names. api/openapi.yaml is their reference.
+
+/** Dollars with at most six decimals, such as "12.50". Responses always have six. */
+export type Amount = string;
+/** An Ed25519 public key in hex. */
+export type PublicKey = string;
+/** A time in RFC 3339 format. */
+export type Timestamp = string;
+/** An unsigned 64-bit integer. Responses use a bigint only above `Number.MAX_SAFE_INTEGER`. */
+export type Uint64 = number | bigint;
+export type Chain = "solana" | "base";
+
+/** What an agent says that a transaction does. */
+export interface Intent {
+  asset: "USDC";
+  payee: string;
+  amount: Amount;
+  description?: string;
+}
+
+export type PaymentStatus = "pending_approval" | "approved" | "signing" | "signed" | "refused" | "failed";
+
+export type ReasonCode =
+  | "payee_not_allowed"
+  | "per_payment_limit_exceeded"
+  | "daily_cap_exceeded"
+  | "business_cap_exceeded"
+  | "payee_cap_exceeded"
+  | "monthly_cap_exceeded"
+  | "rolling_cap_exceeded"
+  | "rate_limit_exceeded"
+  | "transaction_mismatch"
+  | "transaction_invalid"
+  | "fee_limit_exceeded"
+  | "duplicate_transaction"
+  | "wallet_frozen"
+  | "business_frozen"
+  | "agent_revoked"
+  | "approval_rejected"
+  | "canceled"
+  | "expired"
+  | "signer_disagreement"
+  | "bad_share";
+
+/** Explains a refused or failed payment. `limit` and `remaining` accompany a limit in dollars. */
+export interface Reason {
+  code: ReasonCode;
+  message: string;
+  limit?: Amount;
+  remaining?: Amount;
+}
+
+export interface PolicyVersion {
+  business: number;
+  wallet: number;
+}
+
+/** A payment in any state. */
+export interface Payment {
+  request_id: string;
+  wallet: string;
+  status: PaymentStatus;
+  intent: Intent;
+  /** The bytes to sign, in base64. */
+  transaction?: string;
+  /** The wallet's signature, in base64. */
+  signature?: string;
+  agent: PublicKey;
+  reason?: Reason;
+  policy_version: PolicyVersion;
+  /** The UTC date that the payment was charged to. */
+  day?: string;
+  signers?: number[];
+  approval_digest?: string;
+  approvals_required?: number;
+  approved_by?: PublicKey[];
+  created_at: Timestamp;
+  expires_at?: Timestamp;
+  decided_at?: Timestamp;
+}
+
+/** A payment whose signature the SDK verified against the wallet's confirmed address. */
+export interface SignedPayment extends Payment {
+  status: "signed";
+  transaction: string;
+  signature: string;
+}
+
+/** A payment whose amount is reserved and that may still be signed. */
+export interface OpenPayment extends Payment {
+  status: "pending_approval" | "approved" | "signing";
+}
+
+export interface CheckResult {
+  allowed: boolean;
+  approvals_required: number;
+  reason?: Reason;
+  policy_version: PolicyVersion;
+}
+
+export interface BusinessPolicy {
+  version: number;
+  admins: PublicKey[];
+  admin_quorum?: number;
+  approvers?: PublicKey[];
+  daily_cap?: Amount;
+  payee_lists?: Record<string, string[]>;
+  frozen?: boolean;
+}
+
+export interface WalletPolicy {
+  version: number;
+  agents: PublicKey[];
+  payees: string[];
+  per_payment_limit: Amount;
+  daily_cap: Amount;
+  approvals?: { above: Amount; required: number }[];
+  frozen?: boolean;
+  payee_lists?: string[];
+  payee_daily_cap?: Amount;
+  monthly_cap?: Amount;
+  rolling_24h_cap?: Amount;
+  payments_per_minute?: number;
+  agent_expiry?: Record<PublicKey, Timestamp>;
+  approval_timeout_seconds?: number;
+  max_fee_lamports?: Uint64;
+  max_fee_wei?: Uint64;
+  max_authorization_seconds?: number;
+}
+
+export interface NewWallet {
+  id: string;
+  chain: Chain;
+  policy: WalletPolicy;
+}
+
+/** The use of a daily cap. `signed` and `reserved` are disjoint. */
+export interface Budget {
+  day: string;
+  daily_cap?: Amount;
+  signed: Amount;
+  reserved: Amount;
+}
+
+export interface AddressProof {
+  path: string[];
+  signatures: { operator: number; signature: string }[];
+}
+
+export interface WalletDetails extends NewWallet {
+  address: string;
+  budget: Budget;
+  address_proof: AddressProof;
+}
+
+/** An admin change that is pending or has taken effect. */
+export interface Change {
+  id: string;
+  kind: "business_policy" | "wallet_policy" | "create_wallets";
+  wallet?: string;
+  business_policy?: BusinessPolicy;
+  wallet_policy?: WalletPolicy;
+  wallets?: NewWallet[];
+  sent_by: PublicKey[];
+  required: number;
+  time: Timestamp;
+}
+
+/** One item of a business's history. Exactly one of `payment` and `change` is set. */
+export interface BusinessEvent {
+  sequence: number;
+  time: Timestamp;
+  payment?: Payment;
+  change?: Change;
+}
+
+/** Part of a list, which continues while `next_cursor` is set, even after an empty page. */
+export interface Page<T> {
+  items: T[];
+  next_cursor?: string;
+}
+
+export interface ClusterDescription {
+  cluster_id: string;
+  operator: number;
+  threshold: number;
+  nodes: { operator: number; number: number; url: string }[];
+  /** The manifest in base64. Its SHA-256 hash is the cluster ID. */
+  manifest: string;
+  /** For each shard, the index in `nodes` of its last known leader, or -1. */
+  leaders: number[];
+}
+
+export type ProblemCode =
+  | "invalid_request"
+  | "unauthenticated"
+  | "forbidden"
+  | "not_found"
+  | "request_id_conflict"
+  | "version_conflict"
+  | "too_large"
+  | "overloaded"
+  | "unavailable";
+
+/** An RFC 9457 problem document. */
+export interface Problem {
+  status: number;
+  code: ProblemCode;
+  detail: string;
+}

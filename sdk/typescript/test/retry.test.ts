@@ -1,0 +1,158 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { test, type TestContext } from "node:test";
+
+import { getBase58Decoder, type Blockhash } from "@solana/kit";
+import { connect, FailedError, OutcomeUnknownError, TimeoutError, type Client, type Config, type Payment, type WalletDetails } from "cuvane";
+import { createTransferBuilder } from "cuvane/solana";
+
+import { createFixture, decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import { startProxies, type ProxiedRequest, type Proxies, type Reply } from "./support/proxy.js";
+
+const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
+const builder = createTransferBuilder({ getBlockhash: () => getBase58Decoder().decode(randomBytes(32)) as Blockhash });
+const cluster = await startCluster();
+
+/** Hedging is off unless `config` sets it, so the order of attempts does not depend on timing. */
+async function createProxiedFixture(context: TestContext, config: Partial<Config> = {}): Promise<Fixture & { agent: Client; proxies: Proxies }> {
+  const fixture = await createFixture(cluster, "solana");
+  const proxies = await startProxies(context, cluster);
+  const agent = await connect({ ...fixture.agentConfig, urls: proxies.urls.slice(0, 1), hedgeDelayMs: 60_000, ...config });
+  const wallet = await agent.openWallet(fixture.business, fixture.wallet.id);
+  proxies.requests.length = 0;
+  return { ...fixture, wallet, agent, proxies };
+}
+
+function createProblem(status: number, code: string, headers?: Record<string, string>): Reply {
+  return { status, body: JSON.stringify({ status, code, detail: "injected" }), headers };
+}
+
+async function forwardAndEdit<T>({ forward }: ProxiedRequest, edit: (answer: T) => Partial<T>): Promise<Reply> {
+  const reply = await forward();
+  const answer = JSON.parse(reply.body) as T;
+  return { ...reply, body: JSON.stringify({ ...answer, ...edit(answer) }) };
+}
+
+function listProxyIndexes(proxies: Proxies): number[] {
+  return proxies.requests.map(({ proxyIndex }) => proxyIndex);
+}
+
+test("a call goes to the leader, and follows the Cuvane-Leader header", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  proxies.intercept = async ({ forward }) => ({ ...(await forward()), headers: { "Cuvane-Leader": proxies.urls[3] ?? "" } });
+  await wallet.pay("order-1", INTENT, builder);
+  await wallet.pay("order-2", INTENT, builder);
+  assert.deepEqual(listProxyIndexes(proxies), [0, 3]);
+});
+
+test("a call is hedged past two nodes that hang", async (context) => {
+  const fixture = await createProxiedFixture(context, { hedgeDelayMs: 100, timeoutMs: 4900 }); // Below the timeout of an attempt.
+  fixture.proxies.intercept = ({ forward }) => (fixture.proxies.requests.length <= 2 ? "hang" : forward());
+  await fixture.wallet.pay("order-1", INTENT, builder);
+  assert.equal(await getSignedTotal(fixture), "1.000000");
+});
+
+test("a lost response, a 503 and a malformed answer each move the call to another node", async (context) => {
+  const fixture = await createProxiedFixture(context);
+  const failures = ["reset", createProblem(503, "unavailable"), { status: 200, body: "null" }, { status: 403, body: "<html>" }] as const;
+  fixture.proxies.intercept = async ({ forward }) => {
+    const reply = await forward();
+    return failures[fixture.proxies.requests.length - 1] ?? reply;
+  };
+  await fixture.wallet.pay("order-1", INTENT, builder);
+  assert.deepEqual(listProxyIndexes(fixture.proxies).sort(), [0, 1, 2, 3, 4]);
+  assert.equal(await getSignedTotal(fixture), "1.000000");
+});
+
+test("after a 429, no node is asked before Retry-After", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context, { timeoutMs: 2000 });
+  proxies.intercept = () => createProblem(429, "overloaded", { "Retry-After": "60" });
+  await assert.rejects(wallet.pay("order-1", INTENT, builder), OutcomeUnknownError);
+  assert.equal(proxies.requests.length, 1);
+
+  proxies.intercept = ({ forward }) => (proxies.requests.length === 2 ? createProblem(429, "overloaded") : forward());
+  await wallet.pay("order-1", INTENT, builder);
+  assert.deepEqual(listProxyIndexes(proxies), [0, 0, 0]);
+});
+
+test("without an answer, a payment's outcome is unknown and a read times out", async (context) => {
+  const fixture = await createProxiedFixture(context, { timeoutMs: 2000 });
+  const { wallet, proxies } = fixture;
+  proxies.intercept = ({ forward }) => forward().then(() => "hang");
+  await Promise.all([
+    assert.rejects(wallet.pay("order-1", INTENT, builder), OutcomeUnknownError),
+    assert.rejects(wallet.pay("order-1", INTENT, builder, { signal: AbortSignal.timeout(200) }), OutcomeUnknownError),
+    assert.rejects(wallet.getPayment("order-1"), TimeoutError),
+  ]);
+  proxies.intercept = ({ forward }) => forward();
+  await wallet.pay("order-1", INTENT, builder);
+  assert.equal(await getSignedTotal(fixture), "1.000000");
+});
+
+test("a 403 is a rejection, unless an earlier or a running attempt may have taken effect", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context, { hedgeDelayMs: 1000, timeoutMs: 4000 });
+  proxies.intercept = () => createProblem(403, "forbidden");
+  await assert.rejects(wallet.pay("order-1", INTENT, builder), { name: "ProblemError", code: "forbidden" });
+  for (const firstReply of ["reset", "hang"] as const) {
+    proxies.requests.length = 0;
+    proxies.intercept = () => (proxies.requests.length === 1 ? firstReply : createProblem(403, "forbidden"));
+    await assert.rejects(wallet.pay("order-1", INTENT, builder), OutcomeUnknownError);
+  }
+});
+
+test("an error while a payment waits for approvers is an unknown outcome, and pay resumes it", async (context) => {
+  const fixture = await createProxiedFixture(context);
+  const intent = { ...INTENT, amount: "250" };
+  fixture.proxies.intercept = ({ method, forward }) => (method === "GET" ? createProblem(403, "forbidden") : forward());
+  await assert.rejects(fixture.wallet.pay("order-1", intent, builder), OutcomeUnknownError);
+  await assert.rejects(fixture.wallet.pay("order-1", intent, builder), OutcomeUnknownError);
+  fixture.proxies.intercept = ({ forward }) => forward();
+  await Promise.all([fixture.wallet.pay("order-1", intent, builder), decideNextPayment(fixture, "approve")]);
+  assert.equal(await getSignedTotal(fixture), "250.000000");
+});
+
+test("a payment that fails a check is that node's failure", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  const edits: Partial<Payment>[] = [
+    { signature: randomBytes(64).toString("base64") },
+    { request_id: "order-2" },
+    { intent: { ...INTENT, amount: "2.000000" } },
+    { status: "refused" },
+  ];
+  proxies.intercept = (request) => forwardAndEdit<Payment>(request, () => edits[proxies.requests.length - 1] ?? {});
+  await wallet.pay("order-1", INTENT, builder);
+  assert.equal(proxies.requests.length, edits.length + 1);
+
+  proxies.intercept = (request) => forwardAndEdit<Payment>(request, () => ({ status: "failed", reason: { code: "bad_share", message: "injected" } }));
+  await assert.rejects(wallet.pay("order-2", INTENT, builder), FailedError);
+});
+
+test("an address needs the signatures of three different operators", async (context) => {
+  const { agent, business, wallet, proxies } = await createProxiedFixture(context);
+  const selectSignatures = ({ address_proof: proof }: WalletDetails, indexes: number[]): Partial<WalletDetails> => ({
+    address_proof: { ...proof, signatures: indexes.flatMap((index) => proof.signatures.slice(index, index + 1)) },
+  });
+  const edits: ((answer: WalletDetails) => Partial<WalletDetails>)[] = [
+    () => ({ address: SECOND_PAYEES.solana }),
+    () => ({ chain: "base" }),
+    (answer) => selectSignatures(answer, [0, 1]),
+    (answer) => selectSignatures(answer, [0, 1, 1]),
+  ];
+  proxies.intercept = (request) => forwardAndEdit<WalletDetails>(request, edits[proxies.requests.length - 1] ?? ((answer) => selectSignatures(answer, [2, 0, 1])));
+  assert.equal((await agent.openWallet(business, wallet.id)).address, wallet.address);
+  assert.equal(proxies.requests.length, edits.length + 1);
+});
+
+test("payments complete, each once, while two nodes are killed", async () => {
+  const fixture = await createFixture(cluster, "solana");
+  const payments = Array.from({ length: 40 }, (_, index) => fixture.wallet.pay(`order-${index}`, INTENT, builder));
+  await Promise.race(payments);
+  cluster.nodes.slice(0, 2).forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  await Promise.all(payments);
+  const restarted = await (await connect(fixture.agentConfig)).openWallet(fixture.business, fixture.wallet.id);
+  for (const [index, payment] of payments.entries()) {
+    assert.equal((await restarted.pay(`order-${index}`, INTENT, builder)).signature, (await payment).signature);
+  }
+  await restarted.pay("order-40", INTENT, builder);
+  assert.equal(await getSignedTotal(fixture), "41.000000");
+});

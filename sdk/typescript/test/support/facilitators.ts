@@ -1,0 +1,58 @@
+// The stock x402 facilitators, on local chains.
+
+import assert from "node:assert/strict";
+
+import {
+  generateKeyPairSigner, getBase64EncodedWireTransaction, getSignatureFromTransaction, getTransactionDecoder, partiallySignTransaction,
+  type Transaction,
+} from "@solana/kit";
+import type { SchemeNetworkFacilitator } from "@x402/core/types";
+import { authorizationTypes } from "@x402/evm";
+import { ExactEvmScheme } from "@x402/evm/exact/facilitator";
+import { ExactSvmScheme } from "@x402/svm/exact/facilitator";
+import type { TokenDomain } from "cuvane";
+import { keccak256, stringify, verifyTypedData, type Hex, type VerifyTypedDataParameters } from "viem";
+
+import { callVerifier, type DevCluster } from "./cluster.js";
+import type { LocalSolana } from "./svm.js";
+
+/** Settles in LiteSVM, and pays the fee. */
+export async function createSolanaFacilitator(solana: LocalSolana): Promise<{ facilitator: SchemeNetworkFacilitator; feePayer: string }> {
+  const signer = await generateKeyPairSigner();
+  await solana.fundAccount(signer.address, 0n);
+  const decodeTransaction = (text: string): Transaction => getTransactionDecoder().decode(Buffer.from(text, "base64"));
+  const facilitator = new ExactSvmScheme({
+    getAddresses: () => [signer.address],
+    signTransaction: async (text) => getBase64EncodedWireTransaction(await partiallySignTransaction([signer.keyPair], decodeTransaction(text))),
+    simulateTransaction: () => Promise.resolve(),
+    sendTransaction: (text) => {
+      solana.executeTransaction(decodeTransaction(text));
+      return Promise.resolve(getSignatureFromTransaction(decodeTransaction(text)));
+    },
+    confirmTransaction: () => Promise.resolve(),
+  });
+  return { facilitator, feePayer: signer.address };
+}
+
+/** Settles on the development verifier, which keeps balances and accepts each nonce once. */
+export function createBaseFacilitator(cluster: DevCluster, domain: TokenDomain): SchemeNetworkFacilitator {
+  const rejectCall = (): Promise<never> => Promise.reject(new Error("the facilitator made an unexpected call"));
+  return new ExactEvmScheme({
+    getAddresses: () => [],
+    getCode: ({ address }) => Promise.resolve(address === domain.verifyingContract ? "0x60" : undefined),
+    verifyTypedData: (parameters) => verifyTypedData(parameters as VerifyTypedDataParameters),
+    writeContract: async ({ args }) => {
+      const [from, to, value, validAfter, validBefore, nonce, v, r, s] = args as [Hex, Hex, bigint, bigint, bigint, Hex, number, Hex, Hex];
+      assert.ok(v === 27 || v === 28, `v is ${v}, and USDC accepts only 27 and 28`);
+      const message = { from, to, value, validAfter, validBefore, nonce };
+      const typedData = Buffer.from(stringify({ types: authorizationTypes, primaryType: "TransferWithAuthorization", domain, message }));
+      const signature = Buffer.from(`${r.slice(2)}${s.slice(2)}0${v - 27}`, "hex").toString("base64");
+      const receipt = await callVerifier(cluster, "/v1/transactions", { chain: "base", message: typedData.toString("base64"), signature });
+      assert.equal(receipt.status, "executed");
+      return keccak256(typedData);
+    },
+    waitForTransactionReceipt: () => Promise.resolve({ status: "success" }),
+    readContract: rejectCall,
+    sendTransaction: rejectCall,
+  });
+}

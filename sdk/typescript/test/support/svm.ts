@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+
+import { AccountState, getMintEncoder, getTokenDecoder, getTokenEncoder, TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
+import { address, lamports, type Address, type ReadonlyUint8Array, type Transaction } from "@solana/kit";
+import { findUsdcAccount, USDC_MINT } from "cuvane/solana";
+import { FailedTransactionMetadata, LiteSVM } from "litesvm";
+
+import { startServer } from "./server.js";
+
+/** The Solana runtime, with signature and blockhash checks, and a USDC mint. */
+export class LocalSolana {
+  readonly svm = new LiteSVM().withSigverify(true).withBlockhashCheck(true);
+
+  constructor() {
+    const mint = { mintAuthority: null, supply: 10n ** 12n, decimals: 6, isInitialized: true, freezeAuthority: null };
+    this.#setTokenProgramAccount(USDC_MINT, getMintEncoder().encode(mint));
+  }
+
+  /** Gives `owner` 1 SOL and a USDC account. */
+  async fundAccount(owner: string, amount: bigint): Promise<void> {
+    this.svm.airdrop(address(owner), lamports(10n ** 9n));
+    const unset = { delegate: null, isNative: null, delegatedAmount: 0n, closeAuthority: null };
+    const token = { ...unset, mint: USDC_MINT, owner: address(owner), amount, state: AccountState.Initialized };
+    this.#setTokenProgramAccount(await findUsdcAccount(owner), getTokenEncoder().encode(token));
+  }
+
+  async getBalance(owner: string): Promise<bigint> {
+    const account = this.svm.getAccount(await findUsdcAccount(owner));
+    assert.ok(account.exists);
+    return getTokenDecoder().decode(account.data).amount;
+  }
+
+  executeTransaction(transaction: Transaction): void {
+    const result = this.svm.sendTransaction(transaction);
+    if (result instanceof FailedTransactionMetadata) {
+      throw new Error(result.toString());
+    }
+  }
+
+  /** Serves the two RPC methods that the stock x402 client calls, and returns the URL. */
+  async startRpcServer(context: TestContext): Promise<string> {
+    const host = await startServer(context, createServer(), async (request, response) => {
+      const { id, method, params } = (await json(request)) as { id: unknown; method: string; params: [Address] };
+      const value = method === "getAccountInfo" ? this.#getAccountInfo(params[0]) : { blockhash: this.svm.latestBlockhash(), lastValidBlockHeight: 150 };
+      response.end(JSON.stringify({ jsonrpc: "2.0", id, result: { context: { slot: 0 }, value } }));
+    });
+    return `http://${host}`;
+  }
+
+  #getAccountInfo(key: Address): object {
+    const account = this.svm.getAccount(key);
+    assert.ok(account.exists);
+    const data = [Buffer.from(account.data).toString("base64"), "base64"];
+    return { data, executable: false, lamports: Number(account.lamports), owner: account.programAddress, space: account.data.length };
+  }
+
+  #setTokenProgramAccount(key: Address, data: ReadonlyUint8Array): void {
+    const space = BigInt(data.length);
+    const balance = lamports(this.svm.minimumBalanceForRentExemption(space));
+    this.svm.setAccount({ address: key, data: Uint8Array.from(data), executable: false, lamports: balance, programAddress: TOKEN_PROGRAM_ADDRESS, space });
+  }
+}

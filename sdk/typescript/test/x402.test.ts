@@ -1,0 +1,203 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+
+import { ExactEvmScheme } from "@x402/evm/exact/client";
+import { wrapFetchWithPayment, x402Client } from "@x402/fetch";
+import { SOLANA_DEVNET_CAIP2, SOLANA_MAINNET_CAIP2 } from "@x402/svm";
+import { ExactSvmScheme } from "@x402/svm/exact/client";
+import { OutcomeUnknownError, parseAmount, RefusedError, type Authorization, type Chain } from "cuvane";
+import { createPurchaseSigner, USDC_MINT } from "cuvane/solana";
+import { createPurchaseAccount } from "cuvane/viem";
+import { fetchPurchase, type PurchaseScheme, type X402Purchase } from "cuvane/x402";
+import { createBaseScheme } from "cuvane/x402/base";
+import { createSolanaScheme } from "cuvane/x402/solana";
+
+import type { BuyerInput } from "./support/buyer.js";
+import { callVerifier, createFixture, decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import { createBaseFacilitator, createSolanaFacilitator } from "./support/facilitators.js";
+import { runProgram } from "./support/process.js";
+import { startSeller, type Seller } from "./support/seller.js";
+import { LocalSolana } from "./support/svm.js";
+
+const FUNDS = 1000_000_000n;
+const OFFER = { scheme: "exact", amount: "12345", maxTimeoutSeconds: 60 };
+
+interface Market extends Fixture {
+  seller: Seller;
+  rpcUrl?: string;
+  createScheme: (purchase: X402Purchase) => PurchaseScheme;
+  /** Returns the micro-dollars that have left the wallet on the chain. */
+  getSpentUnits: () => Promise<bigint>;
+  expireBlockhash?: () => void;
+}
+
+const cluster = await startCluster();
+
+async function createSolanaMarket(context: TestContext): Promise<Market> {
+  const fixture = await createFixture(cluster, "solana");
+  const solana = new LocalSolana();
+  await solana.fundAccount(fixture.wallet.address, FUNDS);
+  await solana.fundAccount(PAYEES.solana, 0n);
+  const { facilitator, feePayer } = await createSolanaFacilitator(solana);
+  const extra = { feePayer, recentBlockhash: solana.svm.latestBlockhash() };
+  const rpcUrl = await solana.startRpcServer(context);
+  return {
+    ...fixture,
+    rpcUrl,
+    seller: await startSeller(context, { ...OFFER, network: SOLANA_MAINNET_CAIP2, asset: USDC_MINT, payTo: PAYEES.solana, extra }, facilitator),
+    createScheme: (purchase) => createSolanaScheme(fixture.wallet, { ...purchase, rpcUrl }),
+    getSpentUnits: async () => FUNDS - (await solana.getBalance(fixture.wallet.address)),
+    expireBlockhash: () => solana.svm.expireBlockhash(),
+  };
+}
+
+async function createBaseMarket(context: TestContext): Promise<Market> {
+  const fixture = await createFixture(cluster, "base");
+  const { address, baseToken } = fixture.wallet;
+  await callVerifier(cluster, "/v1/fund", { address, amount: "1000" });
+  const extra = { name: "USD Coin", version: "2" };
+  const offer = { ...OFFER, network: "eip155:8453", asset: baseToken.verifyingContract, payTo: PAYEES.base.toLowerCase(), extra } as const;
+  return {
+    ...fixture,
+    seller: await startSeller(context, offer, createBaseFacilitator(cluster, baseToken)),
+    createScheme: (purchase) => createBaseScheme(fixture.wallet, purchase),
+    getSpentUnits: async () => FUNDS - parseAmount((await callVerifier(cluster, `/v1/balances/${address}`)).balance ?? ""),
+  };
+}
+
+async function buyReport(market: Market, purchase: X402Purchase): Promise<string> {
+  return (await fetchPurchase(market.createScheme(purchase), market.seller.url)).text();
+}
+
+function buyReportInChildProcess({ agentConfig, business, wallet, rpcUrl, seller }: Market, purchaseId: string): Promise<string> {
+  const { urls, clusterId, ca, key } = agentConfig;
+  const input: BuyerInput = {
+    config: { urls, clusterId, ca: ca?.toString() },
+    keyPem: key.export({ type: "pkcs8", format: "pem" }).toString(),
+    business,
+    walletId: wallet.id,
+    purchase: { purchaseId, rpcUrl },
+    url: seller.url,
+  };
+  return runProgram(process.execPath, [join(import.meta.dirname, "support/buyer.js")], { input: JSON.stringify(input) });
+}
+
+async function assertCharged(market: Market, amount: string): Promise<void> {
+  assert.equal(await getSignedTotal(market), amount);
+  assert.equal(await market.getSpentUnits(), parseAmount(amount));
+}
+
+function countDistinctPayloads({ payloads }: Seller): number {
+  return new Set(payloads.map((payload) => JSON.stringify(payload))).size;
+}
+
+const MARKETS: [Chain, typeof createBaseMarket][] = [["solana", createSolanaMarket], ["base", createBaseMarket]];
+for (const [chain, createMarket] of MARKETS) {
+  test(`${chain}: the stock client buys through the adapter, and is charged once for each purchase ID`, async (context) => {
+    const market = await createMarket(context);
+    for (const purchaseId of ["order-1", "order-1", "order-2"]) {
+      const scheme = market.createScheme({ purchaseId });
+      const response = await wrapFetchWithPayment(fetch, new x402Client().register(scheme.network, scheme))(market.seller.url);
+      assert.equal(await response.text(), "the report");
+    }
+    assert.equal(countDistinctPayloads(market.seller), 2);
+    await assertCharged(market, "0.024690");
+  });
+
+  test(`${chain}: a lost response is an unknown outcome, and a retry from another process sends the stored payload`, async (context) => {
+    const market = await createMarket(context);
+    market.seller.dropsNextResponse = true;
+    await assert.rejects(buyReport(market, { purchaseId: "order-1" }), OutcomeUnknownError);
+    market.expireBlockhash?.();
+    market.seller.offer.maxTimeoutSeconds = 300; // Changes the new bytes on Base, as the new blockhash does on Solana.
+    assert.equal(await buyReportInChildProcess(market, "order-1"), "the report");
+    assert.deepEqual([market.seller.payloads.length, countDistinctPayloads(market.seller)], [2, 1]);
+    await assertCharged(market, "0.012345");
+  });
+
+  test(`${chain}: concurrent tries of one purchase get one payload`, async (context) => {
+    const market = await createMarket(context);
+    const tries = Array.from({ length: 12 }, (_, index) =>
+      market.createScheme({ purchaseId: "order-1" }).createPaymentPayload(2, { ...market.seller.offer, maxTimeoutSeconds: 60 + index }),
+    );
+    assert.equal(new Set((await Promise.all(tries)).map((result) => JSON.stringify(result))).size, 1);
+    assert.equal(await getSignedTotal(market), "0.012345");
+  });
+
+  test(`${chain}: a retry with another payee or amount is rejected`, async (context) => {
+    const market = await createMarket(context);
+    const { offer } = market.seller;
+    await buyReport(market, { purchaseId: "order-1" });
+    for (const change of [{ amount: "12346" }, { payTo: SECOND_PAYEES[chain] }]) {
+      market.seller.offer = { ...offer, ...change };
+      await assert.rejects(buyReport(market, { purchaseId: "order-1" }), { name: "ProblemError", code: "request_id_conflict" });
+    }
+    assert.equal(market.seller.payloads.length, 1);
+    await assertCharged(market, "0.012345");
+  });
+
+  test(`${chain}: a purchase waits for an approver, and a rejection is a RefusedError`, async (context) => {
+    const market = await createMarket(context);
+    market.seller.offer.amount = "250000000";
+    await Promise.all([buyReport(market, { purchaseId: "order-1" }), decideNextPayment(market, "approve", market.expireBlockhash)]);
+    await Promise.all([assert.rejects(buyReport(market, { purchaseId: "order-2" }), RefusedError), decideNextPayment(market, "reject")]);
+    await assertCharged(market, "250.000000");
+  });
+
+  test(`${chain}: a bad offer leaves the purchase ID unused`, async (context) => {
+    const market = await createMarket(context);
+    const { offer } = market.seller;
+    const scheme = market.createScheme({ purchaseId: "order-1", maxAmount: "0.012345" });
+    const extra = { feePayer: market.wallet.address, assetTransferMethod: "permit2" };
+    for (const [change, expected] of [
+      [{ amount: "12346" }, /price 0.012346 exceeds maxAmount 0.012345/],
+      [{ amount: "1e3" }, /amount '1e3'/],
+      [{ amount: "0" }, /greater than zero/],
+      [{ asset: SECOND_PAYEES[chain] }, /expected USDC/],
+      [{ network: SOLANA_DEVNET_CAIP2 }, /expected USDC/],
+      [{ payTo: PAYEES[chain === "base" ? "solana" : "base"] }, /is not on chain/],
+      [{ extra }, /the seller's extra\./],
+    ] as const) {
+      await assert.rejects(scheme.createPaymentPayload(2, { ...offer, ...change }), expected);
+    }
+    await assert.rejects(scheme.createPaymentPayload(1, offer), /x402Version is 1/);
+    assert.equal(await (await fetchPurchase(scheme, market.seller.url)).text(), "the report");
+  });
+}
+
+test("a seller that answers a payment with an error leaves the outcome unknown", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.extra = {}; // The facilitator then rejects every payment.
+  await assert.rejects(buyReport(market, { purchaseId: "order-1" }), (error) => {
+    return error instanceof OutcomeUnknownError && error.cause instanceof Response && error.cause.status === 402;
+  });
+});
+
+test("a seller cannot obtain an authorization that is valid for more than 10 minutes", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.maxTimeoutSeconds = 86_400;
+  await buyReport(market, { purchaseId: "order-1" });
+  const { validBefore } = market.seller.payloads[0]?.authorization as Authorization;
+  assert.ok(Number(validBefore) <= Date.now() / 1000 + 600);
+});
+
+test("the stock Solana scheme pays with the @solana/kit signer, and a retry is charged once", async (context) => {
+  const market = await createSolanaMarket(context);
+  const signer = createPurchaseSigner(market.wallet, { purchaseId: "order-1", payee: PAYEES.solana, amount: "0.012345" });
+  const client = new x402Client().register("solana:*", new ExactSvmScheme(signer, { rpcUrl: market.rpcUrl }));
+  for (let attempt = 0; attempt < 2; attempt++) {
+    assert.equal(await (await wrapFetchWithPayment(fetch, client)(market.seller.url)).text(), "the report");
+  }
+  await assertCharged(market, "0.012345");
+});
+
+test("the stock EVM scheme pays with the viem account, which signs no second authorization", async (context) => {
+  const market = await createBaseMarket(context);
+  const client = new x402Client().register("eip155:*", new ExactEvmScheme(createPurchaseAccount(market.wallet, { purchaseId: "order-1" })));
+  const fetchWithPayment = wrapFetchWithPayment(fetch, client);
+  assert.equal(await (await fetchWithPayment(market.seller.url)).text(), "the report");
+  await assert.rejects(fetchWithPayment(market.seller.url), /already signed/);
+  assert.equal(await buyReport(market, { purchaseId: "order-1" }), "the report");
+  await assertCharged(market, "0.012345");
+});
