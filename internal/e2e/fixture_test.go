@@ -44,15 +44,15 @@ var (
 
 // fixture is a cluster with one business in each shard. Each business has one wallet.
 type fixture struct {
-	*testing.T
+	testing.TB
 	*devcluster.Cluster
 	directory, binary string
 	nodes             []devcluster.Node
 	adminKey          client.PrivateKey
 
-	admin, agent, approver *client.Client
-	businesses             [shardCount]string
-	wallets                [shardCount]*client.Wallet
+	platform, admin, agent, approver *client.Client
+	businesses                       [shardCount]string
+	wallets                          [shardCount]*client.Wallet
 
 	paymentCount atomic.Int64
 	// signed maps each payment's number to the *api.Payment that was returned for it.
@@ -73,19 +73,31 @@ func (f *fixture) check(err error) {
 	}
 }
 
-func startFixture(t *testing.T, options devcluster.Options) *fixture {
-	f := &fixture{T: t, directory: t.TempDir(), binary: devclustertest.BuildBinary(t), adminKey: client.GenerateKey()}
-	options.Directory, options.Binary, options.ShardCount = f.directory, f.binary, shardCount
+func startFixture(t testing.TB, options devcluster.Options) *fixture {
+	f := &fixture{TB: t, directory: t.TempDir(), binary: devclustertest.BuildBinary(t), adminKey: client.GenerateKey()}
+	options.ShardCount = shardCount
+	f.startCluster(options)
+	f.admin, f.agent, f.approver = f.platform.WithKey(f.adminKey), f.platform.WithKey(client.GenerateKey()), f.platform.WithKey(client.GenerateKey())
+	for shard := range cluster.Shard(shardCount) {
+		f.businesses[shard] = f.findBusinessID("business-", shard)
+		f.wallets[shard] = f.createBusiness(f.businesses[shard])
+	}
+	return f
+}
+
+// startCluster creates or reuses the cluster in f.directory, and connects f.platform to it.
+func (f *fixture) startCluster(options devcluster.Options) {
+	options.Directory, options.Binary = f.directory, f.binary
 	var err error
-	f.Cluster, err = devcluster.Start(t.Context(), options)
+	f.Cluster, err = devcluster.Start(f.Context(), options)
 	f.check(err)
 	description := f.Description()
 	f.nodes = description.Nodes
-	t.Cleanup(func() {
+	f.Cleanup(func() {
 		if err := f.Close(); err != nil {
-			t.Error(err)
+			f.Error(err)
 		}
-		if t.Failed() {
+		if f.Failed() {
 			f.printLogs()
 		}
 	})
@@ -96,17 +108,18 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	for _, node := range f.nodes {
 		settings.URLs = append(settings.URLs, node.URL)
 	}
-	platform := must(client.Connect(t.Context(), settings))
-	t.Cleanup(platform.Close)
-	f.admin, f.agent, f.approver = platform.WithKey(f.adminKey), platform.WithKey(client.GenerateKey()), platform.WithKey(client.GenerateKey())
-	manifest := must(config.LoadManifest(description.ManifestFile))
-	for number, count := 0, 0; count < shardCount; number++ {
-		if business := fmt.Sprint("business-", number); f.businesses[manifest.LocateShard(business)] == "" {
-			f.createBusiness(platform, manifest.LocateShard(business), business)
-			count++
+	f.platform = must(client.Connect(f.Context(), settings))
+	f.Cleanup(f.platform.Close)
+}
+
+// findBusinessID returns the first ID that consists of prefix and a number, and belongs to shard.
+func (f *fixture) findBusinessID(prefix string, shard cluster.Shard) string {
+	manifest := must(config.LoadManifest(f.Description().ManifestFile))
+	for number := 0; ; number++ {
+		if business := fmt.Sprint(prefix, number); manifest.LocateShard(business) == shard {
+			return business
 		}
 	}
-	return f
 }
 
 func (f *fixture) printLogs() {
@@ -116,13 +129,14 @@ func (f *fixture) printLogs() {
 	}
 }
 
-func (f *fixture) createBusiness(platform *client.Client, shard cluster.Shard, business string) {
+// createBusiness returns the agent's handle on the new business's only wallet.
+func (f *fixture) createBusiness(business string) *client.Wallet {
 	policy := api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}
-	_, err := platform.PutBusiness(f.Context(), business, policy)
+	_, err := f.platform.PutBusiness(f.Context(), business, policy)
 	f.check(err)
 	_, err = f.admin.CreateWallets(f.Context(), business, []api.NewWallet{{ID: walletID, Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}})
 	f.check(err)
-	f.businesses[shard], f.wallets[shard] = business, must(f.agent.OpenWallet(f.Context(), business, walletID))
+	return must(f.agent.OpenWallet(f.Context(), business, walletID))
 }
 
 func (f *fixture) newWalletPolicy(version uint64) api.WalletPolicy {
