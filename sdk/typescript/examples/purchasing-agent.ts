@@ -70,8 +70,15 @@ async function payOrder(wallet: Wallet, orderId: string, amount: string, descrip
   const getBlockhash = async (): Promise<Blockhash> =>
     blockhash((await callVerifier<{ blockhash: string }>("/v1/blockhash")).blockhash);
   try {
-    const payment = await wallet.pay(orderId, { asset: "USDC", payee: SUPPLIER, amount, description }, createTransferBuilder({ getBlockhash }));
-    const receipt = await callVerifier<{ status: string }>("/v1/transactions", { message: payment.transaction, signature: payment.signature });
+    const payment = await wallet.pay(
+      orderId,
+      { asset: "USDC", payee: SUPPLIER, amount, description },
+      createTransferBuilder({ getBlockhash }),
+    );
+    const receipt = await callVerifier<{ status: string }>("/v1/transactions", {
+      message: payment.transaction,
+      signature: payment.signature,
+    });
     console.log(`${orderId}: $${payment.intent.amount} signed; on the chain: ${receipt.status}`);
   } catch (error) {
     if (error instanceof RefusedError) {

@@ -25,7 +25,9 @@ export function parseBaseAddress(text: string): Hex {
   const digits = text.slice(2);
   const lowerCase = digits.toLowerCase();
   const checksum = hex.encode(keccak_256(lowerCase));
-  const canonical = lowerCase.replace(/[a-f]/g, (digit, index: number) => (checksum.charAt(index) >= "8" ? digit.toUpperCase() : digit));
+  const canonical = lowerCase.replace(/[a-f]/g, (digit, index: number) =>
+    checksum.charAt(index) >= "8" ? digit.toUpperCase() : digit,
+  );
   if (![canonical, lowerCase, digits.toUpperCase()].includes(digits)) {
     throw new TypeError(`address ${formatValue(text)} has a wrong EIP-55 checksum`);
   }

@@ -9,7 +9,9 @@ const AMOUNT_PATTERN = /^([0-9]{1,64})(?:\.([0-9]{1,6}))?$/;
 export function parseAmount(amount: Amount): bigint {
   const match = typeof amount === "string" ? AMOUNT_PATTERN.exec(amount) : null;
   if (match === null) {
-    throw new TypeError(`amount ${formatValue(amount)} must be a string of dollars with at most 6 decimals, such as "12.50"`);
+    throw new TypeError(
+      `amount ${formatValue(amount)} must be a string of dollars with at most 6 decimals, such as "12.50"`,
+    );
   }
   const [, whole = "", fraction = ""] = match;
   const units = BigInt(whole + fraction.padEnd(USDC_DECIMALS, "0"));

@@ -67,12 +67,17 @@ export function getSignedAuthorization(payment: SignedPayment): { authorization:
   if (isEip1559Transaction(transaction)) {
     throw new AlreadySignedError(payment);
   }
-  const signature = base64.decode(payment.signature).map((byte, index) => (index === 64 ? byte + RECOVERY_ID_OFFSET : byte));
+  const signature = base64
+    .decode(payment.signature)
+    .map((byte, index) => (index === 64 ? byte + RECOVERY_ID_OFFSET : byte));
   return { authorization: decodeAuthorization(transaction).message, signature: `0x${hex.encode(signature)}` };
 }
 
 /** Returns typed data as JSON, in the spelling that takes the least space in the cluster's log. */
-export function encodeAuthorization({ name, version, chainId, verifyingContract }: TokenDomain, authorization: Authorization): Uint8Array {
+export function encodeAuthorization(
+  { name, version, chainId, verifyingContract }: TokenDomain,
+  authorization: Authorization,
+): Uint8Array {
   const domain = { name, version, chainId, verifyingContract: parseBaseAddress(verifyingContract) };
   const message = normalizeAuthorization(authorization);
   return Buffer.from(JSON.stringify({ types: { [PRIMARY_TYPE]: FIELDS }, primaryType: PRIMARY_TYPE, domain, message }));
@@ -94,12 +99,18 @@ export function hashBaseTransaction(transaction: Uint8Array): Uint8Array {
     encodeWord(domain.chainId),
     encodeWord(domain.verifyingContract),
   ]);
-  const messageHash = hashStruct(AUTHORIZATION_TYPE, FIELDS.map(({ name }) => encodeWord(message[name])));
+  const messageHash = hashStruct(
+    AUTHORIZATION_TYPE,
+    FIELDS.map(({ name }) => encodeWord(message[name])),
+  );
   return keccak_256(Buffer.concat([Uint8Array.of(0x19, 0x01), domainHash, messageHash]));
 }
 
 function decodeAuthorization(transaction: Uint8Array): { domain: TokenDomain; message: Authorization } {
-  const { domain, message } = JSON.parse(Buffer.from(transaction).toString()) as { domain: TokenDomain; message: Authorization };
+  const { domain, message } = JSON.parse(Buffer.from(transaction).toString()) as {
+    domain: TokenDomain;
+    message: Authorization;
+  };
   return { domain, message: normalizeAuthorization(message) };
 }
 

@@ -2,12 +2,31 @@ import type { KeyObject } from "node:crypto";
 
 import { base64 } from "@scure/base";
 
-import { Connection, POLL_WAIT_MS, type CallOptions, type Config, type RequestOptions, type Resource, type WaitOptions } from "./connection.js";
+import {
+  Connection,
+  POLL_WAIT_MS,
+  type CallOptions,
+  type Config,
+  type RequestOptions,
+  type Resource,
+  type WaitOptions,
+} from "./connection.js";
 import { formatValue, TimeoutError } from "./errors.js";
 import { List } from "./list.js";
 import type {
-  Budget, BusinessEvent, BusinessPolicy, Change, CheckResult, Intent, NewWallet, Page, Payment, PaymentStatus, PublicKey,
-  WalletDetails, WalletPolicy,
+  Budget,
+  BusinessEvent,
+  BusinessPolicy,
+  Change,
+  CheckResult,
+  Intent,
+  NewWallet,
+  Page,
+  Payment,
+  PaymentStatus,
+  PublicKey,
+  WalletDetails,
+  WalletPolicy,
 } from "./types.js";
 import { checkInteger, normalizeIntent } from "./validation.js";
 import { Wallet } from "./wallet.js";
@@ -91,7 +110,9 @@ export class Client {
       holdMs: KEY_GENERATION_MS,
       verify: (answer) => {
         if (listIds(answer.wallets) !== expectedIds) {
-          throw new Error(`the answer has wallets ${formatValue(listIds(answer.wallets))}, expected ${formatValue(expectedIds)}`);
+          throw new Error(
+            `the answer has wallets ${formatValue(listIds(answer.wallets))}, expected ${formatValue(expectedIds)}`,
+          );
         }
         this.#connection.manifest.confirmAddresses(business, answer.wallets);
       },
@@ -113,7 +134,12 @@ export class Client {
   }
 
   /** Replaces a wallet's policy. Once it resolves, no later payment is signed under an older version. */
-  putWalletPolicy(business: string, wallet: string, policy: WalletPolicy, options?: CallOptions): Promise<WalletPolicy> {
+  putWalletPolicy(
+    business: string,
+    wallet: string,
+    policy: WalletPolicy,
+    options?: CallOptions,
+  ): Promise<WalletPolicy> {
     return this.#connection.request("PUT", [business, wallet], { ...options, suffix: "/policy", body: policy });
   }
 
@@ -135,7 +161,11 @@ export class Client {
     options?: CallOptions,
   ): Promise<Payment> {
     const body = { decision, intent: normalizeIntent(payment.intent) };
-    return this.#connection.request("POST", [business, payment.wallet, payment.request_id], { ...options, suffix: "/approvals", body });
+    return this.#connection.request("POST", [business, payment.wallet, payment.request_id], {
+      ...options,
+      suffix: "/approvals",
+      body,
+    });
   }
 
   /** Cancels a `pending_approval` or `approved` payment. It returns any other unchanged, so check the status. */
@@ -151,12 +181,18 @@ export class Client {
     options?: CallOptions,
   ): Promise<CheckResult> {
     const body = { intent: normalizeIntent(intent), transaction: transaction && base64.encode(transaction) };
-    return this.#connection.request("POST", [business, wallet], { ...options, suffix: "/check", body, isMutation: false });
+    return this.#connection.request("POST", [business, wallet], {
+      ...options,
+      suffix: "/check",
+      body,
+      isMutation: false,
+    });
   }
 
   /** Lists the wallets whose IDs start with `prefix`, by ID, with confirmed addresses. */
   listWallets(business: string, prefix?: string): List<WalletDetails> {
-    const verify = (page: Page<WalletDetails>): void => this.#connection.manifest.confirmAddresses(business, page.items);
+    const verify = (page: Page<WalletDetails>): void =>
+      this.#connection.manifest.confirmAddresses(business, page.items);
     return this.#createList([business], { suffix: "/wallets", query: { prefix }, verify });
   }
 
@@ -171,9 +207,9 @@ export class Client {
     return this.#createList([business], { suffix: "/changes" });
   }
 
-  /** Lists the admin changes that took effect, newest first, optionally those of one wallet. */
-  listHistory(business: string, wallet?: string): List<Change> {
-    return this.#createList([business], { suffix: "/history", query: { wallet } });
+  /** Lists the admin changes that took effect, newest first, optionally those of one wallet or of one kind. */
+  listHistory(business: string, filter: { wallet?: string } | { kind?: Change["kind"] } = {}): List<Change> {
+    return this.#createList([business], { suffix: "/history", query: filter });
   }
 
   /**
@@ -189,7 +225,8 @@ export class Client {
           suffix: "/events",
           query: { after: cursor, limit: "1000" },
           waitMs: POLL_WAIT_MS,
-          verify: (answer) => checkInteger("next_cursor", Number(answer.next_cursor), Number(cursor), Number.MAX_SAFE_INTEGER),
+          verify: (answer) =>
+            checkInteger("next_cursor", Number(answer.next_cursor), Number(cursor), Number.MAX_SAFE_INTEGER),
         });
         cursor = page.next_cursor;
         yield* page.items;
@@ -203,7 +240,11 @@ export class Client {
 
   #createList<T>(resource: Resource, request: RequestOptions<Page<T>>): List<T> {
     return new List(({ cursor, limit, signal } = {}) =>
-      this.#connection.request("GET", resource, { ...request, signal, query: { ...request.query, cursor, limit: limit?.toString() } }),
+      this.#connection.request("GET", resource, {
+        ...request,
+        signal,
+        query: { ...request.query, cursor, limit: limit?.toString() },
+      }),
     );
   }
 }

@@ -63,14 +63,20 @@ export class Connection {
   readonly publicKey: PublicKey;
   readonly #key: KeyObject;
 
-  private constructor(private readonly session: Session, readonly manifest: Manifest, key: KeyObject) {
+  private constructor(
+    private readonly session: Session,
+    readonly manifest: Manifest,
+    key: KeyObject,
+  ) {
     this.publicKey = getPublicKey(key);
     this.#key = key;
   }
 
   static async open(config: Config, { signal }: CallOptions): Promise<Connection> {
     if (!/^[0-9a-f]{64}$/i.test(config.clusterId)) {
-      throw new TypeError(`clusterId ${formatValue(config.clusterId)} must be 64 hex digits: get it from the cluster's operators`);
+      throw new TypeError(
+        `clusterId ${formatValue(config.clusterId)} must be 64 hex digits: get it from the cluster's operators`,
+      );
     }
     const session: Session = {
       router: new Router(config.urls),
@@ -157,7 +163,9 @@ function formatPath(resource: Resource): string {
 }
 
 function formatQuery(parameters: Record<string, string | undefined>): string {
-  const query = new URLSearchParams(Object.entries(parameters).filter((entry): entry is [string, string] => Boolean(entry[1])));
+  const query = new URLSearchParams(
+    Object.entries(parameters).filter((entry): entry is [string, string] => Boolean(entry[1])),
+  );
   return query.size > 0 ? `?${query.toString()}` : "";
 }
 

@@ -18,7 +18,10 @@ export class OutcomeUnknownError extends Error {
 export class RefusedError extends Error {
   override readonly name = "RefusedError";
 
-  constructor(readonly payment: Payment, readonly reason: Reason) {
+  constructor(
+    readonly payment: Payment,
+    readonly reason: Reason,
+  ) {
     super(`payment "${payment.request_id}" refused: ${reason.code}: ${reason.message}`);
   }
 }
@@ -30,7 +33,10 @@ export class RefusedError extends Error {
 export class FailedError extends Error {
   override readonly name = "FailedError";
 
-  constructor(readonly payment: Payment, readonly reason: Reason) {
+  constructor(
+    readonly payment: Payment,
+    readonly reason: Reason,
+  ) {
     super(`payment "${payment.request_id}" failed and may still reach the chain: ${reason.message}`);
   }
 }
@@ -40,7 +46,9 @@ export class PendingApprovalError extends Error {
   override readonly name = "PendingApprovalError";
 
   constructor(readonly payment: OpenPayment) {
-    super(`payment "${payment.request_id}" has status ${payment.status}: wait for the decision, then retry with the same ID`);
+    super(
+      `payment "${payment.request_id}" has status ${payment.status}: wait for the decision, then retry with the same ID`,
+    );
   }
 }
 
@@ -49,7 +57,9 @@ export class AlreadySignedError extends Error {
   override readonly name = "AlreadySignedError";
 
   constructor(readonly payment: SignedPayment) {
-    super(`payment "${payment.request_id}" is already signed with other bytes: use error.payment, and do not pay again`);
+    super(
+      `payment "${payment.request_id}" is already signed with other bytes: use error.payment, and do not pay again`,
+    );
   }
 }
 

@@ -1,5 +1,10 @@
 export { formatAmount, parseAmount } from "./amount.js";
-export { createAuthorizationBuilder, getSignedAuthorization, type Authorization, type TokenDomain } from "./authorization.js";
+export {
+  createAuthorizationBuilder,
+  getSignedAuthorization,
+  type Authorization,
+  type TokenDomain,
+} from "./authorization.js";
 export { connect, type Client, type PaymentFilter } from "./client.js";
 export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {

@@ -20,13 +20,19 @@ export async function loadKey(path: string): Promise<KeyObject> {
   try {
     return parseKey(pem);
   } catch (cause) {
-    throw new TypeError(`key file "${path}" must hold an Ed25519 key in PKCS#8 PEM: ${getErrorMessage(cause)}`, { cause });
+    throw new TypeError(`key file "${path}" must hold an Ed25519 key in PKCS#8 PEM: ${getErrorMessage(cause)}`, {
+      cause,
+    });
   }
 }
 
 /** Writes a new PKCS#8 PEM file that only its owner can read. It never replaces a file. */
 export async function saveKey(key: KeyObject, path: string): Promise<void> {
-  await writeFile(path, checkKey(key).export({ type: "pkcs8", format: "pem" }), { flag: "wx", mode: 0o600, flush: true });
+  await writeFile(path, checkKey(key).export({ type: "pkcs8", format: "pem" }), {
+    flag: "wx",
+    mode: 0o600,
+    flush: true,
+  });
 }
 
 /** Returns the public key that identifies the holder of `key` in policies. */

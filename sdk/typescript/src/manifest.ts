@@ -23,7 +23,10 @@ export class Manifest {
   readonly #document: ManifestDocument;
 
   /** Throws unless `encoding` is the manifest that `clusterId` names. */
-  constructor(readonly clusterId: string, encoding: Uint8Array) {
+  constructor(
+    readonly clusterId: string,
+    encoding: Uint8Array,
+  ) {
     const actualId = hex.encode(sha256(encoding));
     if (actualId !== clusterId) {
       throw new Error(`the node's manifest has cluster ID ${actualId}, expected ${clusterId}`);
@@ -72,7 +75,9 @@ export class Manifest {
     const statement = Buffer.concat([Buffer.from("cuvane-wallets-v1\n"), hex.decode(this.clusterId), root]);
     return this.#document.operators.filter(({ operator, identity_key }) => {
       const signed = proof.signatures.find((candidate) => candidate.operator === operator);
-      return signed !== undefined && verifyEd25519(hex.decode(identity_key), statement, base64.decode(signed.signature));
+      return (
+        signed !== undefined && verifyEd25519(hex.decode(identity_key), statement, base64.decode(signed.signature))
+      );
     }).length;
   }
 }

@@ -29,9 +29,19 @@ export function checkPurchase(wallet: Wallet, chain: Chain, purchase: Purchase):
  * Has `transaction` signed, or returns the purchase's stored payment. It does not wait for approvers,
  * because the bytes would expire meanwhile and only the caller can build new ones.
  */
-export async function signPurchase(wallet: Wallet, purchase: Purchase, { payee, amount }: Transfer, transaction: Uint8Array): Promise<SignedPayment> {
+export async function signPurchase(
+  wallet: Wallet,
+  purchase: Purchase,
+  { payee, amount }: Transfer,
+  transaction: Uint8Array,
+): Promise<SignedPayment> {
   const { purchaseId, description, signal } = purchase;
-  const payment = await wallet.startPayment(purchaseId, { asset: "USDC", payee, amount, description }, () => transaction, { signal });
+  const payment = await wallet.startPayment(
+    purchaseId,
+    { asset: "USDC", payee, amount, description },
+    () => transaction,
+    { signal },
+  );
   if (payment.status !== "signed") {
     throw new PendingApprovalError(payment);
   }

@@ -2,16 +2,37 @@
 
 import { base64 } from "@scure/base";
 import {
-  findAssociatedTokenPda, getCreateAssociatedTokenIdempotentInstruction, getTransferCheckedInstruction, TOKEN_PROGRAM_ADDRESS,
-  TRANSFER_CHECKED_DISCRIMINATOR, TRANSFER_DISCRIMINATOR,
+  findAssociatedTokenPda,
+  getCreateAssociatedTokenIdempotentInstruction,
+  getTransferCheckedInstruction,
+  TOKEN_PROGRAM_ADDRESS,
+  TRANSFER_CHECKED_DISCRIMINATOR,
+  TRANSFER_DISCRIMINATOR,
 } from "@solana-program/token";
 import {
-  address, appendTransactionMessageInstructions, assertIsTransactionWithinSizeLimit, compileTransaction, createNoopSigner,
-  createTransactionMessage, decompileTransactionMessage, getCompiledTransactionMessageDecoder,
-  getTransactionLifetimeConstraintFromCompiledTransactionMessage, getU64Decoder, pipe, setTransactionMessageFeePayer,
-  setTransactionMessageLifetimeUsingBlockhash, signatureBytes,
-  type Address, type Blockhash, type Instruction, type ReadonlyUint8Array, type Transaction, type TransactionMessageBytes,
-  type TransactionModifyingSigner, type TransactionWithinSizeLimit, type TransactionWithLifetime,
+  address,
+  appendTransactionMessageInstructions,
+  assertIsTransactionWithinSizeLimit,
+  compileTransaction,
+  createNoopSigner,
+  createTransactionMessage,
+  decompileTransactionMessage,
+  getCompiledTransactionMessageDecoder,
+  getTransactionLifetimeConstraintFromCompiledTransactionMessage,
+  getU64Decoder,
+  pipe,
+  setTransactionMessageFeePayer,
+  setTransactionMessageLifetimeUsingBlockhash,
+  signatureBytes,
+  type Address,
+  type Blockhash,
+  type Instruction,
+  type ReadonlyUint8Array,
+  type Transaction,
+  type TransactionMessageBytes,
+  type TransactionModifyingSigner,
+  type TransactionWithinSizeLimit,
+  type TransactionWithLifetime,
 } from "@solana/kit";
 
 import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
@@ -23,7 +44,10 @@ import type { TransactionBuilder, Wallet } from "./wallet.js";
 export const USDC_MINT: Address = address("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v");
 const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 /** Maps the tag of each transfer instruction to the index of its destination account. */
-const DESTINATION_INDEXES = new Map<number | undefined, number>([[TRANSFER_DISCRIMINATOR, 1], [TRANSFER_CHECKED_DISCRIMINATOR, 2]]);
+const DESTINATION_INDEXES = new Map<number | undefined, number>([
+  [TRANSFER_DISCRIMINATOR, 1],
+  [TRANSFER_CHECKED_DISCRIMINATOR, 2],
+]);
 
 export type SignedTransaction = Transaction & TransactionWithinSizeLimit & TransactionWithLifetime;
 
@@ -40,18 +64,36 @@ export interface TransferOptions {
  * Returns the builder of USDC transfers for `Wallet.pay`. The request ID is the memo, so two payments
  * of one amount under one blockhash have different bytes.
  */
-export function createTransferBuilder({ getBlockhash, feePayer, createPayeeAccount }: TransferOptions): TransactionBuilder {
+export function createTransferBuilder({
+  getBlockhash,
+  feePayer,
+  createPayeeAccount,
+}: TransferOptions): TransactionBuilder {
   return async ({ wallet, requestId, intent }) => {
     const authority = createNoopSigner(address(wallet.address));
     const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
     const [source, destination] = await Promise.all([findUsdcAccount(wallet.address), findUsdcAccount(intent.payee)]);
     const amount = parseAmount(intent.amount);
     const instructions: Instruction[] = [
-      getTransferCheckedInstruction({ source, mint: USDC_MINT, destination, authority, amount, decimals: USDC_DECIMALS }),
+      getTransferCheckedInstruction({
+        source,
+        mint: USDC_MINT,
+        destination,
+        authority,
+        amount,
+        decimals: USDC_DECIMALS,
+      }),
       { programAddress: MEMO_PROGRAM, data: Buffer.from(requestId) },
     ];
     if (createPayeeAccount) {
-      instructions.unshift(getCreateAssociatedTokenIdempotentInstruction({ payer, ata: destination, owner: address(intent.payee), mint: USDC_MINT }));
+      instructions.unshift(
+        getCreateAssociatedTokenIdempotentInstruction({
+          payer,
+          ata: destination,
+          owner: address(intent.payee),
+          mint: USDC_MINT,
+        }),
+      );
     }
     const lifetime = { blockhash: await getBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
     const message = pipe(
@@ -85,7 +127,10 @@ export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transf
       if (!message.equals(Buffer.from(signed.messageBytes))) {
         return [signed];
       }
-      const signatures = { ...transaction.signatures, [wallet.address]: signatureBytes(base64.decode(payment.signature)) };
+      const signatures = {
+        ...transaction.signatures,
+        [wallet.address]: signatureBytes(base64.decode(payment.signature)),
+      };
       return [{ ...signed, ...transaction, signatures }];
     },
   };
@@ -112,14 +157,21 @@ export async function getSignedTransaction(wallet: Wallet, payment: SignedPaymen
 
 /** Returns the associated token account that holds an owner's USDC. */
 export async function findUsdcAccount(owner: string): Promise<Address> {
-  const [account] = await findAssociatedTokenPda({ owner: address(owner), mint: USDC_MINT, tokenProgram: TOKEN_PROGRAM_ADDRESS });
+  const [account] = await findAssociatedTokenPda({
+    owner: address(owner),
+    mint: USDC_MINT,
+    tokenProgram: TOKEN_PROGRAM_ADDRESS,
+  });
   return account;
 }
 
 /** The cluster never evaluates the bytes of a retry, so their payee and amount are compared here. */
 async function checkTransfer(messageBytes: ReadonlyUint8Array, { payee, amount }: Transfer): Promise<void> {
   const { instructions } = decompileTransactionMessage(getCompiledTransactionMessageDecoder().decode(messageBytes));
-  const actual = instructions.filter(({ programAddress }) => programAddress === TOKEN_PROGRAM_ADDRESS).map(describeTransfer).join(" and ");
+  const actual = instructions
+    .filter(({ programAddress }) => programAddress === TOKEN_PROGRAM_ADDRESS)
+    .map(describeTransfer)
+    .join(" and ");
   const expected = `${formatAmount(parseAmount(amount))} to token account ${await findUsdcAccount(payee)}`;
   if (actual !== expected) {
     throw new TypeError(`the transaction transfers ${actual || "nothing"}, expected ${expected} of payee ${payee}`);
@@ -128,5 +180,7 @@ async function checkTransfer(messageBytes: ReadonlyUint8Array, { payee, amount }
 
 function describeTransfer({ accounts = [], data = new Uint8Array() }: Instruction): string {
   const destination = accounts[DESTINATION_INDEXES.get(data[0]) ?? -1];
-  return destination ? `${formatAmount(getU64Decoder().decode(data, 1))} to token account ${destination.address}` : "with an unsupported instruction";
+  return destination
+    ? `${formatAmount(getU64Decoder().decode(data, 1))} to token account ${destination.address}`
+    : "with an unsupported instruction";
 }

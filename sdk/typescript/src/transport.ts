@@ -38,7 +38,11 @@ export class Transport {
     this.#agent = new Agent({ ca, keepAlive: true, timeout: IDLE_TIMEOUT_MS });
   }
 
-  async send(nodeUrl: string, { method, target, body, holdMs }: HttpRequest, headers: Record<string, string>): Promise<HttpResponse> {
+  async send(
+    nodeUrl: string,
+    { method, target, body, holdMs }: HttpRequest,
+    headers: Record<string, string>,
+  ): Promise<HttpResponse> {
     const request = sendRequest(nodeUrl, { agent: this.#agent, method, path: target, headers });
     const timeoutMs = ATTEMPT_TIMEOUT_MS + holdMs;
     const timer = setTimeout(() => request.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);

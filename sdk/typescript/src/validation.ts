@@ -9,7 +9,9 @@ const INTENT_KEYS: (keyof Intent)[] = ["asset", "payee", "amount", "description"
 /** Returns `id` if it is a valid business, wallet or request ID, which needs no escaping in a path. */
 export function checkId(field: string, id: string): string {
   if (typeof id !== "string" || !/^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$/.test(id)) {
-    throw new TypeError(`${field} ${formatValue(id)} must be 1 to 128 characters of A-Z a-z 0-9 . _ : - and start with a letter or digit`);
+    throw new TypeError(
+      `${field} ${formatValue(id)} must be 1 to 128 characters of A-Z a-z 0-9 . _ : - and start with a letter or digit`,
+    );
   }
   return id;
 }
@@ -32,13 +34,20 @@ export function normalizeIntent(intent: Intent): Intent {
     throw new TypeError(`asset ${formatValue(asset)} must be "USDC"`);
   }
   if (typeof description !== "string" || Buffer.byteLength(description) > MAX_DESCRIPTION_SIZE) {
-    throw new TypeError(`description ${formatValue(description)} must be a string of at most ${MAX_DESCRIPTION_SIZE} bytes`);
+    throw new TypeError(
+      `description ${formatValue(description)} must be a string of at most ${MAX_DESCRIPTION_SIZE} bytes`,
+    );
   }
   const units = parseAmount(intent.amount);
   if (units === 0n) {
     throw new RangeError(`amount ${formatValue(intent.amount)} must be greater than zero`);
   }
-  return { asset, payee: parseAddress(intent.payee).address, amount: formatAmount(units), ...(description && { description }) };
+  return {
+    asset,
+    payee: parseAddress(intent.payee).address,
+    amount: formatAmount(units),
+    ...(description && { description }),
+  };
 }
 
 /** Compares two normalized intents. */

@@ -2,14 +2,34 @@
 
 import { base64 } from "@scure/base";
 import {
-  bytesToHex, decodeFunctionData, encodeFunctionData, erc20Abi, getAddress, getTransactionType, hashTypedData, hexToBytes,
-  parseSignature, parseTransaction, serializeTransaction,
-  type Hex, type LocalAccount, type TransactionSerializable, type TransactionSerializedEIP1559, type TypedDataDefinition,
+  bytesToHex,
+  decodeFunctionData,
+  encodeFunctionData,
+  erc20Abi,
+  getAddress,
+  getTransactionType,
+  hashTypedData,
+  hexToBytes,
+  parseSignature,
+  parseTransaction,
+  serializeTransaction,
+  type Hex,
+  type LocalAccount,
+  type TransactionSerializable,
+  type TransactionSerializedEIP1559,
+  type TypedDataDefinition,
 } from "viem";
 import { toAccount } from "viem/accounts";
 
 import { formatAmount, parseAmount } from "./amount.js";
-import { encodeAuthorization, getSignedAuthorization, hashBaseTransaction, isEip1559Transaction, type Authorization, type TokenDomain } from "./authorization.js";
+import {
+  encodeAuthorization,
+  getSignedAuthorization,
+  hashBaseTransaction,
+  isEip1559Transaction,
+  type Authorization,
+  type TokenDomain,
+} from "./authorization.js";
 import { AlreadySignedError, formatValue } from "./errors.js";
 import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
 import type { SignedPayment } from "./types.js";
@@ -29,12 +49,25 @@ export interface NonceAndFees {
 }
 
 /** Returns the builder of EIP-1559 transfers, whose gas the wallet pays, for `Wallet.pay`. */
-export function createTransferBuilder(getNonceAndFees: (wallet: Hex) => NonceAndFees | Promise<NonceAndFees>): TransactionBuilder {
+export function createTransferBuilder(
+  getNonceAndFees: (wallet: Hex) => NonceAndFees | Promise<NonceAndFees>,
+): TransactionBuilder {
   return async ({ wallet, intent }) => {
-    const { nonce, maxFeePerGas, maxPriorityFeePerGas, gas = DEFAULT_GAS } = await getNonceAndFees(getAddress(wallet.address));
+    const {
+      nonce,
+      maxFeePerGas,
+      maxPriorityFeePerGas,
+      gas = DEFAULT_GAS,
+    } = await getNonceAndFees(getAddress(wallet.address));
     const { chainId, verifyingContract: to } = wallet.baseToken;
-    const data = encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [getAddress(intent.payee), parseAmount(intent.amount)] });
-    return hexToBytes(serializeTransaction({ type: "eip1559", chainId, nonce, maxFeePerGas, maxPriorityFeePerGas, gas, to, data }));
+    const data = encodeFunctionData({
+      abi: erc20Abi,
+      functionName: "transfer",
+      args: [getAddress(intent.payee), parseAmount(intent.amount)],
+    });
+    return hexToBytes(
+      serializeTransaction({ type: "eip1559", chainId, nonce, maxFeePerGas, maxPriorityFeePerGas, gas, to, data }),
+    );
   };
 }
 
@@ -63,7 +96,9 @@ export function createPurchaseAccount(wallet: Wallet, purchase: Purchase): Local
     signMessage: () => Promise.reject(new TypeError("a Cuvane wallet signs only USDC payments, not messages")),
     signTransaction: async (transaction) => {
       const transfer = decodeTransfer(wallet.baseToken, transaction);
-      return getSignedTransaction(await signPurchase(wallet, purchase, transfer, hexToBytes(serializeTransaction(transaction))));
+      return getSignedTransaction(
+        await signPurchase(wallet, purchase, transfer, hexToBytes(serializeTransaction(transaction))),
+      );
     },
     signTypedData: (typedData) => signAuthorization(wallet, purchase, typedData as TypedDataDefinition),
   });
@@ -75,7 +110,9 @@ function decodeTransfer({ chainId, verifyingContract }: TokenDomain, transaction
     throw new TypeError(`the transaction has type ${getTransactionType(transaction)}, expected eip1559`);
   }
   if (transaction.chainId !== chainId || to?.toLowerCase() !== verifyingContract.toLowerCase()) {
-    throw new TypeError(`the transaction calls ${formatValue(to)} on chain ${formatValue(transaction.chainId)}, expected ${verifyingContract} on chain ${chainId}`);
+    throw new TypeError(
+      `the transaction calls ${formatValue(to)} on chain ${formatValue(transaction.chainId)}, expected ${verifyingContract} on chain ${chainId}`,
+    );
   }
   if (!data?.toLowerCase().startsWith(TRANSFER_SELECTOR)) {
     throw new TypeError(`the transaction's data ${formatValue(data)} must call transfer(address,uint256)`);
@@ -90,11 +127,19 @@ async function signAuthorization(wallet: Wallet, purchase: Purchase, typedData: 
   }
   const authorization = typedData.message as unknown as Authorization;
   const transaction = encodeAuthorization(wallet.baseToken, authorization);
-  const isRequested = (candidate: Uint8Array): boolean => bytesToHex(hashBaseTransaction(candidate)) === hashTypedData(typedData);
+  const isRequested = (candidate: Uint8Array): boolean =>
+    bytesToHex(hashBaseTransaction(candidate)) === hashTypedData(typedData);
   if (!isRequested(transaction)) {
-    throw new TypeError(`the typed data, with domain ${formatValue(typedData.domain)}, must have EIP-3009's types and domain ${formatValue(wallet.baseToken)}`);
+    throw new TypeError(
+      `the typed data, with domain ${formatValue(typedData.domain)}, must have EIP-3009's types and domain ${formatValue(wallet.baseToken)}`,
+    );
   }
-  const payment = await signPurchase(wallet, purchase, { payee: authorization.to, amount: formatAmount(BigInt(authorization.value)) }, transaction);
+  const payment = await signPurchase(
+    wallet,
+    purchase,
+    { payee: authorization.to, amount: formatAmount(BigInt(authorization.value)) },
+    transaction,
+  );
   if (!isRequested(base64.decode(payment.transaction))) {
     throw new AlreadySignedError(payment);
   }

@@ -37,7 +37,11 @@ export class Wallet {
   readonly #connection: Connection;
 
   /** Use `Client.openWallet`. */
-  constructor(connection: Connection, readonly business: string, details: WalletDetails) {
+  constructor(
+    connection: Connection,
+    readonly business: string,
+    details: WalletDetails,
+  ) {
     this.id = details.id;
     this.chain = details.chain;
     this.address = details.address;
@@ -53,7 +57,12 @@ export class Wallet {
    * or from another process, resumes that payment or returns its stored transaction and signature.
    * With another intent, it throws a ProblemError with the code `request_id_conflict`.
    */
-  async pay(requestId: string, intent: Intent, build: TransactionBuilder, options?: CallOptions): Promise<SignedPayment> {
+  async pay(
+    requestId: string,
+    intent: Intent,
+    build: TransactionBuilder,
+    options?: CallOptions,
+  ): Promise<SignedPayment> {
     const request = this.#createRequest(requestId, intent);
     let payment = reportVerdict(await this.#buildAndSubmit(request, build, options));
     while (payment.status !== "signed") {
@@ -64,7 +73,12 @@ export class Wallet {
   }
 
   /** Is like {@link pay}, but returns an open payment instead of waiting for approvers. */
-  async startPayment(requestId: string, intent: Intent, build: TransactionBuilder, options?: CallOptions): Promise<SignedPayment | OpenPayment> {
+  async startPayment(
+    requestId: string,
+    intent: Intent,
+    build: TransactionBuilder,
+    options?: CallOptions,
+  ): Promise<SignedPayment | OpenPayment> {
     return reportVerdict(await this.#buildAndSubmit(this.#createRequest(requestId, intent), build, options));
   }
 
@@ -118,7 +132,11 @@ export class Wallet {
       this.#verifyPayment(requestId, answer);
     };
     try {
-      return await this.#connection.request("PUT", [this.business, this.id, requestId], { ...options, body: { intent, transaction }, verify });
+      return await this.#connection.request("PUT", [this.business, this.id, requestId], {
+        ...options,
+        body: { intent, transaction },
+        verify,
+      });
     } catch (error) {
       if (!(error instanceof ProblemError) || error.code !== "request_id_conflict") {
         throw error;
@@ -143,13 +161,15 @@ export class Wallet {
     if (payment.request_id !== requestId) {
       throw new Error(`the answer is payment ${formatValue(payment.request_id)}, expected "${requestId}"`);
     }
-    parseAmount(payment.intent.amount);
+    parseAmount(payment.intent.amount); // Throws if the answer has no intent.
     if (status === "signed") {
       if (!verifySignature(this.address, base64.decode(transaction), base64.decode(signature))) {
         throw new Error(`signature ${formatValue(signature)} is not valid for address ${this.address}`);
       }
     } else if (status === "refused" || status === "failed" ? !payment.reason : !OPEN_STATUSES.includes(status)) {
-      throw new Error(`payment "${requestId}" has status ${formatValue(status)} and reason ${formatValue(payment.reason)}`);
+      throw new Error(
+        `payment "${requestId}" has status ${formatValue(status)} and reason ${formatValue(payment.reason)}`,
+      );
     }
   }
 }

@@ -2,7 +2,14 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { connect, createAuthorizationBuilder, generateKey, PendingChangeError, RefusedError, type Intent } from "cuvane";
+import {
+  connect,
+  createAuthorizationBuilder,
+  generateKey,
+  PendingChangeError,
+  RefusedError,
+  type Intent,
+} from "cuvane";
 
 import { createFixture, PACKAGE_DIRECTORY, PAYEES, startCluster } from "./support/cluster.js";
 import { runProgram } from "./support/process.js";
@@ -21,7 +28,10 @@ async function collectItems<T>(iterable: AsyncIterable<T>): Promise<T[]> {
 
 test("connect rejects another cluster, an untrusted certificate and a bad configuration", async () => {
   const { config } = cluster;
-  await assert.rejects(connect({ ...config, clusterId: "0".repeat(64) }), new RegExp(`cluster ID ${config.clusterId}, expected 0{64}`));
+  await assert.rejects(
+    connect({ ...config, clusterId: "0".repeat(64) }),
+    new RegExp(`cluster ID ${config.clusterId}, expected 0{64}`),
+  );
   await assert.rejects(connect({ ...config, ca: undefined }), /certificate/);
   await assert.rejects(connect({ ...config, clusterId: "" }), /clusterId '' must be 64 hex digits/);
   await assert.rejects(connect({ ...config, urls: [] }), /urls is empty/);
@@ -61,7 +71,10 @@ test("a refusal names the rule, the limit and the remainder", async () => {
   assert.equal((await admin.checkPayment(business, wallet.id, { intent: INTENT })).reason?.code, "daily_cap_exceeded");
   await assert.rejects(wallet.pay("order-2", INTENT, builder), (error) => {
     assert.ok(error instanceof RefusedError);
-    assert.deepEqual([error.reason.code, error.reason.limit, error.reason.remaining], ["daily_cap_exceeded", "1.500000", "0.500000"]);
+    assert.deepEqual(
+      [error.reason.code, error.reason.limit, error.reason.remaining],
+      ["daily_cap_exceeded", "1.500000", "0.500000"],
+    );
     return true;
   });
   assert.equal((await admin.getBusinessBudget(business)).signed, "1.000000");
@@ -69,7 +82,10 @@ test("a refusal names the rule, the limit and the remainder", async () => {
 
 test("an open payment can be canceled, and a freeze refuses new ones", async () => {
   const { admin, approver, business, wallet } = await createFixture(cluster, "base");
-  assert.equal((await wallet.startPayment("order-1", { ...INTENT, amount: "250" }, builder)).status, "pending_approval");
+  assert.equal(
+    (await wallet.startPayment("order-1", { ...INTENT, amount: "250" }, builder)).status,
+    "pending_approval",
+  );
   assert.equal((await approver.getPayment(business, wallet.id, "order-1", { waitMs: 10 })).status, "pending_approval");
   await admin.cancelPayment(business, wallet.id, "order-1");
   await assert.rejects(wallet.waitForDecision("order-1"), /refused: canceled/);
@@ -88,19 +104,37 @@ test("a policy edit keeps a fee limit above 2^53 exact", async () => {
 test("a change is pending until the admin quorum has sent it", async () => {
   const { admin, business, wallet, policy } = await createFixture(cluster, "solana");
   const secondAdmin = admin.withKey(generateKey());
-  await admin.putBusiness(business, { ...(await admin.getBusiness(business)), version: 2, admins: [admin.publicKey, secondAdmin.publicKey], admin_quorum: 2 });
+  await admin.putBusiness(business, {
+    ...(await admin.getBusiness(business)),
+    version: 2,
+    admins: [admin.publicKey, secondAdmin.publicKey],
+    admin_quorum: 2,
+  });
   const edited = { ...policy, version: 2, daily_cap: "5" };
   await assert.rejects(admin.putWalletPolicy(business, wallet.id, edited), PendingChangeError);
-  assert.deepEqual((await collectItems(admin.listChanges(business))).map((change) => change.sent_by), [[admin.publicKey]]);
+  assert.deepEqual(
+    (await collectItems(admin.listChanges(business))).map((change) => change.sent_by),
+    [[admin.publicKey]],
+  );
   assert.equal((await secondAdmin.putWalletPolicy(business, wallet.id, edited)).daily_cap, "5.000000");
-  assert.equal((await admin.listHistory(business, wallet.id).getPage({ limit: 1 })).items[0]?.wallet_policy?.version, 2);
+  assert.equal(
+    (await admin.listHistory(business, { wallet: wallet.id }).getPage({ limit: 1 })).items[0]?.wallet_policy?.version,
+    2,
+  );
+  assert.equal((await collectItems(admin.listHistory(business, { kind: "business_policy" }))).length, 2);
 });
 
 test("a list spans pages, and confirms every address", async () => {
   const { admin, business, policy } = await createFixture(cluster, "solana");
   const ids = Array.from({ length: 101 }, (_, index) => `team-${100 + index}`);
-  const created = await admin.createWallets(business, ids.map((id) => ({ id, chain: "solana", policy })));
-  assert.deepEqual((await collectItems(admin.listWallets(business, "team-"))).map(({ address }) => address), created.map(({ address }) => address));
+  const created = await admin.createWallets(
+    business,
+    ids.map((id) => ({ id, chain: "solana", policy })),
+  );
+  assert.deepEqual(
+    (await collectItems(admin.listWallets(business, "team-"))).map(({ address }) => address),
+    created.map(({ address }) => address),
+  );
 });
 
 test("the event stream resumes after a sequence number, and ends when its signal aborts", async () => {
@@ -114,7 +148,10 @@ test("the event stream resumes after a sequence number, and ends when its signal
   controller.abort();
   await assert.rejects(events.next(), { name: "AbortError" });
   const filter = { wallet: wallet.id, payee: INTENT.payee, since: new Date(0) };
-  assert.deepEqual((await collectItems(admin.listPayments(business, filter))).map((payment) => payment.request_id), ["order-2", "order-1"]);
+  assert.deepEqual(
+    (await collectItems(admin.listPayments(business, filter))).map((payment) => payment.request_id),
+    ["order-2", "order-1"],
+  );
 });
 
 for (const [answer, outcome, balance] of [

@@ -3,10 +3,27 @@ import { randomBytes } from "node:crypto";
 import { test, type TestContext } from "node:test";
 
 import { getBase58Decoder, type Blockhash } from "@solana/kit";
-import { connect, FailedError, OutcomeUnknownError, TimeoutError, type Client, type Config, type Payment, type WalletDetails } from "cuvane";
+import {
+  connect,
+  FailedError,
+  OutcomeUnknownError,
+  TimeoutError,
+  type Client,
+  type Config,
+  type Payment,
+  type WalletDetails,
+} from "cuvane";
 import { createTransferBuilder } from "cuvane/solana";
 
-import { createFixture, decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import {
+  createFixture,
+  decideNextPayment,
+  getSignedTotal,
+  PAYEES,
+  SECOND_PAYEES,
+  startCluster,
+  type Fixture,
+} from "./support/cluster.js";
 import { startProxies, type ProxiedRequest, type Proxies, type Reply } from "./support/proxy.js";
 
 const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1" } as const;
@@ -14,10 +31,18 @@ const builder = createTransferBuilder({ getBlockhash: () => getBase58Decoder().d
 const cluster = await startCluster();
 
 /** Hedging is off unless `config` sets it, so the order of attempts does not depend on timing. */
-async function createProxiedFixture(context: TestContext, config: Partial<Config> = {}): Promise<Fixture & { agent: Client; proxies: Proxies }> {
+async function createProxiedFixture(
+  context: TestContext,
+  config: Partial<Config> = {},
+): Promise<Fixture & { agent: Client; proxies: Proxies }> {
   const fixture = await createFixture(cluster, "solana");
   const proxies = await startProxies(context, cluster);
-  const agent = await connect({ ...fixture.agentConfig, urls: proxies.urls.slice(0, 1), hedgeDelayMs: 60_000, ...config });
+  const agent = await connect({
+    ...fixture.agentConfig,
+    urls: proxies.urls.slice(0, 1),
+    hedgeDelayMs: 60_000,
+    ...config,
+  });
   const wallet = await agent.openWallet(fixture.business, fixture.wallet.id);
   proxies.requests.length = 0;
   return { ...fixture, wallet, agent, proxies };
@@ -39,7 +64,10 @@ function listProxyIndexes(proxies: Proxies): number[] {
 
 test("a call goes to the leader, and follows the Cuvane-Leader header", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
-  proxies.intercept = async ({ forward }) => ({ ...(await forward()), headers: { "Cuvane-Leader": proxies.urls[3] ?? "" } });
+  proxies.intercept = async ({ forward }) => ({
+    ...(await forward()),
+    headers: { "Cuvane-Leader": proxies.urls[3] ?? "" },
+  });
   await wallet.pay("order-1", INTENT, builder);
   await wallet.pay("order-2", INTENT, builder);
   assert.deepEqual(listProxyIndexes(proxies), [0, 3]);
@@ -54,7 +82,12 @@ test("a call is hedged past two nodes that hang", async (context) => {
 
 test("a lost response, a 503 and a malformed answer each move the call to another node", async (context) => {
   const fixture = await createProxiedFixture(context);
-  const failures = ["reset", createProblem(503, "unavailable"), { status: 200, body: "null" }, { status: 403, body: "<html>" }] as const;
+  const failures = [
+    "reset",
+    createProblem(503, "unavailable"),
+    { status: 200, body: "null" },
+    { status: 403, body: "<html>" },
+  ] as const;
   fixture.proxies.intercept = async ({ forward }) => {
     const reply = await forward();
     return failures[fixture.proxies.requests.length - 1] ?? reply;
@@ -123,7 +156,8 @@ test("a payment that fails a check is that node's failure", async (context) => {
   await wallet.pay("order-1", INTENT, builder);
   assert.equal(proxies.requests.length, edits.length + 1);
 
-  proxies.intercept = (request) => forwardAndEdit<Payment>(request, () => ({ status: "failed", reason: { code: "bad_share", message: "injected" } }));
+  proxies.intercept = (request) =>
+    forwardAndEdit<Payment>(request, () => ({ status: "failed", reason: { code: "bad_share", message: "injected" } }));
   await assert.rejects(wallet.pay("order-2", INTENT, builder), FailedError);
 });
 
@@ -138,7 +172,11 @@ test("an address needs the signatures of three different operators", async (cont
     (answer) => selectSignatures(answer, [0, 1]),
     (answer) => selectSignatures(answer, [0, 1, 1]),
   ];
-  proxies.intercept = (request) => forwardAndEdit<WalletDetails>(request, edits[proxies.requests.length - 1] ?? ((answer) => selectSignatures(answer, [2, 0, 1])));
+  proxies.intercept = (request) =>
+    forwardAndEdit<WalletDetails>(
+      request,
+      edits[proxies.requests.length - 1] ?? ((answer) => selectSignatures(answer, [2, 0, 1])),
+    );
   assert.equal((await agent.openWallet(business, wallet.id)).address, wallet.address);
   assert.equal(proxies.requests.length, edits.length + 1);
 });

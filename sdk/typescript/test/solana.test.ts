@@ -3,13 +3,36 @@ import { test } from "node:test";
 
 import { getTransferCheckedInstruction } from "@solana-program/token";
 import {
-  address, appendTransactionMessageInstruction, createTransactionMessage, generateKeyPairSigner, partiallySignTransaction, pipe,
-  setTransactionMessageFeePayerSigner, signatureBytes, signTransactionMessageWithSigners, type Transaction, type TransactionSigner,
+  address,
+  appendTransactionMessageInstruction,
+  createTransactionMessage,
+  generateKeyPairSigner,
+  partiallySignTransaction,
+  pipe,
+  setTransactionMessageFeePayerSigner,
+  signatureBytes,
+  signTransactionMessageWithSigners,
+  type Transaction,
+  type TransactionSigner,
 } from "@solana/kit";
 import { PendingApprovalError, type WalletPolicy } from "cuvane";
-import { createPurchaseSigner, createTransferBuilder, findUsdcAccount, getSignedTransaction, USDC_MINT } from "cuvane/solana";
+import {
+  createPurchaseSigner,
+  createTransferBuilder,
+  findUsdcAccount,
+  getSignedTransaction,
+  USDC_MINT,
+} from "cuvane/solana";
 
-import { createFixture, decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import {
+  createFixture,
+  decideNextPayment,
+  getSignedTotal,
+  PAYEES,
+  SECOND_PAYEES,
+  startCluster,
+  type Fixture,
+} from "./support/cluster.js";
 import { LocalSolana } from "./support/svm.js";
 
 const payee = PAYEES.solana;
@@ -23,9 +46,22 @@ async function createFundedFixture(policy?: Partial<WalletPolicy>): Promise<Fixt
   return { ...fixture, solana };
 }
 
-async function signTransfer(solana: LocalSolana, authority: TransactionSigner, amount: bigint, feePayer = authority, to: string = payee): Promise<Transaction> {
+async function signTransfer(
+  solana: LocalSolana,
+  authority: TransactionSigner,
+  amount: bigint,
+  feePayer = authority,
+  to: string = payee,
+): Promise<Transaction> {
   const [source, destination] = [await findUsdcAccount(authority.address), await findUsdcAccount(to)];
-  const transfer = getTransferCheckedInstruction({ source, mint: USDC_MINT, destination, authority, amount, decimals: 6 });
+  const transfer = getTransferCheckedInstruction({
+    source,
+    mint: USDC_MINT,
+    destination,
+    authority,
+    amount,
+    decimals: 6,
+  });
   return signTransactionMessageWithSigners(
     pipe(
       createTransactionMessage({ version: 0 }),
@@ -38,7 +74,11 @@ async function signTransfer(solana: LocalSolana, authority: TransactionSigner, a
 
 test("a transfer that @solana/kit builds executes in LiteSVM, and only with the cluster's signature", async () => {
   const { solana, wallet } = await createFundedFixture();
-  const transaction = await signTransfer(solana, createPurchaseSigner(wallet, { purchaseId: "order-1", payee, amount: "12.5" }), 12_500_000n);
+  const transaction = await signTransfer(
+    solana,
+    createPurchaseSigner(wallet, { purchaseId: "order-1", payee, amount: "12.5" }),
+    12_500_000n,
+  );
   const forged = { ...transaction, signatures: { [wallet.address]: signatureBytes(new Uint8Array(64).fill(1)) } };
   assert.throws(() => solana.executeTransaction(forged), /SignatureFailure/);
   solana.executeTransaction(transaction);
@@ -63,8 +103,14 @@ test("the signer rejects a transaction that differs from its purchase, before an
   const { solana, wallet } = await createFundedFixture();
   const signer = createPurchaseSigner(wallet, { purchaseId: "order-1", payee, amount: "1" });
   for (let attempt = 0; attempt < 2; attempt++) {
-    await assert.rejects(signTransfer(solana, signer, 2_000_000n), /transfers 2.000000 to token account \w+, expected 1.000000/);
-    await assert.rejects(signTransfer(solana, signer, 1_000_000n, signer, SECOND_PAYEES.solana), /the transaction transfers/);
+    await assert.rejects(
+      signTransfer(solana, signer, 2_000_000n),
+      /transfers 2.000000 to token account \w+, expected 1.000000/,
+    );
+    await assert.rejects(
+      signTransfer(solana, signer, 1_000_000n, signer, SECOND_PAYEES.solana),
+      /the transaction transfers/,
+    );
     await signTransfer(solana, signer, 1_000_000n);
   }
   const otherSigner = createPurchaseSigner(wallet, { purchaseId: "order-1", payee, amount: "2" });
@@ -76,7 +122,10 @@ test("after an approval, the signer has a transaction with a fresh blockhash sig
   const { solana, wallet } = fixture;
   const signer = createPurchaseSigner(wallet, { purchaseId: "order-1", payee, amount: "250" });
   await assert.rejects(signTransfer(solana, signer, 250_000_000n), PendingApprovalError);
-  await Promise.all([wallet.waitForDecision("order-1"), decideNextPayment(fixture, "approve", () => solana.svm.expireBlockhash())]);
+  await Promise.all([
+    wallet.waitForDecision("order-1"),
+    decideNextPayment(fixture, "approve", () => solana.svm.expireBlockhash()),
+  ]);
   solana.executeTransaction(await signTransfer(solana, signer, 250_000_000n));
   assert.equal(await solana.getBalance(payee), 250_000_000n);
 });
@@ -89,12 +138,24 @@ test("the builder creates a payee's token account if the policy or a fee payer c
 
   const feePayer = await generateKeyPairSigner();
   await solana.fundAccount(feePayer.address, 0n);
-  const sponsored = await wallet.pay("order-2", intent, createTransferBuilder({ ...options, feePayer: feePayer.address }));
-  solana.executeTransaction(await partiallySignTransaction([feePayer.keyPair], await getSignedTransaction(wallet, sponsored)));
+  const sponsored = await wallet.pay(
+    "order-2",
+    intent,
+    createTransferBuilder({ ...options, feePayer: feePayer.address }),
+  );
+  solana.executeTransaction(
+    await partiallySignTransaction([feePayer.keyPair], await getSignedTransaction(wallet, sponsored)),
+  );
   assert.equal(await solana.getBalance(intent.payee), 3_000_000n);
 
   const other = await createFundedFixture({ max_fee_lamports: 2_100_000 });
-  const builder = createTransferBuilder({ ...options, getBlockhash: () => other.solana.svm.latestBlockhash(), feePayer: address(other.wallet.address) });
-  other.solana.executeTransaction(await getSignedTransaction(other.wallet, await other.wallet.pay("order-1", intent, builder)));
+  const builder = createTransferBuilder({
+    ...options,
+    getBlockhash: () => other.solana.svm.latestBlockhash(),
+    feePayer: address(other.wallet.address),
+  });
+  other.solana.executeTransaction(
+    await getSignedTransaction(other.wallet, await other.wallet.pay("order-1", intent, builder)),
+  );
   assert.equal(await other.solana.getBalance(intent.payee), 3_000_000n);
 });

@@ -18,7 +18,23 @@ test("amounts of every magnitude agree with viem and survive a round trip", () =
 });
 
 test("a malformed or out-of-range amount is rejected", () => {
-  for (const amount of ["", ".5", "1.", "1.0000001", "-1", "+1", "1e3", "0x10", " 1", "1\n", "1,000", "١", 12.5, 1n, null]) {
+  for (const amount of [
+    "",
+    ".5",
+    "1.",
+    "1.0000001",
+    "-1",
+    "+1",
+    "1e3",
+    "0x10",
+    " 1",
+    "1\n",
+    "1,000",
+    "١",
+    12.5,
+    1n,
+    null,
+  ]) {
     assert.throws(() => parseAmount(amount as string), TypeError);
   }
   assert.equal(parseAmount("18446744073709.551615"), 2n ** 64n - 1n);
@@ -37,5 +53,8 @@ test("a key file is private, is never replaced, and must hold an Ed25519 key", a
   assert.equal((await stat(path)).mode & 0o777, 0o600);
   assert.equal(getPublicKey(await loadKey(path)), getPublicKey(key));
   await assert.rejects(loadKey(import.meta.filename), /must hold an Ed25519 key/);
-  assert.throws(() => parseKey(generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" })), /Ed25519/);
+  assert.throws(
+    () => parseKey(generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" })),
+    /Ed25519/,
+  );
 });

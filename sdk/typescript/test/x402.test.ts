@@ -14,7 +14,16 @@ import { createBaseScheme } from "cuvane/x402/base";
 import { createSolanaScheme } from "cuvane/x402/solana";
 
 import type { BuyerInput } from "./support/buyer.js";
-import { callVerifier, createFixture, decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import {
+  callVerifier,
+  createFixture,
+  decideNextPayment,
+  getSignedTotal,
+  PAYEES,
+  SECOND_PAYEES,
+  startCluster,
+  type Fixture,
+} from "./support/cluster.js";
 import { createBaseFacilitator, createSolanaFacilitator } from "./support/facilitators.js";
 import { runProgram } from "./support/process.js";
 import { startSeller, type Seller } from "./support/seller.js";
@@ -39,13 +48,17 @@ async function createSolanaMarket(context: TestContext): Promise<Market> {
   const solana = new LocalSolana();
   await solana.fundAccount(fixture.wallet.address, FUNDS);
   await solana.fundAccount(PAYEES.solana, 0n);
-  const { facilitator, feePayer } = await createSolanaFacilitator(solana);
+  const { facilitator, feePayer } = await createSolanaFacilitator(context, solana);
   const extra = { feePayer, recentBlockhash: solana.svm.latestBlockhash() };
   const rpcUrl = await solana.startRpcServer(context);
   return {
     ...fixture,
     rpcUrl,
-    seller: await startSeller(context, { ...OFFER, network: SOLANA_MAINNET_CAIP2, asset: USDC_MINT, payTo: PAYEES.solana, extra }, facilitator),
+    seller: await startSeller(
+      context,
+      { ...OFFER, network: SOLANA_MAINNET_CAIP2, asset: USDC_MINT, payTo: PAYEES.solana, extra },
+      facilitator,
+    ),
     createScheme: (purchase) => createSolanaScheme(fixture.wallet, { ...purchase, rpcUrl }),
     getSpentUnits: async () => FUNDS - (await solana.getBalance(fixture.wallet.address)),
     expireBlockhash: () => solana.svm.expireBlockhash(),
@@ -57,12 +70,19 @@ async function createBaseMarket(context: TestContext): Promise<Market> {
   const { address, baseToken } = fixture.wallet;
   await callVerifier(cluster, "/v1/fund", { address, amount: "1000" });
   const extra = { name: "USD Coin", version: "2" };
-  const offer = { ...OFFER, network: "eip155:8453", asset: baseToken.verifyingContract, payTo: PAYEES.base.toLowerCase(), extra } as const;
+  const offer = {
+    ...OFFER,
+    network: "eip155:8453",
+    asset: baseToken.verifyingContract,
+    payTo: PAYEES.base.toLowerCase(),
+    extra,
+  } as const;
   return {
     ...fixture,
     seller: await startSeller(context, offer, createBaseFacilitator(cluster, baseToken)),
     createScheme: (purchase) => createBaseScheme(fixture.wallet, purchase),
-    getSpentUnits: async () => FUNDS - parseAmount((await callVerifier(cluster, `/v1/balances/${address}`)).balance ?? ""),
+    getSpentUnits: async () =>
+      FUNDS - parseAmount((await callVerifier(cluster, `/v1/balances/${address}`)).balance ?? ""),
   };
 }
 
@@ -70,7 +90,10 @@ async function buyReport(market: Market, purchase: X402Purchase): Promise<string
   return (await fetchPurchase(market.createScheme(purchase), market.seller.url)).text();
 }
 
-function buyReportInChildProcess({ agentConfig, business, wallet, rpcUrl, seller }: Market, purchaseId: string): Promise<string> {
+function buyReportInChildProcess(
+  { agentConfig, business, wallet, rpcUrl, seller }: Market,
+  purchaseId: string,
+): Promise<string> {
   const { urls, clusterId, ca, key } = agentConfig;
   const input: BuyerInput = {
     config: { urls, clusterId, ca: ca?.toString() },
@@ -80,7 +103,9 @@ function buyReportInChildProcess({ agentConfig, business, wallet, rpcUrl, seller
     purchase: { purchaseId, rpcUrl },
     url: seller.url,
   };
-  return runProgram(process.execPath, [join(import.meta.dirname, "support/buyer.js")], { input: JSON.stringify(input) });
+  return runProgram(process.execPath, [join(import.meta.dirname, "support/buyer.js")], {
+    input: JSON.stringify(input),
+  });
 }
 
 async function assertCharged(market: Market, amount: string): Promise<void> {
@@ -92,13 +117,19 @@ function countDistinctPayloads({ payloads }: Seller): number {
   return new Set(payloads.map((payload) => JSON.stringify(payload))).size;
 }
 
-const MARKETS: [Chain, typeof createBaseMarket][] = [["solana", createSolanaMarket], ["base", createBaseMarket]];
+const MARKETS: [Chain, typeof createBaseMarket][] = [
+  ["solana", createSolanaMarket],
+  ["base", createBaseMarket],
+];
 for (const [chain, createMarket] of MARKETS) {
   test(`${chain}: the stock client buys through the adapter, and is charged once for each purchase ID`, async (context) => {
     const market = await createMarket(context);
     for (const purchaseId of ["order-1", "order-1", "order-2"]) {
       const scheme = market.createScheme({ purchaseId });
-      const response = await wrapFetchWithPayment(fetch, new x402Client().register(scheme.network, scheme))(market.seller.url);
+      const response = await wrapFetchWithPayment(
+        fetch,
+        new x402Client().register(scheme.network, scheme),
+      )(market.seller.url);
       assert.equal(await response.text(), "the report");
     }
     assert.equal(countDistinctPayloads(market.seller), 2);
@@ -119,7 +150,9 @@ for (const [chain, createMarket] of MARKETS) {
   test(`${chain}: concurrent tries of one purchase get one payload`, async (context) => {
     const market = await createMarket(context);
     const tries = Array.from({ length: 12 }, (_, index) =>
-      market.createScheme({ purchaseId: "order-1" }).createPaymentPayload(2, { ...market.seller.offer, maxTimeoutSeconds: 60 + index }),
+      market
+        .createScheme({ purchaseId: "order-1" })
+        .createPaymentPayload(2, { ...market.seller.offer, maxTimeoutSeconds: 60 + index }),
     );
     assert.equal(new Set((await Promise.all(tries)).map((result) => JSON.stringify(result))).size, 1);
     assert.equal(await getSignedTotal(market), "0.012345");
@@ -131,7 +164,10 @@ for (const [chain, createMarket] of MARKETS) {
     await buyReport(market, { purchaseId: "order-1" });
     for (const change of [{ amount: "12346" }, { payTo: SECOND_PAYEES[chain] }]) {
       market.seller.offer = { ...offer, ...change };
-      await assert.rejects(buyReport(market, { purchaseId: "order-1" }), { name: "ProblemError", code: "request_id_conflict" });
+      await assert.rejects(buyReport(market, { purchaseId: "order-1" }), {
+        name: "ProblemError",
+        code: "request_id_conflict",
+      });
     }
     assert.equal(market.seller.payloads.length, 1);
     await assertCharged(market, "0.012345");
@@ -140,8 +176,14 @@ for (const [chain, createMarket] of MARKETS) {
   test(`${chain}: a purchase waits for an approver, and a rejection is a RefusedError`, async (context) => {
     const market = await createMarket(context);
     market.seller.offer.amount = "250000000";
-    await Promise.all([buyReport(market, { purchaseId: "order-1" }), decideNextPayment(market, "approve", market.expireBlockhash)]);
-    await Promise.all([assert.rejects(buyReport(market, { purchaseId: "order-2" }), RefusedError), decideNextPayment(market, "reject")]);
+    await Promise.all([
+      buyReport(market, { purchaseId: "order-1" }),
+      decideNextPayment(market, "approve", market.expireBlockhash),
+    ]);
+    await Promise.all([
+      assert.rejects(buyReport(market, { purchaseId: "order-2" }), RefusedError),
+      decideNextPayment(market, "reject"),
+    ]);
     await assertCharged(market, "250.000000");
   });
 
@@ -184,7 +226,11 @@ test("a seller cannot obtain an authorization that is valid for more than 10 min
 
 test("the stock Solana scheme pays with the @solana/kit signer, and a retry is charged once", async (context) => {
   const market = await createSolanaMarket(context);
-  const signer = createPurchaseSigner(market.wallet, { purchaseId: "order-1", payee: PAYEES.solana, amount: "0.012345" });
+  const signer = createPurchaseSigner(market.wallet, {
+    purchaseId: "order-1",
+    payee: PAYEES.solana,
+    amount: "0.012345",
+  });
   const client = new x402Client().register("solana:*", new ExactSvmScheme(signer, { rpcUrl: market.rpcUrl }));
   for (let attempt = 0; attempt < 2; attempt++) {
     assert.equal(await (await wrapFetchWithPayment(fetch, client)(market.seller.url)).text(), "the report");
@@ -194,7 +240,10 @@ test("the stock Solana scheme pays with the @solana/kit signer, and a retry is c
 
 test("the stock EVM scheme pays with the viem account, which signs no second authorization", async (context) => {
   const market = await createBaseMarket(context);
-  const client = new x402Client().register("eip155:*", new ExactEvmScheme(createPurchaseAccount(market.wallet, { purchaseId: "order-1" })));
+  const client = new x402Client().register(
+    "eip155:*",
+    new ExactEvmScheme(createPurchaseAccount(market.wallet, { purchaseId: "order-1" })),
+  );
   const fetchWithPayment = wrapFetchWithPayment(fetch, client);
   assert.equal(await (await fetchWithPayment(market.seller.url)).text(), "the report");
   await assert.rejects(fetchWithPayment(market.seller.url), /already signed/);

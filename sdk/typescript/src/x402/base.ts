@@ -18,7 +18,9 @@ export function createBaseScheme(wallet: Wallet, purchase: X402Purchase): Purcha
     createBuilder: ({ maxTimeoutSeconds, extra }) => {
       const { assetTransferMethod = "eip3009" } = { ...extra };
       if (assetTransferMethod !== "eip3009") {
-        throw new TypeError(`the seller's extra.assetTransferMethod is ${formatValue(assetTransferMethod)}, expected "eip3009"`);
+        throw new TypeError(
+          `the seller's extra.assetTransferMethod is ${formatValue(assetTransferMethod)}, expected "eip3009"`,
+        );
       }
       return createAuthorizationBuilder(Math.min(maxTimeoutSeconds, DEFAULT_VALIDITY_SECONDS));
     },

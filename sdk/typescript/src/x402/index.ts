@@ -12,7 +12,11 @@ export type { PurchaseScheme, X402Purchase } from "./scheme.js";
  * unknown outcome. This function throws the SDK's own errors. Once the seller may hold the payment, a
  * network error or any status but 2xx is an OutcomeUnknownError, whose `cause` is that error or the Response.
  */
-export async function fetchPurchase(scheme: PurchaseScheme, input: string | URL | Request, init?: RequestInit): Promise<Response> {
+export async function fetchPurchase(
+  scheme: PurchaseScheme,
+  input: string | URL | Request,
+  init?: RequestInit,
+): Promise<Response> {
   const creation: { isSigned?: true; error?: Error } = {};
   const client = new x402Client()
     .register(scheme.network, scheme)

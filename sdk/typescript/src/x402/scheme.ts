@@ -52,7 +52,9 @@ export function createScheme(wallet: Wallet, purchase: X402Purchase, chain: Chai
 
 function parsePrice(chain: ChainAdapter, { network, asset, amount }: PaymentRequirements): bigint {
   if (network !== chain.network || !chain.isUsdc(asset)) {
-    throw new TypeError(`the seller asks for asset ${formatValue(asset)} on ${formatValue(network)}, expected USDC on ${chain.network}`);
+    throw new TypeError(
+      `the seller asks for asset ${formatValue(asset)} on ${formatValue(network)}, expected USDC on ${chain.network}`,
+    );
   }
   if (typeof amount !== "string" || !/^[0-9]{1,20}$/.test(amount)) {
     throw new TypeError(`the seller's amount ${formatValue(amount)} must be a decimal string of micro-dollars`);

@@ -32,6 +32,8 @@ export function createSolanaScheme(wallet: Wallet, purchase: SolanaPurchase): Pu
       const { payload } = await stockScheme.createPaymentPayload(X402_VERSION, { ...requirements, extra });
       return Uint8Array.from(getTransactionDecoder().decode(base64.decode(payload.transaction as string)).messageBytes);
     },
-    encodePayload: async (payment) => ({ transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)) }),
+    encodePayload: async (payment) => ({
+      transaction: getBase64EncodedWireTransaction(await getSignedTransaction(wallet, payment)),
+    }),
   });
 }

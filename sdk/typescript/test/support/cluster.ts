@@ -8,11 +8,26 @@ import { join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { connect, generateKey, loadKey, type Chain, type Client, type Config, type Wallet, type WalletPolicy } from "cuvane";
+import {
+  connect,
+  generateKey,
+  loadKey,
+  type Chain,
+  type Client,
+  type Config,
+  type Wallet,
+  type WalletPolicy,
+} from "cuvane";
 
 export const PACKAGE_DIRECTORY = join(import.meta.dirname, "../../..");
-export const PAYEES = { solana: "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin", base: "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed" } as const;
-export const SECOND_PAYEES = { solana: "7EcDhSYGxXyscszYEp35KHN8vvw3svAuLKTzXwCFLtV", base: "0xfB6916095ca1df60bB79Ce92cE3Ea74c37c5d359" } as const;
+export const PAYEES = {
+  solana: "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin",
+  base: "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed",
+} as const;
+export const SECOND_PAYEES = {
+  solana: "7EcDhSYGxXyscszYEp35KHN8vvw3svAuLKTzXwCFLtV",
+  base: "0xfB6916095ca1df60bB79Ce92cE3Ea74c37c5d359",
+} as const;
 
 export interface DevCluster {
   devFile: string;
@@ -43,7 +58,9 @@ export interface Fixture {
 export async function startCluster(): Promise<DevCluster> {
   const directory = await mkdtemp(join(tmpdir(), "cuvane-typescript-"));
   const devFile = join(directory, "dev.json");
-  const child = spawn(join(PACKAGE_DIRECTORY, "build/cuvane"), ["dev", "--dir", directory, "--shards", "4"], { stdio: ["ignore", "ignore", "inherit"] });
+  const child = spawn(join(PACKAGE_DIRECTORY, "build/cuvane"), ["dev", "--dir", directory, "--shards", "4"], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
   const exited = once(child, "exit");
   child.unref(); // Node 20 runs a file's after hooks only once nothing else keeps it alive.
   after(async () => {
@@ -58,15 +75,30 @@ export async function startCluster(): Promise<DevCluster> {
     }
     return existsSync(devFile);
   });
-  const { cluster_id, ca_file, platform_key_file, verifier_url, nodes } = JSON.parse(await readFile(devFile, "utf8")) as DevDocument;
-  const config = { urls: nodes.map(({ url }) => url), clusterId: cluster_id, ca: await readFile(ca_file), key: await loadKey(platform_key_file) };
+  const { cluster_id, ca_file, platform_key_file, verifier_url, nodes } = JSON.parse(
+    await readFile(devFile, "utf8"),
+  ) as DevDocument;
+  const config = {
+    urls: nodes.map(({ url }) => url),
+    clusterId: cluster_id,
+    ca: await readFile(ca_file),
+    key: await loadKey(platform_key_file),
+  };
   return { devFile, config, verifierUrl: verifier_url, nodes };
 }
 
-export async function createFixture(cluster: DevCluster, chain: Chain, overrides: Partial<WalletPolicy> = {}): Promise<Fixture> {
+export async function createFixture(
+  cluster: DevCluster,
+  chain: Chain,
+  overrides: Partial<WalletPolicy> = {},
+): Promise<Fixture> {
   const platform = await connect(cluster.config);
   const agentConfig = { ...cluster.config, key: generateKey() };
-  const [admin, approver, agent] = [platform.withKey(generateKey()), platform.withKey(generateKey()), platform.withKey(agentConfig.key)];
+  const [admin, approver, agent] = [
+    platform.withKey(generateKey()),
+    platform.withKey(generateKey()),
+    platform.withKey(agentConfig.key),
+  ];
   const business = randomUUID();
   const policy = {
     version: 1,
@@ -88,7 +120,11 @@ export async function getSignedTotal({ admin, business, wallet }: Fixture): Prom
 }
 
 /** Waits for a payment in the approvers' inbox, calls `beforeDecision`, and decides on it. */
-export async function decideNextPayment({ approver, business }: Fixture, decision: "approve" | "reject", beforeDecision?: () => void): Promise<void> {
+export async function decideNextPayment(
+  { approver, business }: Fixture,
+  decision: "approve" | "reject",
+  beforeDecision?: () => void,
+): Promise<void> {
   await waitUntil("a payment is pending", async () => {
     for await (const payment of approver.listPayments(business, { status: "pending_approval" })) {
       beforeDecision?.();
@@ -99,7 +135,11 @@ export async function decideNextPayment({ approver, business }: Fixture, decisio
   });
 }
 
-export async function callVerifier(cluster: DevCluster, path: string, body?: object): Promise<{ status?: string; balance?: string }> {
+export async function callVerifier(
+  cluster: DevCluster,
+  path: string,
+  body?: object,
+): Promise<{ status?: string; balance?: string }> {
   const response = await fetch(cluster.verifierUrl + path, body && { method: "POST", body: JSON.stringify(body) });
   return (await response.json()) as object;
 }

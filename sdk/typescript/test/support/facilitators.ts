@@ -1,9 +1,14 @@
 // The stock x402 facilitators, on local chains.
 
 import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
 
 import {
-  generateKeyPairSigner, getBase64EncodedWireTransaction, getSignatureFromTransaction, getTransactionDecoder, partiallySignTransaction,
+  generateKeyPairSigner,
+  getBase64EncodedWireTransaction,
+  getSignatureFromTransaction,
+  getTransactionDecoder,
+  partiallySignTransaction,
   type Transaction,
 } from "@solana/kit";
 import type { SchemeNetworkFacilitator } from "@x402/core/types";
@@ -17,13 +22,18 @@ import { callVerifier, type DevCluster } from "./cluster.js";
 import type { LocalSolana } from "./svm.js";
 
 /** Settles in LiteSVM, and pays the fee. */
-export async function createSolanaFacilitator(solana: LocalSolana): Promise<{ facilitator: SchemeNetworkFacilitator; feePayer: string }> {
+export async function createSolanaFacilitator(
+  context: TestContext,
+  solana: LocalSolana,
+): Promise<{ facilitator: SchemeNetworkFacilitator; feePayer: string }> {
+  makeImportedKeysExtractable(context);
   const signer = await generateKeyPairSigner();
   await solana.fundAccount(signer.address, 0n);
   const decodeTransaction = (text: string): Transaction => getTransactionDecoder().decode(Buffer.from(text, "base64"));
   const facilitator = new ExactSvmScheme({
     getAddresses: () => [signer.address],
-    signTransaction: async (text) => getBase64EncodedWireTransaction(await partiallySignTransaction([signer.keyPair], decodeTransaction(text))),
+    signTransaction: async (text) =>
+      getBase64EncodedWireTransaction(await partiallySignTransaction([signer.keyPair], decodeTransaction(text))),
     simulateTransaction: () => Promise.resolve(),
     sendTransaction: (text) => {
       solana.executeTransaction(decodeTransaction(text));
@@ -34,6 +44,20 @@ export async function createSolanaFacilitator(solana: LocalSolana): Promise<{ fa
   return { facilitator, feePayer: signer.address };
 }
 
+/**
+ * The facilitator of @x402/svm 2.27 imports the payer's public key as non-extractable. @solana/kit 8.6
+ * refuses to verify with such a key, so the facilitator would reject every signature.
+ */
+function makeImportedKeysExtractable(context: TestContext): void {
+  const importKey = crypto.subtle.importKey.bind(crypto.subtle);
+  context.mock.method(
+    crypto.subtle,
+    "importKey",
+    (format: "raw", data: BufferSource, algorithm: string, _extractable: boolean, usages: KeyUsage[]) =>
+      importKey(format, data, algorithm, true, usages),
+  );
+}
+
 /** Settles on the development verifier, which keeps balances and accepts each nonce once. */
 export function createBaseFacilitator(cluster: DevCluster, domain: TokenDomain): SchemeNetworkFacilitator {
   const rejectCall = (): Promise<never> => Promise.reject(new Error("the facilitator made an unexpected call"));
@@ -42,12 +66,28 @@ export function createBaseFacilitator(cluster: DevCluster, domain: TokenDomain):
     getCode: ({ address }) => Promise.resolve(address === domain.verifyingContract ? "0x60" : undefined),
     verifyTypedData: (parameters) => verifyTypedData(parameters as VerifyTypedDataParameters),
     writeContract: async ({ args }) => {
-      const [from, to, value, validAfter, validBefore, nonce, v, r, s] = args as [Hex, Hex, bigint, bigint, bigint, Hex, number, Hex, Hex];
-      assert.ok(v === 27 || v === 28, `v is ${v}, and USDC accepts only 27 and 28`);
+      const [from, to, value, validAfter, validBefore, nonce, v, r, s] = args as [
+        Hex,
+        Hex,
+        bigint,
+        bigint,
+        bigint,
+        Hex,
+        bigint,
+        Hex,
+        Hex,
+      ];
+      assert.ok(v === 27n || v === 28n, `v is ${v}, and USDC accepts only 27 and 28`);
       const message = { from, to, value, validAfter, validBefore, nonce };
-      const typedData = Buffer.from(stringify({ types: authorizationTypes, primaryType: "TransferWithAuthorization", domain, message }));
-      const signature = Buffer.from(`${r.slice(2)}${s.slice(2)}0${v - 27}`, "hex").toString("base64");
-      const receipt = await callVerifier(cluster, "/v1/transactions", { chain: "base", message: typedData.toString("base64"), signature });
+      const typedData = Buffer.from(
+        stringify({ types: authorizationTypes, primaryType: "TransferWithAuthorization", domain, message }),
+      );
+      const signature = Buffer.from(`${r.slice(2)}${s.slice(2)}0${v - 27n}`, "hex").toString("base64");
+      const receipt = await callVerifier(cluster, "/v1/transactions", {
+        chain: "base",
+        message: typedData.toString("base64"),
+        signature,
+      });
       assert.equal(receipt.status, "executed");
       return keccak256(typedData);
     },

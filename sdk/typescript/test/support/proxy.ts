@@ -39,26 +39,33 @@ export interface Proxies {
 export async function startProxies(context: TestContext, cluster: DevCluster): Promise<Proxies> {
   const proxies: Proxies = { urls: [], requests: [], intercept: ({ forward }) => forward() };
   for (const [proxyIndex, node] of cluster.nodes.entries()) {
-    const host = await startServer(context, createServer(await readCertificate(node.config_file)), async (incoming, response) => {
-      const { method = "", url: path, headers } = incoming;
-      const body = await buffer(incoming);
-      const forward = async (): Promise<Reply> => {
-        const [answer] = (await once(sendRequest(node.url, { method, path, headers, ca: cluster.config.ca }).end(body), "response")) as [IncomingMessage];
-        return { status: answer.statusCode ?? 0, body: await text(answer) };
-      };
-      if (path === "/v1/cluster") {
-        response.end(replaceNodes((await forward()).body, proxies.urls));
-        return;
-      }
-      const request = { proxyIndex, method, forward };
-      proxies.requests.push(request);
-      const reply = await proxies.intercept(request);
-      if (reply === "reset") {
-        response.destroy();
-      } else if (reply !== "hang") {
-        response.writeHead(reply.status, reply.headers).end(reply.body);
-      }
-    });
+    const host = await startServer(
+      context,
+      createServer(await readCertificate(node.config_file)),
+      async (incoming, response) => {
+        const { method = "", url: path, headers } = incoming;
+        const body = await buffer(incoming);
+        const forward = async (): Promise<Reply> => {
+          const [answer] = (await once(
+            sendRequest(node.url, { method, path, headers, ca: cluster.config.ca }).end(body),
+            "response",
+          )) as [IncomingMessage];
+          return { status: answer.statusCode ?? 0, body: await text(answer) };
+        };
+        if (path === "/v1/cluster") {
+          response.end(replaceNodes((await forward()).body, proxies.urls));
+          return;
+        }
+        const request = { proxyIndex, method, forward };
+        proxies.requests.push(request);
+        const reply = await proxies.intercept(request);
+        if (reply === "reset") {
+          response.destroy();
+        } else if (reply !== "hang") {
+          response.writeHead(reply.status, reply.headers).end(reply.body);
+        }
+      },
+    );
     proxies.urls.push(`https://${host}`);
   }
   return proxies;
@@ -66,7 +73,11 @@ export async function startProxies(context: TestContext, cluster: DevCluster): P
 
 function replaceNodes(body: string, urls: string[]): string {
   const description = JSON.parse(body) as ClusterDescription;
-  return JSON.stringify({ ...description, nodes: urls.map((url) => ({ url })), leaders: description.leaders.map(() => 0) });
+  return JSON.stringify({
+    ...description,
+    nodes: urls.map((url) => ({ url })),
+    leaders: description.leaders.map(() => 0),
+  });
 }
 
 /** Reads the TLS certificate that `cuvane dev` issued to a node. */

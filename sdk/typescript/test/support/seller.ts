@@ -16,7 +16,11 @@ export interface Seller {
 }
 
 /** Sells one resource. It delivers again for a payload that it has settled, and settles every new one. */
-export async function startSeller(context: TestContext, offer: PaymentRequirements, facilitator: SchemeNetworkFacilitator): Promise<Seller> {
+export async function startSeller(
+  context: TestContext,
+  offer: PaymentRequirements,
+  facilitator: SchemeNetworkFacilitator,
+): Promise<Seller> {
   const seller: Seller = { url: "", offer: { ...offer }, payloads: [], dropsNextResponse: false };
   const settlements = new Map<string, ReturnType<SchemeNetworkFacilitator["settle"]>>();
   const host = await startServer(context, createServer(), async (request, response) => {

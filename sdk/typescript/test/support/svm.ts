@@ -3,7 +3,13 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
-import { AccountState, getMintEncoder, getTokenDecoder, getTokenEncoder, TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
+import {
+  AccountState,
+  getMintEncoder,
+  getTokenDecoder,
+  getTokenEncoder,
+  TOKEN_PROGRAM_ADDRESS,
+} from "@solana-program/token";
 import { address, lamports, type Address, type ReadonlyUint8Array, type Transaction } from "@solana/kit";
 import { findUsdcAccount, USDC_MINT } from "cuvane/solana";
 import { FailedTransactionMetadata, LiteSVM } from "litesvm";
@@ -44,7 +50,10 @@ export class LocalSolana {
   async startRpcServer(context: TestContext): Promise<string> {
     const host = await startServer(context, createServer(), async (request, response) => {
       const { id, method, params } = (await json(request)) as { id: unknown; method: string; params: [Address] };
-      const value = method === "getAccountInfo" ? this.#getAccountInfo(params[0]) : { blockhash: this.svm.latestBlockhash(), lastValidBlockHeight: 150 };
+      const value =
+        method === "getAccountInfo"
+          ? this.#getAccountInfo(params[0])
+          : { blockhash: this.svm.latestBlockhash(), lastValidBlockHeight: 150 };
       response.end(JSON.stringify({ jsonrpc: "2.0", id, result: { context: { slot: 0 }, value } }));
     });
     return `http://${host}`;
@@ -54,12 +63,25 @@ export class LocalSolana {
     const account = this.svm.getAccount(key);
     assert.ok(account.exists);
     const data = [Buffer.from(account.data).toString("base64"), "base64"];
-    return { data, executable: false, lamports: Number(account.lamports), owner: account.programAddress, space: account.data.length };
+    return {
+      data,
+      executable: false,
+      lamports: Number(account.lamports),
+      owner: account.programAddress,
+      space: account.data.length,
+    };
   }
 
   #setTokenProgramAccount(key: Address, data: ReadonlyUint8Array): void {
     const space = BigInt(data.length);
     const balance = lamports(this.svm.minimumBalanceForRentExemption(space));
-    this.svm.setAccount({ address: key, data: Uint8Array.from(data), executable: false, lamports: balance, programAddress: TOKEN_PROGRAM_ADDRESS, space });
+    this.svm.setAccount({
+      address: key,
+      data: Uint8Array.from(data),
+      executable: false,
+      lamports: balance,
+      programAddress: TOKEN_PROGRAM_ADDRESS,
+      space,
+    });
   }
 }
