@@ -2,13 +2,27 @@ package node
 
 import "runtime"
 
-// heapBallastSize is added to the live heap that the garbage collector sees. A node allocates a few
-// kilobytes for each payment, so with a small heap it would collect several times a second.
-const heapBallastSize = 256 << 20
+const (
+	// heapPieceSize is small enough that the runtime need not clear more than one piece.
+	heapPieceSize = 64 << 20
+	// hugePieceCount pieces of the heap's address space get huge pages.
+	hugePieceCount = 32
+	// ballastPieceCount pieces stay allocated. A node allocates a few kilobytes for each payment, so with
+	// a small live heap the garbage collector would run several times a second.
+	ballastPieceCount = 4
+)
 
-// holdHeapBallast returns the function that releases the ballast. Its pages are never touched, so
-// they take no memory themselves.
-func holdHeapBallast() (release func()) {
-	ballast := make([]byte, heapBallastSize)
-	return func() { runtime.KeepAlive(ballast) }
+// prepareHeap asks for huge pages for the heap that the node is about to grow, and keeps a ballast
+// until release is called. Go has no setting for huge pages, but it reuses the addresses of freed
+// allocations, and the kernel's advice stays with the addresses. The pieces are never touched, so they
+// take no memory. journal/scheduling.md has the gains.
+func prepareHeap() (release func()) {
+	pieces := make([][]byte, hugePieceCount+ballastPieceCount)
+	for i := range pieces {
+		pieces[i] = make([]byte, heapPieceSize)
+		adviseHugePages(pieces[i])
+	}
+	clear(pieces[:hugePieceCount])
+	runtime.GC()
+	return func() { runtime.KeepAlive(pieces) }
 }
