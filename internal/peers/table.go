@@ -21,6 +21,8 @@ const (
 	// queueingAllowance is how far the mean round trip may exceed the minimum before it counts as the
 	// peer's distance. It leaves room for load, and not for a link that keeps retransmitting.
 	queueingAllowance = 80 * time.Millisecond
+	// wideAreaRoundTrip is the round trip to a quorum from which View.IsWideArea is set.
+	wideAreaRoundTrip = 15 * time.Millisecond
 )
 
 // Peer is a connected node, or this node itself.
@@ -141,6 +143,7 @@ func (t *Table) Refresh() {
 		peer.IsResponsive = peer.isResponsiveAt(now)
 	}
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
+	view.IsWideArea = view.isWideArea(t.self.Operator())
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	t.view.Store(view)
 }

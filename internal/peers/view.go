@@ -14,6 +14,8 @@ import (
 type View struct {
 	// Peers is ordered by ID.
 	Peers []Peer
+	// IsWideArea says that a quorum is so distant that extra messages to save a round trip pay off.
+	IsWideArea bool
 
 	// clockOffset converts this node's monotonic clock, in milliseconds, to cluster time.
 	clockOffset    int64
@@ -92,6 +94,20 @@ func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
 	nearest[self-1] = 0
 	slices.Sort(nearest[:])
 	return nearest[cluster.Threshold-1]
+}
+
+// isWideArea reports whether fewer than two other operators are within wideAreaRoundTrip of self. It
+// uses the minimum round trip, which load on a local network does not raise as it does the mean.
+func (v *View) isWideArea(self cluster.Operator) bool {
+	var near, distant cluster.OperatorSet
+	for _, peer := range v.Peers {
+		if operator := peer.ID.Operator(); peer.IsResponsive && peer.RoundTrip < wideAreaRoundTrip {
+			near = near.With(operator)
+		} else if peer.IsResponsive {
+			distant = distant.With(operator)
+		}
+	}
+	return distant != 0 && near.With(self).Len() < cluster.Threshold
 }
 
 // IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.

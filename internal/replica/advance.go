@@ -65,6 +65,7 @@ func (r *Replica) advance() (more bool) {
 		r.acceptCommitClaim()
 	}
 	r.queuedBytes = r.writeBytes
+	r.inferCommit()
 	more = r.applyCommitted()
 	r.log.trimCache(r.applied)
 	if !r.hasCaughtUp {
@@ -200,8 +201,13 @@ func (r *Replica) HandlePersisted(count int) {
 // leader only the last.
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for i, m := range responses {
+		if isAck(m) {
+			if isSuperseded(m, responses[i+1:]) {
+				continue
+			}
+			r.broadcastAck(m)
+		}
 		switch {
-		case isAck(m) && isSuperseded(m, responses[i+1:]):
 		case ID(m.GetTo()) != r.id:
 			r.sendLibraryMessage(m)
 		case m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp:

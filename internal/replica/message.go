@@ -48,6 +48,8 @@ const (
 	// kindPromote asks the leader to make the sender a voter: payload is its operator's signature
 	// for the generation in index.
 	kindPromote
+	// kindPeerAck is the copy of an append acknowledgement that goes to a follower: index.
+	kindPeerAck
 	kindCount
 )
 

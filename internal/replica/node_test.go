@@ -62,6 +62,7 @@ func (n *testNode) start(trust disk.Trust) {
 	}, c.now)
 	n.checkError(err)
 	n.replica = r
+	r.SetAckBroadcast(c.broadcastsAcks)
 	var tick func()
 	tick = func() {
 		n.call(func(current *Replica) {
@@ -133,7 +134,7 @@ func (n *testNode) Send(to cluster.NodeID, data []byte, bulk bool) {
 	if bulk {
 		n.cluster.bulkCount++
 	}
-	if kind := messageKind(data[1]); kind == kindAppendResponse || kind == kindVoteResponse {
+	if kind := messageKind(data[1]); kind == kindAppendResponse || kind == kindPeerAck || kind == kindVoteResponse {
 		n.checkDurability(to, data)
 	}
 	n.cluster.transmit(link{n.id, to, bulk}, bytes.Clone(data))
@@ -198,6 +199,10 @@ func (n *testNode) Apply(index uint64, data []byte) error {
 	} else if c.committed[index-1] != string(data) && !c.hasDishonestPeers {
 		return fmt.Errorf("applied %.40q, but %.40q was committed", data, c.committed[index-1])
 	}
+	// With broadcast acknowledgements a follower can be ahead of every leader, and answers no client.
+	if !c.broadcastsAcks || n.replica.role == raft.StateLeader {
+		c.readFloor = max(c.readFloor, index)
+	}
 	batch := n.disk.State().NewBatch()
 	batch.Set(appliedKey, appendWords(nil, index))
 	return batch.Commit()
@@ -206,7 +211,7 @@ func (n *testNode) Apply(index uint64, data []byte) error {
 func (n *testNode) requestRead() {
 	c := n.cluster
 	n.call(func(r *Replica) {
-		c.readFloors = append(c.readFloors, uint64(len(c.committed)))
+		c.readFloors = append(c.readFloors, c.readFloor)
 		r.RequestReadIndex(uint64(len(c.readFloors) - 1))
 	})
 }

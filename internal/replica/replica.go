@@ -38,7 +38,9 @@ type Host interface {
 	// Apply receives every committed, locally durable index in order. Data is nil for Raft's own
 	// and membership entries. The host may keep data, but must not modify it.
 	Apply(index uint64, data []byte) error
-	// HandleReadIndex answers RequestReadIndex: a read is linearizable once index is applied.
+	// HandleReadIndex answers RequestReadIndex: index covers all that any leader had applied before
+	// the request, so a read on the leader is linearizable once index is applied. A follower may
+	// apply an entry before its leader does (see SetAckBroadcast).
 	HandleReadIndex(id, index uint64)
 }
 
@@ -135,7 +137,8 @@ type Replica struct {
 	electionState
 	recoveryState
 
-	encodeBuffer []byte
+	broadcastsAcks bool
+	encodeBuffer   []byte
 }
 
 // New opens the replica stored in config.Log. With an empty log it joins as a learner. The value

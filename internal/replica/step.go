@@ -21,6 +21,10 @@ type followerState struct {
 	isAckRequested bool
 	// leaderBaseIndex is the leader's base index if the leader says that this log ends before it.
 	leaderBaseIndex uint64
+	// peerAcks holds the latest acknowledgement of each operator's voter, and highestPeerAck is an
+	// upper bound of their indexes.
+	peerAcks       [cluster.OperatorCount]peerAck
+	highestPeerAck uint64
 }
 
 // commitClaim is a leader's word that a log that contains the entry is committed up to commit.
@@ -48,6 +52,8 @@ func (r *Replica) Step(now time.Duration, from cluster.NodeID, encoded []byte) e
 	case !r.hasAdoptedTerm:
 	case m.kind == kindPromote:
 		return r.handlePromote(&m)
+	case m.kind == kindPeerAck:
+		r.handlePeerAck(&m)
 	case m.term == 0:
 		return fmt.Errorf("message of kind %d has term 0", m.kind)
 	case m.term > r.term+maxTermStep:

@@ -212,6 +212,7 @@ func (m *member) releaseMaskShare(to cluster.NodeID, payment *ledger.Payment) {
 
 func (m *member) tick() {
 	m.replica.Tick(m.now)
+	m.replica.SetAckBroadcast(m.set.Peers.GetView().IsWideArea)
 	m.tickHeads()
 	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
