@@ -14,9 +14,10 @@ its votes and entries. Any of the five may be interrupted at any point. Creation
 | A marker in the data directory or beside the anchor | It is lost in the very wipe that it should guard against. |
 | Bootstrap first, then agree on the seeds, with the key file's write as the only commit point | With an old backup of the key file, `init` writes a voter's disk and then waits. The operator interrupts it, restores the right key file and starts that disk. |
 | Agree, store the seeds, bootstrap | After a crash between the last two steps, a finished creation cannot be told from an unfinished one. |
-| **Agree, store the seeds as pending, bootstrap, promote the seeds** (chosen) | Only a backup that was taken between the two writes can bootstrap again. |
+| Agree, store the seeds as pending, bootstrap, promote the seeds (the first version) | A backup that was taken between the two writes can bootstrap again. |
+| **Agree, bootstrap, store the seeds as pending, report that, promote the seeds** (chosen) | None known. |
 
-A node cannot run with pending seeds, so a key file in that state has never voted. An older key file
+Every bootstrap, from any copy of the key file,
 needs the other four operators, whose `init` refuses and whose nodes speak another ALPN protocol.
 
 ## Interruptions

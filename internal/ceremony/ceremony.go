@@ -2,9 +2,9 @@
 // network, and each then makes its first node a voter of every shard.
 //
 // The key file records the progress: no seeds, then pending seeds, then seeds. A node runs only in
-// the last state, and bootstrapping happens only in the second. So an operator that has ever voted
-// cannot become a voter again with an empty log. A key file from before the ceremony does not
-// allow that either, because the other four operators refuse to repeat the agreement.
+// the last state. An operator bootstraps only when the other four have just confirmed the seeds,
+// which they never do once they have finished. So no copy of a key file, however old, makes an
+// operator a voter with an empty log in a cluster that has run.
 package ceremony
 
 import (
@@ -27,7 +27,7 @@ type Options struct {
 	// Node is the configuration of the operator's node number 1.
 	Node *config.Node
 	// Bootstrap writes the first voters to Node's data directory. After an interruption it is
-	// called again.
+	// called again, unless SkipPeers is set.
 	Bootstrap func(*config.Node) error
 	// SkipPeers completes a run that was interrupted after it stored the seeds, for the case that
 	// the other operators have finished and no longer answer.
@@ -58,15 +58,15 @@ func Run(ctx context.Context, options Options) (cluster.ID, error) {
 			if keys.PendingSeeds != nil && !maps.EqualFunc(keys.PendingSeeds, seeds, areEqual) {
 				return errors.New("the seeds differ from those of the interrupted run: an operator deviates from the protocol")
 			}
+			if err := options.Bootstrap(node); err != nil {
+				return fmt.Errorf("bootstrap: %w", err)
+			}
 			keys.PendingSeeds = seeds
 			return keyfile.Update(node.KeyFile, passphrase, keys)
 		}
 		if err := exchange.run(ctx, node, manifest); err != nil {
 			return cluster.ID{}, explainResumption(err, keys)
 		}
-	}
-	if err := options.Bootstrap(node); err != nil {
-		return cluster.ID{}, explainResumption(fmt.Errorf("bootstrap: %w", err), keys)
 	}
 	keys.Seeds, keys.PendingSeeds = keys.PendingSeeds, nil
 	return keys.ClusterID, keyfile.Update(node.KeyFile, passphrase, keys)

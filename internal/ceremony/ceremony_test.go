@@ -136,18 +136,43 @@ func TestInterruptedRunCanBeRepeated(t *testing.T) {
 	checkCreated(t, operators)
 }
 
-func TestFailedBootstrapIsCompletedWithoutPeers(t *testing.T) {
+func TestFailedBootstrapCanBeRepeated(t *testing.T) {
 	operators := newOperators(t)
-	last := operators[4]
-	bootstrap := last.Bootstrap
-	last.Bootstrap = func(*config.Node) error { return errors.New("disk is full") }
-	if err := startOperators(t, operators).Wait(); err == nil || !strings.Contains(err.Error(), "--skip-peers") {
+	others, last := startOperators(t, operators[:4]), operators[4]
+	bootstrap, errDiskFull := last.Bootstrap, errors.New("disk is full")
+	last.Bootstrap = func(*config.Node) error { return errDiskFull }
+	if err := last.run(t.Context(), time.Minute); !errors.Is(err, errDiskFull) {
 		t.Fatalf("error = %v", err)
 	}
-	if _, keys, err := last.Node.LoadCredentials(); err != nil || keys.Seeds != nil {
-		t.Fatalf("the seeds are usable before the bootstrap: error = %v", err)
+	if _, keys, err := last.Node.LoadCredentials(); err != nil || keys.Seeds != nil || keys.PendingSeeds != nil {
+		t.Fatalf("the seeds are stored before the bootstrap: error = %v", err)
 	}
-	last.Bootstrap, last.SkipPeers = bootstrap, true
+	last.Bootstrap = bootstrap
+	if err := errors.Join(last.run(t.Context(), time.Minute), others.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	checkCreated(t, operators)
+}
+
+// A run that misses the last report leaves such a key file, and so does a backup made during the run.
+func TestPendingSeedsAreCompletedWithoutAnotherBootstrap(t *testing.T) {
+	operators := newOperators(t)
+	if err := startOperators(t, operators).Wait(); err != nil {
+		t.Fatal(err)
+	}
+	last := operators[4]
+	_, keys, err := last.Node.LoadCredentials()
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys.Seeds, keys.PendingSeeds = nil, keys.Seeds
+	if err := errors.Join(os.Remove(last.Node.KeyFile), keyfile.Create(last.Node.KeyFile, "", keys)); err != nil {
+		t.Fatal(err)
+	}
+	if err := last.run(t.Context(), 100*time.Millisecond); err == nil || !strings.Contains(err.Error(), "--skip-peers") {
+		t.Fatalf("error = %v, expected one that names --skip-peers", err)
+	}
+	last.SkipPeers = true
 	if err := last.run(t.Context(), time.Minute); err != nil {
 		t.Fatal(err)
 	}

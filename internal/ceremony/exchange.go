@@ -22,7 +22,7 @@ const (
 // exchange runs an agreement over the network, between node 1 of each operator.
 type exchange struct {
 	agreement *agreement
-	// storeSeeds makes the confirmed seeds durable.
+	// storeSeeds makes the confirmed seeds and the first voters durable.
 	storeSeeds func(map[cluster.OperatorSet][32]byte) error
 	logger     *slog.Logger
 
