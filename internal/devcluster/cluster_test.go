@@ -118,6 +118,9 @@ func TestCreateForHostsAndRefuseSecondInit(t *testing.T) {
 	if err != nil || last.GetID().String() != "5.2" || last.URL != "https://e.invalid:7410" || node.Peers[0].Address != "a.invalid:7401" {
 		t.Errorf("last node = %+v, configuration = %+v, error = %v", last, node, err)
 	}
+	if node.MetricsListen != "127.0.0.1:7412" || last.MetricsURL != "http://127.0.0.1:7412" {
+		t.Errorf("metrics_listen = %q, URL = %q: expected loopback", node.MetricsListen, last.MetricsURL)
+	}
 	_, err = devcluster.Start(t.Context(), devcluster.Options{Directory: options.Directory, Binary: options.Binary})
 	checkError(t, err, "is for other hosts")
 

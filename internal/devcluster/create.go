@@ -163,7 +163,7 @@ func (c *creation) assignRemoteAddresses() []nodeAddresses {
 		addresses[i] = nodeAddresses{
 			api:     net.JoinHostPort(host, strconv.Itoa(port)),
 			peer:    net.JoinHostPort(host, strconv.Itoa(port+1)),
-			metrics: net.JoinHostPort(host, strconv.Itoa(port+2)),
+			metrics: net.JoinHostPort("127.0.0.1", strconv.Itoa(port+2)), // Metrics have no authentication.
 		}
 	}
 	return addresses
@@ -191,7 +191,7 @@ func (c *creation) writeConfigs(addresses []nodeAddresses, listensOnAllInterface
 			TLSKeyFile:    formatNodeFileName(id, "-api.key"),
 			PeerListen:    getListenAddress(addresses[i].peer),
 			PeerAddress:   addresses[i].peer,
-			MetricsListen: getListenAddress(addresses[i].metrics),
+			MetricsListen: addresses[i].metrics,
 		}
 		for j, peer := range ids {
 			if peer != id {

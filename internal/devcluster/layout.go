@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/url"
@@ -82,9 +83,9 @@ func (d directory) describe(layout layout) (*Description, error) {
 		}
 		node.URL, node.PeerAddress = settings.APIURL, settings.PeerAddress
 		node.DataDir, node.AnchorFile = settings.DataDir, settings.AnchorFile
-		if _, port, err := net.SplitHostPort(settings.MetricsListen); err == nil {
+		if host, port, err := net.SplitHostPort(settings.MetricsListen); err == nil {
 			apiURL, _ := url.Parse(settings.APIURL) // Load has validated it.
-			node.MetricsURL = "http://" + net.JoinHostPort(apiURL.Hostname(), port)
+			node.MetricsURL = "http://" + net.JoinHostPort(cmp.Or(host, apiURL.Hostname()), port)
 		}
 		description.Nodes = append(description.Nodes, node)
 	}

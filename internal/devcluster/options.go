@@ -17,10 +17,11 @@ type Options struct {
 	Directory string
 	// Binary is the path of the cuvane executable.
 	Binary string
-	// ShardCount and NodesPerOperator default to 64 and 1, or to those of the existing cluster.
+	// ShardCount and NodesPerOperator default to cluster.DefaultShardCount and 1, or to those of the
+	// existing cluster.
 	ShardCount, NodesPerOperator int
 	// Hosts, for Create only, names the machine of each node in the order of Description.Nodes, or
-	// of each operator. The nodes then listen on all interfaces.
+	// of each operator. The API and peer ports then listen on all interfaces.
 	Hosts []string
 
 	// EditConfig changes a node's configuration file after the ceremony and before the nodes start.
