@@ -37,10 +37,6 @@ type Node struct {
 	DataDir        string `toml:"data_dir"`
 	// AnchorFile records how far DataDir has been written, so that a restored DataDir is detected.
 	AnchorFile string `toml:"anchor_file"`
-	// VouchForDisk asserts that DataDir was not restored from a backup or image. It lets a rebooted
-	// node rejoin while two operators are down. It is off by default because a false assertion can
-	// lose a signed payment.
-	VouchForDisk bool `toml:"vouch_for_disk,omitempty"`
 	// ArchiveDir receives the log entries that are older than LogRetention. If it is empty, they stay in DataDir.
 	ArchiveDir string `toml:"archive_dir,omitempty"`
 	// LogRetention is in the form of time.ParseDuration, or empty for the default.

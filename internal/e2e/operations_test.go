@@ -48,6 +48,22 @@ func TestStatusCommand(t *testing.T) {
 	f.runCommand(3, "is unavailable", "status", "--config", f.nodes[4].ConfigFile)
 }
 
+// A missing anchor leaves the disk unproven, as a reboot does.
+func TestVouchedNodeRejoinsWithTwoOperatorsDown(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(shardCount)
+	vouch := []string{"operator", "vouch", "--config", f.nodes[0].ConfigFile}
+	f.runCommand(1, "another process may be using", vouch...)
+	f.check(errors.Join(f.Kill(4), f.Kill(5), f.Kill(1), os.Remove(f.nodes[0].AnchorFile)))
+	f.runCommand(0, "until the next reboot", vouch...)
+	f.startNodes(1)
+	f.payMany(shardCount)
+	f.checkPayments()
+
+	f.wipeNode(1)
+	f.runCommand(1, "holds no replica", vouch...)
+}
+
 func TestDenyRuleRefusesPayment(t *testing.T) {
 	f := startFixture(t, devcluster.Options{EditConfig: func(node cluster.NodeID, settings *config.Node) {
 		if node.Operator() == 1 {

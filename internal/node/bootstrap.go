@@ -12,9 +12,21 @@ import (
 )
 
 func openStore(settings *config.Node, logger *slog.Logger) (*storage.Store, error) {
-	return storage.Open(storage.Options{
-		DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, VouchForDisk: settings.VouchForDisk, Logger: logger,
-	})
+	return storage.Open(storage.Options{DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, Logger: logger})
+}
+
+// VouchForDisk records the operator's statement that a stopped node's data was not restored from a
+// backup or an image. The anchor ties it to the current boot, so it cannot cover a later restore.
+func VouchForDisk(settings *config.Node, logger *slog.Logger) (err error) {
+	store, err := openStore(settings, logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if len(store.ListShards()) == 0 {
+		return fmt.Errorf("data_dir = %q holds no replica to vouch for", settings.DataDir)
+	}
+	return store.ConfirmTrust()
 }
 
 // Bootstrap makes an operator's node number 1 a voter in every shard of a new cluster. Only cluster

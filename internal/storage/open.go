@@ -33,9 +33,6 @@ type Options struct {
 	DataDir string
 	// AnchorFile must be outside DataDir, and must not be backed up or restored.
 	AnchorFile string
-	// VouchForDisk is the operator's statement that the data was not rolled back. It turns
-	// TrustUnproven into TrustProven, and has no effect on data that is known to be bad.
-	VouchForDisk bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -166,7 +163,7 @@ func (s *Store) load(found *anchor) error {
 		return err
 	}
 	s.trust = disk.TrustUnproven
-	if s.options.VouchForDisk || found.provenBoot == s.hashBootID() {
+	if found.provenBoot == s.hashBootID() {
 		s.trust = disk.TrustProven
 	}
 	return s.logs.syncTail(found.sequence)

@@ -28,22 +28,20 @@ func TestTrustAcrossRestarts(t *testing.T) {
 	removeAnchor := func(*Store) error { return fileSystem.Remove(testOptions.AnchorFile) }
 	for i, step := range []struct {
 		bootID   string
-		vouches  bool
 		expected disk.Trust
 		then     func(*Store) error
 	}{
-		{"first", false, disk.TrustNone, nil},
-		{"first", false, disk.TrustProven, nil},
-		{"second", false, disk.TrustUnproven, nil},
-		{"second", false, disk.TrustUnproven, (*Store).ConfirmTrust},
-		{"second", false, disk.TrustProven, removeAnchor},
-		{"second", false, disk.TrustUnproven, nil},
-		{"third", true, disk.TrustProven, nil},
-		{"third", false, disk.TrustProven, nil},
+		{"first", disk.TrustNone, nil},
+		{"first", disk.TrustProven, nil},
+		{"second", disk.TrustUnproven, nil},
+		{"second", disk.TrustUnproven, (*Store).ConfirmTrust},
+		{"second", disk.TrustProven, removeAnchor},
+		{"second", disk.TrustUnproven, nil},
+		{"third", disk.TrustUnproven, (*Store).ConfirmTrust},
+		{"third", disk.TrustProven, nil},
+		{"fourth", disk.TrustUnproven, nil},
 	} {
-		options := testOptions
-		options.VouchForDisk = step.vouches
-		store, err := openStore(options, environment{fileSystem, step.bootID, testSizes})
+		store, err := openStore(testOptions, environment{fileSystem, step.bootID, testSizes})
 		mustSucceed(t, err)
 		if store.Trust() != step.expected {
 			t.Fatalf("start %d has trust %d, expected %d", i, store.Trust(), step.expected)
@@ -58,9 +56,7 @@ func TestTrustAcrossRestarts(t *testing.T) {
 
 func checkSetAside(t *testing.T, fileSystem vfs.FS) {
 	t.Helper()
-	options := testOptions
-	options.VouchForDisk = true
-	store, err := openStore(options, environment{fileSystem, "boot", testSizes})
+	store, err := openStore(testOptions, environment{fileSystem, "boot", testSizes})
 	mustSucceed(t, err)
 	kept := listMatches(t, fileSystem, testOptions.DataDir, "set-aside-store")
 	if store.Trust() != disk.TrustNone || len(store.ListShards()) != 0 || len(kept) != 1 {

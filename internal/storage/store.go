@@ -54,8 +54,9 @@ type openedShard struct {
 // Trust returns what the anchor proved about the data when the store was opened.
 func (s *Store) Trust() disk.Trust { return s.trust }
 
-// ConfirmTrust records that every shard has caught up with a leader since Open. Until then, a store
-// that opened with TrustUnproven opens with TrustUnproven again.
+// ConfirmTrust records that every shard has caught up with a leader since Open, or that the operator
+// vouches for the data. It holds until the next reboot. Without it, a store that opened with
+// TrustUnproven opens with TrustUnproven again.
 func (s *Store) ConfirmTrust() error {
 	return s.runExclusive(func() error { return s.committer.anchor.setProvenBoot(s.hashBootID()) })
 }
@@ -97,6 +98,24 @@ func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, 
 		return nil
 	})
 	return log, state, err
+}
+
+// GetLog returns the shard's log, or ErrClosed if the shard is absent.
+func (s *Store) GetLog(shard cluster.Shard) (disk.Log, error) {
+	opened, err := s.getOpenedShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	return opened.log, nil
+}
+
+func (s *Store) getOpenedShard(shard cluster.Shard) (*openedShard, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if opened := s.shards[shard]; opened != nil {
+		return opened, nil
+	}
+	return nil, fmt.Errorf("shard %d: %w", shard, ErrClosed)
 }
 
 // SetAsideShard is DeleteShard, except that it first keeps a copy of the store in a "set-aside"
