@@ -51,7 +51,7 @@ Each business already has a hash chain over its events, which hold every policy 
 
 ## Archiving
 
-- **By age, not by length.** Shards share segment files, so a segment is freed only when every shard has left it. With "keep the last N entries", one idle shard would pin every segment. The node samples each shard's applied index eight times per retention period and archives up to the oldest sample. The samples are in memory, so a node that restarts more often than `log_retention` never archives.
+- **By age, not by length.** Shards share segment files, so a segment is freed only when every shard has left it. With "keep the last N entries", one idle shard would pin every segment. The first version sampled each shard's applied index in memory, so a node that restarted more often than `log_retention` never archived. It now searches the entries' stamps.
 - **Only what all five have applied.** Otherwise a short outage would force a checkpoint.
 - **The first plan would have crashed leaders.** The store could move a log's base, but a running replica cached the old one, and a read below the new base is a fatal storage error. Reading the code showed it before any run did. Treating that error as "compacted" was rejected: the base could move between a bounds check and the read of a term. The replica now raises its base on its event loop first, and the files move afterwards.
 - A new replica with a short but archived log first tries to replay it. It then set its empty disk aside and raised an alarm. It now does so only if it holds an entry.

@@ -8,11 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/replica"
 	"github.com/cuvane/cuvane/internal/storage"
 	"github.com/cuvane/cuvane/internal/wire"
 )
@@ -87,10 +86,7 @@ func (r *replayer) applyArchives(ctx context.Context) error {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if entry.Type != uint8(raftpb.EntryNormal) || len(entry.Data) == 0 {
-			entry.Data = nil
-		}
-		err = r.ledger.Apply(entry.Index, entry.Data)
+		err = r.ledger.Apply(entry.Index, replica.GetPayload(entry))
 		if err == nil && r.ledger.GetDirtyCount() >= replayFlushCount {
 			err = r.ledger.Flush()
 		}

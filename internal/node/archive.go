@@ -6,58 +6,93 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/replica"
 	"github.com/cuvane/cuvane/internal/storage"
+	"github.com/cuvane/cuvane/internal/wire"
 )
 
 // archiveRunsPerRetention is the number of archive files that a busy shard adds in one log_retention.
 const archiveRunsPerRetention = 8
 
-// archiver moves log entries to archive_dir once they are older than log_retention. The limit is an
-// age and not a length, because shards share their segment files: a segment is freed only when every
-// shard has archived its part of it, however few entries an idle shard has.
-type archiver struct {
-	node *Node
-	// samples holds each shard's applied index at the latest runs, oldest first.
-	samples [][]uint64
-}
-
-func (a *archiver) archiveOldEntries(ctx context.Context) error {
-	shards := a.node.set.GetShards()
-	applied := make([]uint64, len(shards))
-	for id, loop := range shards {
-		applied[id] = loop.GetStatus().Applied
-	}
-	if a.samples = append(a.samples, applied); len(a.samples) <= archiveRunsPerRetention {
-		return nil
-	}
-	oldIndexes := a.samples[0]
-	a.samples = a.samples[1:]
-	for _, id := range a.node.store.ListShards() {
-		if status := shards[id].GetStatus(); ctx.Err() == nil && status.IsTrusted() {
-			if err := a.archiveShard(ctx, id, min(oldIndexes[id], a.node.set.GetArchivableIndex(id))); err != nil {
-				return err
-			}
+// archiveOldEntries moves log entries to archive_dir once they are older than log_retention. The limit
+// is an age and not a length, because shards share their segment files: a segment is freed only when
+// every shard has archived its part of it, however few entries an idle shard has.
+func (n *Node) archiveOldEntries(ctx context.Context) error {
+	clusterTime, _ := n.set.Peers.GetClusterTime()
+	cutoff := clusterTime - n.settings.GetLogRetention().Milliseconds()
+	for _, id := range n.store.ListShards() {
+		if status := n.set.GetShards()[id].GetStatus(); ctx.Err() != nil || !status.IsTrusted() {
+			continue
+		}
+		// ErrClosed means that the replica has moved or been rebuilt meanwhile.
+		if err := n.archiveShard(ctx, id, cutoff); err != nil && !errors.Is(err, storage.ErrClosed) {
+			return err
 		}
 	}
 	return nil
 }
 
-func (a *archiver) archiveShard(ctx context.Context, id cluster.Shard, throughIndex uint64) error {
+func (n *Node) archiveShard(ctx context.Context, id cluster.Shard, cutoff int64) error {
+	log, err := n.store.GetLog(id)
+	if err != nil {
+		return err
+	}
+	loop := n.set.GetShards()[id]
+	throughIndex, err := findLastOldIndex(log, min(loop.GetStatus().Applied, n.set.GetArchivableIndex(id)), cutoff)
+	if err != nil {
+		return err
+	}
 	released := make(chan uint64, 1)
-	a.node.set.GetShards()[id].ReleaseLog(throughIndex, func(index uint64) { released <- index })
+	loop.ReleaseLog(throughIndex, func(index uint64) { released <- index })
 	select {
 	case throughIndex = <-released:
 	case <-ctx.Done():
 		return nil
 	}
-	directory := a.node.settings.ArchiveDir
-	baseIndex, err := a.node.store.ArchiveLog(id, throughIndex, directory, ledger.ReadAppliedIndex)
-	if errors.Is(err, storage.ErrClosed) { // The replica has moved or been rebuilt meanwhile.
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("archive_dir = %q: %w", directory, err)
+	baseIndex, err := n.store.ArchiveLog(id, throughIndex, n.settings.ArchiveDir, ledger.ReadAppliedIndex)
+	if err != nil {
+		return fmt.Errorf("archive_dir = %q: %w", n.settings.ArchiveDir, err)
 	}
-	a.node.baseIndexes[id].Store(baseIndex)
+	n.baseIndexes[id].Store(baseIndex)
 	return nil
+}
+
+// findLastOldIndex returns the highest index up to maxIndex whose entry was stamped before cutoff, in
+// Unix milliseconds, or the log's base. An entry without a stamp is as old as its predecessor. Stamps
+// that are out of order only shift the result by their difference.
+func findLastOldIndex(log disk.Log, maxIndex uint64, cutoff int64) (uint64, error) {
+	stored, err := log.Load()
+	if err != nil {
+		return 0, err
+	}
+	low, high := stored.BaseIndex, min(maxIndex, stored.LastIndex)
+	for low < high {
+		middle := low + (high-low+1)/2
+		stamp, err := readLatestStamp(log, low, middle)
+		if err != nil {
+			return 0, err
+		}
+		if stamp < cutoff {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	return low, nil
+}
+
+// readLatestStamp returns the stamp of the last entry in (afterIndex, lastIndex] that has one, or 0.
+func readLatestStamp(log disk.Log, afterIndex, lastIndex uint64) (int64, error) {
+	for index := lastIndex; index > afterIndex; index-- {
+		entries, err := log.Entries(index, index+1, replica.MaxEntryBytes)
+		if err != nil {
+			return 0, err
+		}
+		if stamp, hasStamp := wire.ReadStamp(replica.GetPayload(entries[0])); hasStamp {
+			return stamp, nil
+		}
+	}
+	return 0, nil
 }

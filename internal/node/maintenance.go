@@ -22,8 +22,7 @@ func (n *Node) listTasks() []*task {
 		{name: "certificate", interval: certificatePollInterval, run: func(context.Context) error { return n.loadCertificate() }},
 	}
 	if n.settings.ArchiveDir != "" {
-		archiver := &archiver{node: n}
-		tasks = append(tasks, &task{name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: archiver.archiveOldEntries})
+		tasks = append(tasks, &task{name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries})
 	}
 	return tasks
 }

@@ -29,11 +29,9 @@ const (
 func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error) {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	s.mutex.Lock()
-	opened := s.shards[shard]
-	s.mutex.Unlock()
-	if opened == nil {
-		return 0, fmt.Errorf("archive shard %d: %w", shard, ErrClosed)
+	opened, err := s.getOpenedShard(shard)
+	if err != nil {
+		return 0, err
 	}
 	appliedIndex, err := readAppliedIndex(opened.state)
 	if err != nil {
