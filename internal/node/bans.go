@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -47,8 +48,17 @@ func loadBans(keyFile string, fail func(error)) (*peers.Bans, error) {
 		for operator := range operators.All() {
 			content = fmt.Appendln(content, operator)
 		}
-		if err := renameio.WriteFile(path, content, 0o600); err != nil {
+		if err := writeFileDurably(path, content); err != nil {
 			fail(fmt.Errorf("store ban file: %w", err))
 		}
 	}), nil
+}
+
+// writeFileDurably also syncs the directory, without which a power loss can undo the rename.
+func writeFileDurably(path string, content []byte) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(renameio.WriteFile(path, content, 0o600), directory.Sync(), directory.Close())
 }
