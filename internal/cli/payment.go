@@ -91,6 +91,9 @@ func newDecisionCommand(decision api.Decision, summary string) *cobra.Command {
 }
 
 func (s *session) decide(wallet, requestID string, options *decisionOptions) error {
+	if options.decision == api.DecisionApprove && options.isConfirmed && (options.payee == api.Address{} || options.amount == nil) {
+		return errors.New("approve --yes needs --to and --amount, because the agent chooses what a request ID pays")
+	}
 	payment, err := s.client.GetPayment(s.ctx, s.business, wallet, requestID, 0)
 	if err != nil {
 		return err

@@ -169,3 +169,13 @@ func FuzzParsePayeesReturnsOnlyAddressesInTheText(f *testing.F) {
 		}
 	})
 }
+
+func TestPayeesWithDifferentStatusesAreRejected(t *testing.T) {
+	const firstRows = "address,Status\n0x000000000000000000000000000000000000dead,active\n0x000000000000000000000000000000000000beef,"
+	if payees, err := policyfile.ParsePayees(firstRows + "Active"); err != nil || len(payees) != 2 {
+		t.Errorf("equal statuses: payees = %v, error = %v", payees, err)
+	}
+	if _, err := policyfile.ParsePayees(firstRows + "blocked"); err == nil || !strings.Contains(err.Error(), `line 3: column "Status" is "blocked"`) {
+		t.Errorf("different statuses: error = %v", err)
+	}
+}
