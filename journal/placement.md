@@ -37,4 +37,4 @@ Ten processes on one shared 32-core machine at a load average of about 60, with 
 
 The code first ran on real processes with eight shards, and needed no fix. That run moved two shards back to the node that they had left about a second before, as setup gave way to skewed traffic; with short logs a move costs almost nothing, so this was left.
 
-One effect is open: `/readyz` fails while a node receives a replica. The benchmark counted 1.3 s of the run above as an outage by its readiness probes, although no request failed.
+At first `/readyz` failed while a node received a replica; see design-review.md. The benchmark counted 1.3 s of the run above as an outage by its readiness probes, although no request failed.

@@ -231,7 +231,7 @@ func (n *Node) waitForStop(ctx context.Context) error {
 		case err := <-n.failures:
 			return err
 		case now := <-ticker.C:
-			if reason := n.set.CheckReadiness(); reason != nil {
+			if reason := n.set.CheckCaughtUp(); reason != nil {
 				if now.After(nextLog) {
 					nextLog = now.Add(unreadyLogInterval)
 					n.logger.Warn("not ready yet", "reason", reason)

@@ -1,6 +1,18 @@
 package shard
 
-import "github.com/cuvane/cuvane/internal/ledger"
+import (
+	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/ledger"
+)
+
+// GetArchivableIndex returns the index up to which no replica of shard needs this node's log: all five
+// have applied it. A replica that is lost later comes back from a checkpoint.
+func (s *Set) GetArchivableIndex(shard cluster.Shard) uint64 {
+	if reported := s.Peers.GetView().GetShard(shard); reported.CaughtUp == cluster.AllOperators {
+		return reported.MinApplied
+	}
+	return 0
+}
 
 // ReleaseLog makes the replica stop reading its log up to index, and then calls done on the event
 // loop with the index up to which the log may be archived.

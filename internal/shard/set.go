@@ -9,15 +9,11 @@ package shard
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/alarm"
-	"github.com/cuvane/cuvane/internal/chain"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/coordinator"
 	"github.com/cuvane/cuvane/internal/disk"
@@ -42,60 +38,6 @@ const (
 
 // ErrBadSignature means that a request's key did not sign it.
 var ErrBadSignature = errors.New("the request's signature is invalid")
-
-// Storage holds the disks of a node's replicas.
-type Storage interface {
-	// Trust says what the node's anchor proved at start.
-	Trust() disk.Trust
-	// OpenShard returns a replica's disk, which it creates if there is none.
-	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
-	ListShards() []cluster.Shard
-	// InstallShard starts to build a replica's disk from a checkpoint.
-	InstallShard(cluster.Shard) (disk.Installation, error)
-	// SetAsideShard removes a suspect replica's disk from use and keeps it.
-	SetAsideShard(cluster.Shard) error
-	// RetireShard removes the disk of a replica that another node has replaced.
-	RetireShard(cluster.Shard) error
-}
-
-// Driver runs a Set. Its methods may be called from any goroutine and must not block.
-type Driver interface {
-	// ScheduleShard asks for one call to shard.Run. It is not called again for that shard until
-	// the call has finished with the shard's state, so calls never overlap.
-	ScheduleShard(shard *Shard)
-	// ScheduleWork says that one of the Queues has stopped being empty.
-	ScheduleWork()
-}
-
-// Tuning holds the sizes that the simulation shrinks to reach their limits. All nodes use the same.
-type Tuning struct {
-	// NoncePoolSize is the number of commitments that a coordinator holds from each signer.
-	NoncePoolSize int
-	// CheckpointThreshold is the length of log from which a new replica fetches a checkpoint.
-	CheckpointThreshold uint64
-	// ChunkSize is the number of checkpoint bytes in one message.
-	ChunkSize int
-}
-
-// Config holds all that a Set uses.
-type Config struct {
-	Self     cluster.NodeID
-	Manifest *cluster.Manifest
-	Secrets  signer.Secrets
-	Rules    signer.Rules
-	Chains   map[api.Chain]chain.Chain
-	Bans     *peers.Bans
-	Tuning   Tuning
-
-	Clock peers.Clock
-	// Network carries messages to other nodes only.
-	Network peers.Network
-	Storage Storage
-	Driver  Driver
-	// Random is a cryptographic source that is safe for concurrent use.
-	Random io.Reader
-	Logger *slog.Logger
-}
 
 // Queues is the work that runs outside the shards' event loops.
 type Queues struct {
@@ -320,45 +262,6 @@ func (s *Set) LocateLeader(shard cluster.Shard) cluster.NodeID {
 	}
 	if leader := s.Peers.GetView().GetShard(shard).Leader; leader != s.config.Self {
 		return leader
-	}
-	return 0
-}
-
-func (s *Set) hasCorrectClock() bool {
-	clusterTime, hasClockQuorum := s.Peers.GetClusterTime()
-	return hasClockQuorum && peers.IsClockNear(clusterTime, s.config.Clock.GetWallTime())
-}
-
-// IsReady reports whether every replica of this node is a caught-up voter that can sign.
-func (s *Set) IsReady() bool { return s.CheckReadiness() == nil }
-
-// CheckReadiness returns the first reason why IsReady is false, or nil.
-func (s *Set) CheckReadiness() error {
-	if s.isDraining.Load() {
-		return errors.New("the node is stopping")
-	}
-	if !s.hasCorrectClock() {
-		return errors.New("fewer than three operators have reported clocks that agree with this node's")
-	}
-	view, self := s.Peers.GetView(), s.config.Self
-	for _, shard := range s.shards {
-		status, reported := shard.GetStatus(), view.GetShard(shard.id)
-		if status.IsHosted && !status.IsRemoved {
-			if !status.IsTrusted() || status.Leader == 0 {
-				return fmt.Errorf("the replica of shard %d has no leader, is catching up or has halted", shard.id)
-			}
-		} else if voter := reported.Voters[self.Operator()-1]; voter == 0 || voter == self {
-			return fmt.Errorf("no node of this operator holds shard %d", shard.id)
-		}
-	}
-	return nil
-}
-
-// GetArchivableIndex returns the index up to which no replica of shard needs this node's log: all five
-// have applied it. A replica that is lost later comes back from a checkpoint.
-func (s *Set) GetArchivableIndex(shard cluster.Shard) uint64 {
-	if reported := s.Peers.GetView().GetShard(shard); reported.CaughtUp == cluster.AllOperators {
-		return reported.MinApplied
 	}
 	return 0
 }

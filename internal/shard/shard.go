@@ -14,8 +14,11 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// maxQueuedMessages bounds a shard's unprocessed peer messages. Every protocol tolerates their loss.
-const maxQueuedMessages = 1 << 16
+// These bound a shard's unprocessed peer messages. Every protocol tolerates their loss.
+const (
+	maxQueuedMessages     = 1 << 16
+	maxQueuedPayloadBytes = 32 << 20
+)
 
 // Status describes a node's replica of one shard.
 type Status struct {
@@ -42,6 +45,15 @@ type inbox struct {
 	submissions []*coordinator.Submission
 	calls       []func()
 	hasTick     bool
+	// payloadBytes is the sum of wire.MeasurePayload over messages.
+	payloadBytes int
+}
+
+// addMessage drops a message that exceeds a bound.
+func (i *inbox) addMessage(link peers.Link, message wire.Message) {
+	if total := i.payloadBytes + wire.MeasurePayload(message); len(i.messages) < maxQueuedMessages && total <= maxQueuedPayloadBytes {
+		i.messages, i.payloadBytes = append(i.messages, envelope{link, message}), total
+	}
 }
 
 func (i *inbox) reset() {
@@ -89,9 +101,7 @@ func (s *Shard) unlockAndSchedule() {
 
 func (s *Shard) deliver(link peers.Link, message wire.Message) {
 	s.mutex.Lock()
-	if len(s.inbox.messages) < maxQueuedMessages {
-		s.inbox.messages = append(s.inbox.messages, envelope{link, message})
-	}
+	s.inbox.addMessage(link, message)
 	s.unlockAndSchedule()
 }
 

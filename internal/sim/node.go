@@ -157,7 +157,7 @@ func (p *process) runDeferred() {
 
 func (p *process) tick() {
 	p.program.Tick()
-	if p.storage.trust != disk.TrustProven && p.set != nil && p.set.IsReady() {
+	if p.storage.trust != disk.TrustProven && p.set != nil && p.set.CheckCaughtUp() == nil {
 		p.storage.trust = disk.TrustProven
 	}
 	p.schedule(shard.TickInterval, p.tick)

@@ -185,7 +185,7 @@ func (w *world) hasConverged() bool {
 	for _, n := range w.nodes {
 		if n.isDishonest {
 			honest = honest.Without(n.id.Operator())
-		} else if n.process == nil || !n.process.set.IsReady() {
+		} else if n.process == nil || n.process.set.CheckCaughtUp() != nil {
 			return false
 		}
 	}
