@@ -73,6 +73,8 @@ peer connections 16%. A payment puts 324 KB on loopback, 312 KB of it from `dkls
 
 `base-failover.json` had no violation, a p99 of 217 ms and a longest wait of 941 ms, at a load average of 44 to 52.
 An earlier run, with 32 threads a node and as busy a machine, missed P5 101 times, all in its first two seconds.
+The last run, at a load average that reached 97, missed it once: a wait of 2.5 s in its first second. Low-priority
+workers lose most on an oversubscribed machine. The workload has not been run on an idle one.
 
 ## Missed
 

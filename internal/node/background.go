@@ -40,7 +40,7 @@ func (s *scheduler) serveBackgroundQueues() (hasRun bool) {
 		for start := time.Now(); queue.Len() > 0; {
 			if process, count := queue.Take(1); count > 0 {
 				process()
-				s.itemCount.Add(1) // so that the passes batch more when the cores are busy with ECDSA
+				s.itemCount.Add(1)        // so that the passes batch more when the cores are busy with ECDSA
 				s.wakeBackgroundWorkers() // for the tasks that this one queued
 			}
 			if hasRun = true; time.Since(start) >= backgroundTimeSlice {
