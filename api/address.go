@@ -65,11 +65,8 @@ func ParseAddress(text string) (Address, error) {
 	if strings.HasPrefix(text, "0x") || strings.HasPrefix(text, "0X") {
 		return parseBaseAddress(text)
 	}
-	const maxBase58Length = 44
-	if len(text) <= maxBase58Length {
-		if decoded, err := base58.Decode(text); err == nil && len(decoded) == ChainSolana.AddressSize() {
-			return Address{Chain: ChainSolana, Bytes: [32]byte(decoded)}, nil
-		}
+	if key, isValid := decodeBase58Key(text); isValid {
+		return Address{Chain: ChainSolana, Bytes: key}, nil
 	}
 	return Address{}, fmt.Errorf("address %.80q must be 32 bytes in base58, or 0x and 40 hex digits", text)
 }
@@ -110,6 +107,10 @@ func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Address) UnmarshalText(text []byte) (err error) {
+	if key, isValid := decodeBase58Key(text); isValid { // This saves the conversion to a string.
+		*a = Address{Chain: ChainSolana, Bytes: key}
+		return nil
+	}
 	*a, err = ParseAddress(string(text))
 	return err
 }

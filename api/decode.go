@@ -67,16 +67,36 @@ func prependPath(segment string, err error) error {
 
 func (d decoder) readToken() (jsontext.Token, error) {
 	token, err := d.tokens.ReadToken()
+	return token, describeReadError(err)
+}
+
+func describeReadError(err error) error {
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		if errors.Is(err, jsontext.ErrDuplicateName) {
-			return token, fmt.Errorf("duplicate key %.80q", syntaxError.JSONPointer.LastToken())
+			return fmt.Errorf("duplicate key %.80q", syntaxError.JSONPointer.LastToken())
 		}
-		return token, fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.ByteOffset, syntaxError.Err)
+		return fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.ByteOffset, syntaxError.Err)
 	}
 	if errors.Is(err, io.EOF) {
-		return token, errors.New("body is empty, and must be a JSON document")
+		return errors.New("body is empty, and must be a JSON document")
 	}
-	return token, err
+	return err
+}
+
+// readText reads a string. The result is valid until the next read.
+func (d decoder) readText() ([]byte, error) {
+	if d.tokens.PeekKind() != '"' {
+		_, err := d.expectToken("", "a string")
+		return nil, err
+	}
+	quoted, err := d.tokens.ReadValue()
+	if err != nil {
+		return nil, describeReadError(err)
+	}
+	if bytes.IndexByte(quoted, '\\') >= 0 {
+		return jsontext.AppendUnquote(nil, quoted)
+	}
+	return quoted[1 : len(quoted)-1], nil
 }
 
 // expectToken reads a token whose kind is one of the characters of kinds.
@@ -96,12 +116,12 @@ func (d decoder) decodeValue(value reflect.Value) error {
 		value.Set(reflect.New(value.Type().Elem()))
 		value = value.Elem()
 	}
-	if isText(value.Type()) {
-		token, err := d.expectToken(`"`, "a string")
+	if isText(value) {
+		text, err := d.readText()
 		if err != nil {
 			return err
 		}
-		return setText(value, token.String())
+		return setText(value, text)
 	}
 	switch value.Kind() {
 	case reflect.Struct:
@@ -119,27 +139,30 @@ func (d decoder) decodeValue(value reflect.Value) error {
 	}
 }
 
-func isText(t reflect.Type) bool {
-	return t.Kind() == reflect.String || t == reflect.TypeFor[[]byte]() ||
-		reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+func isText(value reflect.Value) bool {
+	switch value.Addr().Interface().(type) {
+	case encoding.TextUnmarshaler, *[]byte:
+		return true
+	}
+	return value.Kind() == reflect.String
 }
 
-func setText(value reflect.Value, text string) error {
+func setText(value reflect.Value, text []byte) error {
 	switch destination := value.Addr().Interface().(type) {
 	case *time.Time:
-		if destination.UnmarshalText([]byte(text)) != nil {
+		if destination.UnmarshalText(text) != nil {
 			return fmt.Errorf("time %.80q must be in RFC 3339 form, such as \"2030-01-31T12:00:00Z\"", text)
 		}
 	case encoding.TextUnmarshaler:
-		return destination.UnmarshalText([]byte(text))
+		return destination.UnmarshalText(text)
 	case *[]byte:
-		decoded, err := base64.StdEncoding.Strict().DecodeString(text)
-		if err != nil || strings.ContainsAny(text, "\r\n") {
+		decoded, err := base64.StdEncoding.Strict().DecodeString(string(text))
+		if err != nil || bytes.ContainsAny(text, "\r\n") {
 			return fmt.Errorf("%.80q must be standard, padded base64", text)
 		}
 		*destination = decoded
 	default:
-		value.SetString(text)
+		value.SetString(string(text))
 	}
 	return nil
 }
@@ -186,7 +209,9 @@ func (d decoder) decodeSlice(slice reflect.Value) error {
 	slice.Set(reflect.MakeSlice(slice.Type(), 0, 0))
 	return d.decodeMembers("[]", "an array", func() error {
 		index := slice.Len()
-		slice.Grow(1)
+		if index == slice.Cap() { // Doubling copies a long list of payees less often than append would.
+			slice.Grow(max(1, index))
+		}
 		slice.SetLen(index + 1)
 		if err := d.decodeValue(slice.Index(index)); err != nil {
 			return prependPath(fmt.Sprintf("[%d]", index), err)

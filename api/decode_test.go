@@ -34,6 +34,7 @@ var validBodies = []struct{ target, body string }{
 		`"agent_expiry":{` + key + `:"2030-01-01T00:00:00Z"}}`},
 	{"payment", `{"transaction":"AQI=","intent":` + intent + `}`},
 	{"check", `{"intent":` + intent + `}`},
+	{"check", `{"intent":` + strings.Replace(intent, "EPj", `\u0045Pj`, 1) + `}`},
 	{"decision", `{"decision":"reject","intent":` + intent + `}`},
 	{"create", `{"wallets":[` + newWallet + `]}`},
 }

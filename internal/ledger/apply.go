@@ -121,8 +121,11 @@ func (l *Ledger) getRequestTime(request *wire.Request) int64 {
 }
 
 func (l applier) HandleRequest(call wire.SignedCall) {
-	// A request may be kept for days, and must not keep the whole entry in memory.
-	call.Body = bytes.Clone(call.Body)
+	switch call.Kind {
+	case wire.PutPayment, wire.DecidePayment, wire.CancelPayment:
+		// These may be kept for days, and must not keep the whole entry in memory.
+		call.Body = bytes.Clone(call.Body)
+	}
 	request, err := call.Parse()
 	if err != nil {
 		l.verdicts = append(l.verdicts, verdictMalformed)

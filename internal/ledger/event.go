@@ -91,8 +91,12 @@ func (l *Ledger) appendEvent(b *business, event Event) {
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++
 	b.eventHead = ExtendEventChain(b.eventHead, l.buffer)
-	b.unflushedEvents = append(b.unflushedEvents, l.copyToArena(l.buffer))
 	l.writeCost += 1 + len(l.buffer)>>10
+	if len(l.buffer) > maxIdleBufferSize { // Apply would drop this buffer, so it needs no copy.
+		b.unflushedEvents, l.buffer = append(b.unflushedEvents, l.buffer), nil
+	} else {
+		b.unflushedEvents = append(b.unflushedEvents, l.copyToArena(l.buffer))
+	}
 	l.markBusinessDirty(b)
 	l.verdicts = append(append(l.verdicts, verdictEvent), b.eventHead[:]...)
 	if l.err == nil {
