@@ -16,7 +16,7 @@ import { authorizationTypes } from "@x402/evm";
 import { ExactEvmScheme } from "@x402/evm/exact/facilitator";
 import { ExactSvmScheme } from "@x402/svm/exact/facilitator";
 import type { TokenDomain } from "cuvane";
-import { keccak256, stringify, verifyTypedData, type Hex, type VerifyTypedDataParameters } from "viem";
+import { hexToBytes, keccak256, stringify, verifyTypedData, type Hex, type VerifyTypedDataParameters } from "viem";
 
 import { callVerifier, type DevCluster } from "./cluster.js";
 import type { LocalSolana } from "./svm.js";
@@ -66,23 +66,14 @@ export function createBaseFacilitator(cluster: DevCluster, domain: TokenDomain):
     getCode: ({ address }) => Promise.resolve(address === domain.verifyingContract ? "0x60" : undefined),
     verifyTypedData: (parameters) => verifyTypedData(parameters as VerifyTypedDataParameters),
     writeContract: async ({ args }) => {
-      const [from, to, value, validAfter, validBefore, nonce, v, r, s] = args as [
-        Hex,
-        Hex,
-        bigint,
-        bigint,
-        bigint,
-        Hex,
-        bigint,
-        Hex,
-        Hex,
-      ];
-      assert.ok(v === 27n || v === 28n, `v is ${v}, and USDC accepts only 27 and 28`);
+      const [from, to, value, validAfter, validBefore, nonce, v, r, s] = args;
+      const recoveryId = Number(v) - 27;
+      assert.ok(recoveryId === 0 || recoveryId === 1, "USDC accepts only a v of 27 or 28");
       const message = { from, to, value, validAfter, validBefore, nonce };
       const typedData = Buffer.from(
         stringify({ types: authorizationTypes, primaryType: "TransferWithAuthorization", domain, message }),
       );
-      const signature = Buffer.from(`${r.slice(2)}${s.slice(2)}0${v - 27n}`, "hex").toString("base64");
+      const signature = Buffer.from([...hexToBytes(r as Hex), ...hexToBytes(s as Hex), recoveryId]).toString("base64");
       const receipt = await callVerifier(cluster, "/v1/transactions", {
         chain: "base",
         message: typedData.toString("base64"),
