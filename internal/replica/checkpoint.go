@@ -52,11 +52,13 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 	return disk.LogWrite{HardState: hardState, Metadata: stored.encodeMetadata()}, nil
 }
 
-// ReleaseLog makes the replica stop reading the applied entries up to index, so that the host can
-// archive them. A follower that lacks one of them then needs a checkpoint.
-func (r *Replica) ReleaseLog(index uint64) {
+// ReleaseLog makes the replica stop reading the applied entries up to index, and returns the index up
+// to which the host may archive them. A follower that lacks one of them then needs a checkpoint.
+func (r *Replica) ReleaseLog(index uint64) (releasedIndex uint64) {
 	defer r.recoverPanic()
-	if index = min(index, r.applied); index > r.log.baseIndex {
+	// The replica can apply entries ahead of the library, which still reads them afterwards.
+	if index = min(index, r.applied, r.node.BasicStatus().Applied); index > r.log.baseIndex {
 		r.log.baseIndex, r.log.baseTerm = index, r.log.getTerm(index)
 	}
+	return index
 }

@@ -22,9 +22,7 @@ func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
 			done(0)
 			return
 		}
-		index = min(index, s.member.status.Applied)
-		s.member.replica.ReleaseLog(index)
-		done(index)
+		done(s.member.replica.ReleaseLog(index))
 	})
 }
 
