@@ -225,3 +225,16 @@ func FuzzApplyChange(f *testing.F) {
 		}
 	})
 }
+
+// Each leader that is being replaced hands over, and the two must not keep choosing each other.
+func TestLeaderAndItsFirstSuccessorMoveTogether(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newSettledCluster(t, seed, 200*time.Microsecond)
+		c.nodes[5].start(disk.TrustProven)
+		c.nodes[6].start(disk.TrustProven)
+		c.waitForConvergence()
+		if term := c.findLeader().status.Term; term > 12 {
+			c.fail("seed %d reached term %d, expected a few transfers", seed, term)
+		}
+	}
+}

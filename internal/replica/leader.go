@@ -287,12 +287,23 @@ func (r *Replica) handlePromote(m *message) error {
 		return err
 	}
 	// A leader that removed itself would leave the shard without one for an election timeout.
-	if successor := r.chooseSuccessor(); successor != nil && m.from.getSlot() == r.id.getSlot() {
-		r.node.TransferLeader(uint64(successor.id))
+	if m.from.getSlot() == r.id.getSlot() && r.chooseSuccessor() != nil {
+		r.node.TransferLeader(uint64(r.drawSuccessor().id))
 	} else {
 		r.proposeChange(change)
 	}
 	return nil
+}
+
+// drawSuccessor is like chooseSuccessor, but picks at random among the voters that hold all committed
+// entries. Two voters that are both being replaced could otherwise choose each other forever.
+func (r *Replica) drawSuccessor() *follower {
+	for _, i := range r.random.Perm(len(r.followers)) {
+		if f := &r.followers[i]; r.canSucceed(f) && f.match >= r.log.hardState.Commit {
+			return f
+		}
+	}
+	return r.chooseSuccessor()
 }
 
 // proposeChange proposes a change only if all earlier ones are applied, as Raft requires of a
