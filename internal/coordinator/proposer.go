@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"maps"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
@@ -18,8 +17,6 @@ const (
 	recordDelay = 250 * time.Millisecond
 	// expiryInterval is the least time between entries whose only purpose is to advance log time.
 	expiryInterval = 250 * time.Millisecond
-	// dealingTimeout is the time after which the dealings proposed for a batch are forgotten.
-	dealingTimeout = time.Second
 	// maxBacklogEntries is the number of unproposed entries at which peers' proposals are dropped.
 	maxBacklogEntries = 64
 )
@@ -34,6 +31,7 @@ type proposer struct {
 	isUrgent       bool
 	recordDeadline time.Duration
 	nextExpiry     time.Duration
+	dealings       dealingQueue
 }
 
 // add takes the result of appending a command to p.commands.
@@ -61,6 +59,9 @@ func (c *Coordinator) propose() {
 	if !hasClockQuorum {
 		return
 	}
+	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
+		p.add(append(p.commands, command...))
+	}
 	for ; len(p.full) > 0; p.full = p.full[1:] {
 		if c.config.Replica.Propose(wire.EncodeEntry(stamp, p.full[0])) != nil {
 			return
@@ -80,12 +81,6 @@ func (c *Coordinator) ProposeCommands(commands []byte) {
 	c.proposer.add(append(c.proposer.commands, commands...))
 }
 
-// dealerCount holds the operators whose dealings for one key batch were proposed lately.
-type dealerCount struct {
-	dealers  cluster.OperatorSet
-	deadline time.Duration
-}
-
 // HandleKeyProposal appends an operator's key message, unless it is a dealing that is not needed.
 // The operator repeats a message that has no effect.
 func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message wire.KeyMessage) {
@@ -93,19 +88,8 @@ func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message wire.KeyM
 		return
 	}
 	if message.Kind == wire.KeyDealing {
-		count := c.dealers[message.Batch]
-		if count == nil {
-			count = &dealerCount{deadline: c.now + dealingTimeout}
-			c.dealers[message.Batch] = count
-		}
-		if count.dealers.Len() >= cluster.Threshold || count.dealers.Contains(from) {
-			return
-		}
-		count.dealers = count.dealers.With(from)
+		c.queueDealing(message)
+	} else {
+		c.proposer.add(wire.AppendKeyMessage(c.proposer.commands, message))
 	}
-	c.proposer.add(wire.AppendKeyMessage(c.proposer.commands, message))
-}
-
-func (c *Coordinator) expireDealers() {
-	maps.DeleteFunc(c.dealers, func(_ wire.KeyBatchID, count *dealerCount) bool { return c.now >= count.deadline })
 }

@@ -34,6 +34,8 @@ type Submission struct {
 	deadline   time.Duration
 	// isScreenCurrent says that a read barrier has passed since the request arrived.
 	isScreenCurrent bool
+	// hasCreatedWallets says that the request is a creation that has taken effect.
+	hasCreatedWallets bool
 	// duplicates are submissions with the same signature that arrived while this one was proposed.
 	duplicates []*Submission
 }
@@ -87,6 +89,10 @@ func (c *Coordinator) expireSubmissions() {
 func (c *Coordinator) screenSubmissions() error {
 	for _, submission := range c.intake.unscreened {
 		if submission.isFinished.Load() {
+			continue
+		}
+		if submission.hasCreatedWallets && c.config.Ledger.AwaitsKeys(submission.Request) {
+			c.intake.awaitingKeys = append(c.intake.awaitingKeys, submission)
 			continue
 		}
 		outcome, isDone, err := c.config.Ledger.Screen(submission.Request)
@@ -160,7 +166,7 @@ func (c *Coordinator) deliver(submission *Submission, outcome ledger.Outcome) {
 	case outcome.Open != nil:
 		c.track(outcome.Open).addWaiter(submission)
 	case outcome.AwaitsKeys:
-		submission.isScreenCurrent = true
+		submission.isScreenCurrent, submission.hasCreatedWallets = true, true
 		c.intake.awaitingKeys = append(c.intake.awaitingKeys, submission)
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigning && !submission.isScreenCurrent:
 		// A decision or cancellation came too late, and a client may have the signature before its record.

@@ -103,12 +103,25 @@ func (l *Ledger) createWallets(b *business, wallets []api.NewWallet) {
 	}
 }
 
-func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
+// AwaitsKeys reports whether Outcome.AwaitsKeys still holds for a request that had that outcome. Unlike
+// Screen, it does not check the wallets' policies again.
+func (l *Ledger) AwaitsKeys(request *wire.Request) bool {
+	b := l.loadBusiness(request.Business)
+	if b == nil {
+		return false
+	}
 	// The last wallets are usually the last to be confirmed.
 	for _, created := range slices.Backward(request.Wallets) {
 		if record, _ := l.loadWalletRecord(walletKey{b.number, created.ID}); !record.isReady() {
-			return Outcome{AwaitsKeys: true}
+			return l.err == nil
 		}
+	}
+	return false
+}
+
+func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
+	if l.AwaitsKeys(request) {
+		return Outcome{AwaitsKeys: true}
 	}
 	wallets := make([]api.Wallet, len(request.Wallets))
 	for i := range wallets {
