@@ -39,6 +39,7 @@ type Coordinator struct {
 	intake   intake
 	gates    gates
 	barriers barriers
+	early    earlyRounds
 	dealers  map[wire.KeyBatchID]*dealerCount
 
 	payments map[wire.PaymentID]*payment
@@ -61,6 +62,7 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	c := &Coordinator{
 		service: s, config: config, now: now, intake: newIntake(), gates: newGates(),
 		dealers: make(map[wire.KeyBatchID]*dealerCount), payments: make(map[wire.PaymentID]*payment),
+		early: earlyRounds{byID: make(map[uint64]*earlyRound)},
 		// A random origin keeps a late reply to an earlier term's round from matching one of this term.
 		lastID: uint64(config.Random.Uint32()),
 	}
@@ -94,6 +96,7 @@ func (c *Coordinator) Tick() {
 	}
 	c.expireSubmissions()
 	c.expireDealers()
+	c.early.expire(c.now)
 }
 
 // Process acts on the events since the last call and proposes the resulting commands. It returns
@@ -114,7 +117,7 @@ func (c *Coordinator) Process() error {
 	c.changed = c.changed[:0]
 	c.releaseGates()
 	c.requestBarriers()
-	c.propose()
+	c.startEarlyRounds(c.propose())
 	return nil
 }
 

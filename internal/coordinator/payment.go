@@ -46,6 +46,8 @@ type payment struct {
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
 	rounds       []*round
 	attemptCount int
+	// earlyRound is set from the outcome of the payment's request until the next Process.
+	earlyRound *earlyRound
 
 	maskShares  [cluster.OperatorCount]group.Scalar
 	maskHolders cluster.OperatorSet
@@ -142,6 +144,9 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 
 // advancePayment takes the next step for a payment that has changed or timed out.
 func (c *Coordinator) advancePayment(p *payment) (err error) {
+	if p.earlyRound != nil {
+		c.adoptEarlyRound(p)
+	}
 	if p.phase != phaseSigning && p.phase != phaseSealed {
 		return nil
 	}

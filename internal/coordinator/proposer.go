@@ -52,19 +52,21 @@ func (p *proposer) addRecord(now time.Duration, record wire.Record) {
 }
 
 // propose appends the collected commands to the log. While the operators' clocks have no quorum
-// (I9), or leadership is being transferred, the commands stay for a later call.
-func (c *Coordinator) propose() {
+// (I9), or leadership is being transferred, the commands stay for a later call. If they all went
+// into one entry it returns that entry's index, and otherwise zero.
+func (c *Coordinator) propose() (index uint64) {
 	p := &c.proposer
 	stamp, hasClockQuorum := c.service.config.Peers.GetClusterTime()
 	if !hasClockQuorum {
-		return
+		return 0
 	}
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
 		p.add(append(p.commands, command...))
 	}
+	isSingleEntry := len(p.full) == 0
 	for ; len(p.full) > 0; p.full = p.full[1:] {
 		if c.config.Replica.Propose(wire.EncodeEntry(stamp, p.full[0])) != nil {
-			return
+			return 0
 		}
 		p.full[0] = nil
 	}
@@ -73,7 +75,11 @@ func (c *Coordinator) propose() {
 	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
 	if (p.isUrgent || isRecordDue || isExpiryDue) && c.config.Replica.Propose(wire.EncodeEntry(stamp, p.commands)) == nil {
 		p.commands, p.isUrgent, p.nextExpiry = p.commands[:0], false, c.now+expiryInterval
+		if isSingleEntry {
+			index = c.status.LastIndex + 1
+		}
 	}
+	return index
 }
 
 // ProposeCommands appends commands that no client waits for, such as a checkpoint.

@@ -65,39 +65,62 @@ func (c *Coordinator) startRound(p *payment) {
 		}
 	}
 	next := &round{evaluation: p.evaluation, startedAt: c.now}
-	signers, isReady := c.prepareRound(p, next)
+	criteria := signerCriteria{scheme: c.getScheme(p), index: p.evaluation.Index, confirmed: p.keys.Confirmed, maxRoundTrip: math.MaxInt64}
+	signers, isReady := c.prepareRound(&criteria, next)
 	if !isReady {
 		return // the deadline has passed, so the next tick tries again
 	}
-	c.service.Counters.Rounds.Add(1)
+	c.addRound(p, next)
+	c.sendRound(next, wire.SignRequest{
+		Payment: p.open.ID, Index: p.evaluation.Index, Signers: signers, IsVerified: p.verified == p.evaluation.Request,
+	})
+}
+
+// addRound makes next the payment's latest round, and starts its timeout.
+func (c *Coordinator) addRound(p *payment, next *round) {
 	if len(p.rounds) > 0 {
 		c.service.Counters.Hedges.Add(1)
 	}
 	p.rounds = append(p.rounds[max(0, len(p.rounds)-maxLiveRounds+1):], next)
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
+}
+
+// sendRound gives a prepared round the next ID, completes its requests from common, and sends them.
+func (c *Coordinator) sendRound(next *round, common wire.SignRequest) {
+	c.service.Counters.Rounds.Add(1)
 	c.lastID++
 	for i, node := range next.signers {
 		request := &next.requests[i]
-		request.Payment, request.Index, request.Round, request.Signers = p.open.ID, p.evaluation.Index, c.lastID, signers
-		request.IsVerified = p.verified == p.evaluation.Request
+		common.Round, common.NonceID, common.Parameters = c.lastID, request.NonceID, request.Parameters
+		*request = common
 		c.service.config.Network.Send(node, c.config.Shard, request)
 	}
 }
 
+// signerCriteria is what the choice of a round's signers depends on.
+type signerCriteria struct {
+	scheme scheme
+	// A signer counts as behind if it has not acknowledged index, or is further away than maxRoundTrip.
+	index        uint64
+	maxRoundTrip time.Duration
+	// confirmed holds the operators that have verified their key shares.
+	confirmed cluster.OperatorSet
+}
+
 // prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
 // material over turning to signers with a higher penalty, which may well be down.
-func (c *Coordinator) prepareRound(p *payment, next *round) (_ cluster.OperatorSet, isReady bool) {
+func (c *Coordinator) prepareRound(criteria *signerCriteria, next *round) (_ cluster.OperatorSet, isReady bool) {
 	eligible, maxPenalty := cluster.AllOperators&^c.service.config.Bans.Get(), uint32(math.MaxUint32)
 	for {
-		signers, penalty := c.chooseSigners(p, eligible)
+		signers, penalty := c.chooseSigners(criteria, eligible)
 		if !signers.IsQuorum() || penalty > maxPenalty {
 			return 0, false
 		}
 		for operator := range signers.All() {
 			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
 		}
-		unready := c.getScheme(p).prepare(next)
+		unready := criteria.scheme.prepare(next)
 		if unready == 0 {
 			return signers, true
 		}
@@ -109,7 +132,7 @@ func (c *Coordinator) prepareRound(p *payment, next *round) (_ cluster.OperatorS
 // prefers this node, and then those that have already acknowledged the evaluation's entry: they can
 // sign at once, and having been first they are the nearest and least loaded. Ties are broken at random.
 // For an interactive scheme it returns the best three that reach each other, if there are any.
-func (c *Coordinator) chooseSigners(p *payment, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
+func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
 	const (
 		penaltyRemote uint32 = 1 << (iota + 8)
 		penaltyBehind
@@ -129,11 +152,11 @@ func (c *Coordinator) chooseSigners(p *payment, eligible cluster.OperatorSet) (s
 		rank := uint32(random>>(8*operator))&0xf8 | uint32(operator)
 		if peer.ID != c.service.config.Self {
 			rank |= penaltyRemote
-			if c.status.Match[operator-1] < p.evaluation.Index {
+			if c.status.Match[operator-1] < criteria.index || peer.RoundTrip > criteria.maxRoundTrip {
 				rank |= penaltyBehind
 			}
 		}
-		if !p.keys.Confirmed.Contains(operator) {
+		if !criteria.confirmed.Contains(operator) {
 			rank |= penaltyUnconfirmed
 		}
 		if c.now < c.avoidedUntil[operator-1] {
@@ -145,7 +168,7 @@ func (c *Coordinator) chooseSigners(p *payment, eligible cluster.OperatorSet) (s
 		ranks = append(ranks, rank)
 	}
 	slices.Sort(ranks)
-	if c.getScheme(p).isInteractive() {
+	if criteria.scheme.isInteractive() {
 		ranks = c.findConnectedRanks(view, ranks)
 	}
 	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
@@ -197,8 +220,15 @@ func (c *Coordinator) abandonRound(p *payment, index int) {
 // HandleSignReply takes a signer's answer. A disagreement aborts the payment: no other signers are
 // asked. An abstention ends only the round.
 func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *wire.SignReply) {
-	p := c.payments[reply.Payment]
-	if p == nil || p.phase != phaseSigning {
+	if p := c.payments[reply.Payment]; p != nil {
+		c.handleRoundReply(p, from, reply)
+	} else if reply.Payment == 0 {
+		c.handleEarlyReply(from, reply)
+	}
+}
+
+func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *wire.SignReply) {
+	if p.phase != phaseSigning {
 		return
 	}
 	index := slices.IndexFunc(p.rounds, func(r *round) bool { return r.requests[0].Round == reply.Round })

@@ -38,6 +38,7 @@ type Submission struct {
 	hasCreatedWallets bool
 	// duplicates are submissions with the same signature that arrived while this one was proposed.
 	duplicates []*Submission
+	earlyRound *earlyRound
 }
 
 func (s *Submission) finish(outcome ledger.Outcome, err error) {
@@ -135,6 +136,9 @@ func (c *Coordinator) proposeRequest(submission *Submission) {
 	c.intake.proposed[request.Signature] = submission
 	if request.Kind == wire.PutPayment {
 		c.gates.countUnsealed(request, 1)
+		if c.service.config.Peers.GetView().IsWideArea {
+			c.early.candidates = append(c.early.candidates, submission)
+		}
 	}
 	c.proposer.add(c.config.Ledger.AppendRequest(c.proposer.commands, request))
 }
@@ -152,7 +156,9 @@ func (c *Coordinator) HandleOutcome(signature *[64]byte, outcome ledger.Outcome)
 		c.gates.countUnsealed(submission.Request, -1)
 	}
 	if open := outcome.Open; open != nil && open.Evaluation.Request.Signature == *signature {
-		c.track(open).noteVerified(submission.Request)
+		p := c.track(open)
+		p.noteVerified(submission.Request)
+		p.earlyRound = submission.earlyRound
 	}
 	c.deliver(submission, outcome)
 	for _, duplicate := range submission.duplicates {

@@ -28,23 +28,38 @@ type Approver struct {
 	shard   cluster.Shard
 	ledger  *ledger.Ledger
 	waiting []waitingRound
+	// early holds the waiting rounds that name their payment by its request's signature.
+	early map[[64]byte]*Round
 }
 
 // NewApprover returns the Approver for a replica's ledger.
 func (s *Signer) NewApprover(shard cluster.Shard, state *ledger.Ledger) *Approver {
-	return &Approver{signer: s, shard: shard, ledger: state}
+	return &Approver{signer: s, shard: shard, ledger: state, early: make(map[[64]byte]*Round)}
 }
 
 // HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
 // banned operator coordinates or signs in.
 func (a *Approver) HandleSignRequest(now time.Duration, link peers.Link, request *wire.SignRequest) {
-	round := &Round{Link: link, Shard: a.shard, Request: request}
+	round := &Round{Link: link, Shard: a.shard, Request: request, payment: request.Payment}
 	involvesBanned := request.Signers.With(link.Peer.Operator())&a.signer.config.Bans.Get() != 0
 	if len(a.waiting) >= maxWaitingRounds || involvesBanned || !request.Signers.Contains(a.signer.config.Self.Operator()) {
 		a.signer.abstain(round)
 		return
 	}
 	a.waiting = append(a.waiting, waitingRound{round: round, deadline: now + applyTimeout})
+	if request.RequestSignature != nil {
+		a.early[*request.RequestSignature] = round
+	}
+}
+
+// HandlePayment takes a payment that the ledger has changed, and gives its ID to a round that was
+// requested ahead of its log entry.
+func (a *Approver) HandlePayment(payment *ledger.Payment) {
+	if len(a.early) > 0 && payment.Phase == ledger.PhaseSigning {
+		if round := a.early[payment.Evaluation.Request.Signature]; round != nil {
+			round.payment = payment.ID
+		}
+	}
 }
 
 // Process decides the requests whose evaluation the replica has applied. It abstains from all
@@ -65,6 +80,9 @@ func (a *Approver) Process(now time.Duration, isTrusted bool) (err error) {
 		default:
 			a.signer.abstain(waiting.round)
 		}
+		if signature := waiting.round.Request.RequestSignature; signature != nil && a.early[*signature] == waiting.round {
+			delete(a.early, *signature)
+		}
 		return true
 	})
 	return err
@@ -72,7 +90,7 @@ func (a *Approver) Process(now time.Duration, isTrusted bool) (err error) {
 
 // decide passes a round to the Signer only for a reservation that this replica holds (I1).
 func (a *Approver) decide(round *Round, wallTime int64) (err error) {
-	payment := a.ledger.GetOpenPayment(round.Request.Payment)
+	payment := a.ledger.GetOpenPayment(round.payment)
 	if payment == nil || payment.Phase != ledger.PhaseSigning || payment.Evaluation.Index != round.Request.Index ||
 		!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
 		a.signer.abstain(round)

@@ -70,6 +70,8 @@ type Round struct {
 	// Keys holds its dealings only if shares is nil.
 	Keys *ledger.KeyBatch
 
+	// payment is Request.Payment, or the payment that Request.RequestSignature has been found in.
+	payment wire.PaymentID
 	// shares are this operator's shares of the keys in Keys.
 	shares []group.Scalar
 }

@@ -206,7 +206,11 @@ func (m *monitor) checkMaskShare(sent sentMaskShare) {
 func (m *monitor) checkUnsealedRounds() {
 	for _, share := range m.shares {
 		committed := m.references[share.shard]
-		seal, evaluation := committed.seals[share.reply.Payment], committed.evaluations[share.reply.Digest]
+		evaluation := committed.evaluations[share.reply.Digest]
+		seal := committed.seals[evaluation.payment]
+		if share.reply.Payment == 0 {
+			m.world.coverage["share of an early round"]++
+		}
 		if seal != nil && seal.Digest == share.reply.Digest && bytes.Equal(seal.R, share.reply.R) {
 			continue
 		}
@@ -241,6 +245,7 @@ func (m *monitor) checkStates() {
 // trackedEvaluation is a committed evaluation.
 type trackedEvaluation struct {
 	*ledger.Evaluation
+	payment wire.PaymentID
 	// isAuthentic says that the monitor has verified the agent's signature.
 	isAuthentic bool
 }

@@ -99,7 +99,7 @@ func encodeState(state disk.Reader) (stream []byte) {
 func (r *reference) HandlePayment(payment *ledger.Payment) {
 	evaluation := payment.Evaluation
 	if r.evaluations[evaluation.Digest] == nil {
-		r.evaluations[evaluation.Digest] = &trackedEvaluation{Evaluation: evaluation}
+		r.evaluations[evaluation.Digest] = &trackedEvaluation{Evaluation: evaluation, payment: payment.ID}
 	}
 	if payment.Phase != ledger.PhaseSealed {
 		return

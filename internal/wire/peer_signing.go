@@ -46,7 +46,10 @@ func (m *Commitments) readFrom(decoder *Decoder) {
 // SignRequest asks for a masked signature share. It names an evaluation and carries nothing about
 // the payment itself: the signer takes all of that from its own replica.
 type SignRequest struct {
-	Payment PaymentID
+	// Payment is zero in a request that is sent ahead of the payment's log entry, and in its reply.
+	// RequestSignature, the agent's, then identifies the payment, and is otherwise nil.
+	Payment          PaymentID
+	RequestSignature *[64]byte
 	// Index is the log index of the evaluation.
 	Index uint64
 	// Round is chosen by the coordinator and returned in the reply.
@@ -68,6 +71,9 @@ func (m *SignRequest) appendTo(data []byte) []byte {
 	for _, value := range [...]uint64{uint64(m.Payment), m.Index, m.Round, m.NonceID} {
 		data = binary.AppendUvarint(data, value)
 	}
+	if data = AppendBool(data, m.RequestSignature != nil); m.RequestSignature != nil {
+		data = append(data, m.RequestSignature[:]...)
+	}
 	return AppendBytes(append(data, byte(m.Signers)), m.Parameters)
 }
 
@@ -76,6 +82,10 @@ func (m *SignRequest) readFrom(decoder *Decoder) {
 	m.Index = decoder.ReadUvarint()
 	m.Round = decoder.ReadUvarint()
 	m.NonceID = decoder.ReadUvarint()
+	if decoder.ReadBool() {
+		m.RequestSignature = new([64]byte)
+		decoder.ReadFixed(m.RequestSignature[:])
+	}
 	m.Signers = cluster.OperatorSet(decoder.ReadUint8())
 	m.Parameters = decoder.ReadBytes()
 	if !m.Signers.IsQuorum() {
