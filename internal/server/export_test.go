@@ -1,6 +1,9 @@
 package server
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 // The names that the external tests need.
 var AppendSignedPayment = appendSignedPayment
@@ -39,4 +42,11 @@ func ListSeedMessages() [][]byte {
 		messages = append(messages, appendCall(nil, 1, true, callTimeout, &call{method: routes[i].method, target: target}))
 	}
 	return messages
+}
+
+// PrepareFlood makes the business's next rejection start preauthentication, however late it comes.
+func (s *Server) PrepareFlood(business string) {
+	for range floodRejectionCount - 1 {
+		s.getFloodDetector(business).recordRejection(time.Now().Add(time.Hour))
+	}
 }

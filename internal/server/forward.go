@@ -124,6 +124,8 @@ func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 // startPeerCall starts a goroutine only for a call that is within a limit.
 func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay bool) {
 	switch leader := s.config.Backend.LocateLeader(c.shard); {
+	case leader == s.config.Self && s.needsPreauthentication(c):
+		s.startUnverifiedPeerCall(from, id, c)
 	case leader == s.config.Self:
 		if admission, isAdmitted := s.admit(c); isAdmitted {
 			go func() { s.reply(from, id, c, s.runAdmitted(c, admission)) }()

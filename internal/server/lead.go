@@ -13,6 +13,13 @@ import (
 
 // lead admits and runs a call for a shard that this node leads.
 func (s *Server) lead(c *call) response {
+	if s.needsPreauthentication(c) {
+		return s.leadAuthenticated(c)
+	}
+	return s.admitAndRun(c)
+}
+
+func (s *Server) admitAndRun(c *call) response {
 	admission, isAdmitted := s.admit(c)
 	if !isAdmitted {
 		return s.claim(overloadedResponse)
@@ -52,6 +59,7 @@ func (s *Server) runAdmitted(c *call, admission ticket) response {
 	}
 	isCompleted := answer.status == http.StatusOK || answer.status == http.StatusAccepted || answer.status == http.StatusUnprocessableEntity
 	admission.release(isCompleted, time.Now())
+	s.countRejection(c, answer)
 	return s.claim(answer)
 }
 

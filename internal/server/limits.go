@@ -37,7 +37,11 @@ const (
 	classAdmin
 	classRead
 	classHold
+	// classUnknownKey holds the preauthenticated calls of keys that have no role.
+	classUnknownKey
 	classCount
 )
 
-var classLimits = [classCount]int{classPayment: 32768, classBasePayment: 384, classAdmin: 4096, classRead: 8192, classHold: 32768}
+var classLimits = [classCount]int{
+	classPayment: 32768, classBasePayment: 384, classAdmin: 4096, classRead: 8192, classHold: 32768, classUnknownKey: 1024,
+}

@@ -78,7 +78,9 @@ type Server struct {
 	clusterID api.Hash
 	http      httpServer
 
-	gates [classCount]gate
+	gates               [classCount]gate
+	floodDetectors      [flowSlotCount]floodDetector
+	unverifiedPeerCalls atomic.Int64
 	// largeBodyBytes counts the memory of request bodies beyond api.MaxPaymentBodySize each.
 	largeBodyBytes atomic.Int64
 	// listSlots bounds the pages that are being built at once.
