@@ -107,8 +107,8 @@ func (r *run) buildResult(verdict history.Result) Result {
 	return result
 }
 
-// BreaksSafety reports whether the run has a violation that load alone cannot explain.
-func (r *Result) BreaksSafety() bool {
+// hasSafetyViolation reports whether the run has a violation that load alone cannot explain.
+func (r *Result) hasSafetyViolation() bool {
 	isSafetyPromise := func(key string) bool { return key != history.P5.String() && key != clusterViolation }
 	return slices.ContainsFunc(slices.Collect(maps.Keys(r.ViolationCounts)), isSafetyPromise)
 }

@@ -45,7 +45,7 @@ func Search(ctx context.Context, options Options, maxP99 time.Duration) (SearchR
 			return Trial{}, err
 		}
 		result := outcome.Result
-		if result.BreaksSafety() {
+		if result.hasSafetyViolation() {
 			return Trial{}, fmt.Errorf("the trial at rate %g broke a promise: %s", rate, result.Violations[0])
 		}
 		passed := result.LatencyMS.P99 <= maxP99.Seconds()*1000 && result.Shed+result.Unanswered+len(result.Violations) == 0

@@ -46,8 +46,8 @@ type Node struct {
 	Error  string          `json:"error,omitempty"`
 }
 
-// GetName returns "operator.number".
-func (n *Node) GetName() string { return fmt.Sprintf("%d.%d", n.Operator, n.Number) }
+// getName returns "operator.number".
+func (n *Node) getName() string { return fmt.Sprintf("%d.%d", n.Operator, n.Number) }
 
 // Collect asks every node that the cluster lists for its status.
 func Collect(ctx context.Context, c *client.Client) (*Report, error) {
@@ -64,7 +64,7 @@ func Collect(ctx context.Context, c *client.Client) (*Report, error) {
 			switch status, err := c.GetStatus(ctx, node.URL); {
 			case err != nil:
 				node.Error = err.Error()
-			case status.ClusterID != description.ClusterID || status.Node != node.GetName():
+			case status.ClusterID != description.ClusterID || status.Node != node.getName():
 				node.Error = fmt.Sprintf("%s is node %.16q of cluster %s", node.URL, status.Node, status.ClusterID)
 			default:
 				node.Status = status
@@ -137,7 +137,7 @@ func formatShards(shards []int) string {
 }
 
 func (r *Report) checkNode(node *Node) {
-	name, status := node.GetName(), node.Status
+	name, status := node.getName(), node.Status
 	if status == nil {
 		r.addProblem("node %s is unreachable: %s", name, node.Error)
 		return

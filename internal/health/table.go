@@ -37,7 +37,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 func formatRow(node *Node) []string {
 	status := node.Status
 	if status == nil {
-		return slices.Concat([]string{node.GetName(), "unreachable"}, slices.Repeat([]string{"-"}, len(tableHeader)-3), []string{node.URL})
+		return slices.Concat([]string{node.getName(), "unreachable"}, slices.Repeat([]string{"-"}, len(tableHeader)-3), []string{node.URL})
 	}
 	var voterCount, leaderCount int
 	var maxLag uint64
@@ -61,7 +61,7 @@ func formatRow(node *Node) []string {
 		disk = fmt.Sprintf("%d MiB", *status.DiskBytes>>20)
 	}
 	return []string{
-		node.GetName(), describeState(status), fmt.Sprintf("%d/%d", voterCount, len(status.Replicas)), fmt.Sprint(leaderCount), fmt.Sprint(maxLag),
+		node.getName(), describeState(status), fmt.Sprintf("%d/%d", voterCount, len(status.Replicas)), fmt.Sprint(leaderCount), fmt.Sprint(maxLag),
 		smallestPool, clock, disk, fmt.Sprint(len(status.Alarms)), (time.Duration(status.UptimeSeconds) * time.Second).String(), status.Version, node.URL,
 	}
 }

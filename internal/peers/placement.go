@@ -44,8 +44,8 @@ func (s *Siblings) getWeight(shard cluster.Shard) int64 {
 	return computeWeight(s.view.shards[shard].Load)
 }
 
-// GetHeir returns the node that takes over a replica whose node is gone, or zero.
-func (s *Siblings) GetHeir(shard cluster.Shard) cluster.NodeID {
+// GetSuccessor returns the node that takes over a replica whose node is gone, or zero.
+func (s *Siblings) GetSuccessor(shard cluster.Shard) cluster.NodeID {
 	if len(s.targets) == 0 {
 		return 0
 	}

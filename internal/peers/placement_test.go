@@ -85,16 +85,16 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 	}
 }
 
-func TestSiblingsAgreeOnAnHeir(t *testing.T) {
+func TestSiblingsAgreeOnASuccessor(t *testing.T) {
 	h := &hosting{nodeCount: 3, retiringNumber: 2}
 	for shard := range h.holders {
 		h.holders[shard] = getFirstNode(1)
 	}
 	view := h.buildView()
 	for shard := range cluster.Shard(testShardCount) {
-		heir, other := view.GetSiblings(getFirstNode(1)).GetHeir(shard), view.GetSiblings(cluster.NewNodeID(1, 3)).GetHeir(shard)
-		if heir != other || heir.Operator() != 1 || heir.Number() == h.retiringNumber {
-			t.Errorf("shard %d has the heirs %v and %v, expected one node of operator 1 that is not retiring", shard, heir, other)
+		successor, other := view.GetSiblings(getFirstNode(1)).GetSuccessor(shard), view.GetSiblings(cluster.NewNodeID(1, 3)).GetSuccessor(shard)
+		if successor != other || successor.Operator() != 1 || successor.Number() == h.retiringNumber {
+			t.Errorf("shard %d has the successors %v and %v, expected one node of operator 1 that is not retiring", shard, successor, other)
 		}
 	}
 }

@@ -29,9 +29,9 @@ const (
 
 // lifecycle is the state of a node's part in a shard, apart from the running replica.
 type lifecycle struct {
-	// isWanted says that the node should hold a replica, and isStored that it has a disk for one.
-	isWanted, isStored bool
-	fetcher            *checkpoint.Fetcher
+	// isAssigned says that the node should hold a replica, and isStored that it has a disk for one.
+	isAssigned, isStored bool
+	fetcher              *checkpoint.Fetcher
 	// extension compares the fetcher's checkpoint with the replica's state at extensionIndex. It is
 	// nil if there is no replica.
 	extension      *ledger.ExtensionCheck
@@ -63,7 +63,7 @@ func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 // join makes the node obtain a replica, unless it has one.
 func (s *Shard) join() {
 	if !s.isBusy && s.set.config.Clock.GetMonotonicTime() >= s.rejoinAt {
-		s.isWanted = true
+		s.isAssigned = true
 	}
 }
 
@@ -91,7 +91,7 @@ func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, messa
 // advanceLifecycle opens, rebuilds or removes the node's replica.
 func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	switch m := s.member; {
-	case s.err != nil || s.isBusy || !s.isWanted:
+	case s.err != nil || s.isBusy || !s.isAssigned:
 	case s.fetcher != nil:
 		return s.advanceFetch(now)
 	case m == nil && (s.isStored || s.canReplay()):
@@ -102,7 +102,7 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	case m.status.IsRemoved && m.checkpoints.IsIdle():
 		s.err = m.ledger.Flush()
 		s.replaceDisk(func() error { return s.set.config.Storage.RetireShard(s.id) }, func() {
-			s.isWanted, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
+			s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
 			s.set.config.Logger.Info("handed over the replica", "shard", s.id)
 		})
 	}

@@ -57,7 +57,7 @@ func (s *Set) claimReplicas(now time.Duration, view *peers.View, siblings *peers
 		}
 		*since = cmp.Or(*since, now)
 		isOrphaned := voter == 0 || now-*since >= takeoverDelay
-		if voter == self || isOrphaned && siblings.GetHeir(shard.id) == self {
+		if voter == self || isOrphaned && siblings.GetSuccessor(shard.id) == self {
 			shard.call(shard.join)
 		}
 	}

@@ -113,7 +113,7 @@ func NewSet(config Config) *Set {
 	}
 	for _, id := range config.Storage.ListShards() {
 		if int(id) < len(s.shards) {
-			s.shards[id].isWanted, s.shards[id].isStored, s.shards[id].status.IsHosted = true, true, true
+			s.shards[id].isAssigned, s.shards[id].isStored, s.shards[id].status.IsHosted = true, true, true
 		}
 	}
 	s.placement.orphanedSince = make([]time.Duration, len(s.shards))

@@ -171,7 +171,7 @@ func (s *Shard) Run() error {
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
 	s.taken.reset()
-	status := Status{IsHosted: s.isWanted}
+	status := Status{IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
 	}

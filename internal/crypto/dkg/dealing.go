@@ -32,8 +32,8 @@ func (b *Batch) getCiphertextOffset(recipient cluster.Operator) int {
 	return getCommitmentOffset(b.KeyCount, 0) + int(recipient-1)*b.getCiphertextSize()
 }
 
-// GetDealingSize returns the length in bytes of every dealing of the batch.
-func (b *Batch) GetDealingSize() int {
+// getDealingSize returns the length in bytes of every dealing of the batch.
+func (b *Batch) getDealingSize() int {
 	return b.getCiphertextOffset(cluster.OperatorCount+1) + proofSize
 }
 
@@ -47,7 +47,7 @@ func Deal(random io.Reader, batch Batch, dealer cluster.Operator) ([]byte, error
 	}
 	polynomials := make([]polynomial, batch.KeyCount)
 	defer clear(polynomials)
-	data := append(make([]byte, 0, batch.GetDealingSize()), formatVersion)
+	data := append(make([]byte, 0, batch.getDealingSize()), formatVersion)
 	for keyIndex := range polynomials {
 		for degree := range cluster.Threshold {
 			coefficient, err := batch.Group.GenerateScalar(random)
@@ -152,7 +152,7 @@ func (b *Batch) verifyProof(d Dealing, constantTerms []group.Point) error {
 }
 
 func (b *Batch) checkLayout(d Dealing) error {
-	if err := checkEncoding(d.Data, b.GetDealingSize()); err != nil {
+	if err := checkEncoding(d.Data, b.getDealingSize()); err != nil {
 		return &DealerError{d.Dealer, err}
 	}
 	return nil
