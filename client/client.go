@@ -90,21 +90,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
-// FetchClusterID asks a node for its cluster's ID. It trusts that node, so compare the result with
-// the ID that the operators publish before pinning it.
-func FetchClusterID(ctx context.Context, nodeURL string, rootCAs *x509.CertPool) (api.Hash, error) {
-	c, err := newClient(Config{URLs: []string{nodeURL}, RootCAs: rootCAs})
-	if err != nil {
-		return api.Hash{}, err
-	}
-	defer c.Close()
-	description, err := fetch[api.Cluster](ctx, c, &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}, nil)
-	if err != nil {
-		return api.Hash{}, err
-	}
-	return description.ClusterID, nil
-}
-
 func newClient(config Config) (*Client, error) {
 	nodes, err := newRouter(config.URLs)
 	if err != nil {

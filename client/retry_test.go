@@ -172,7 +172,4 @@ func TestConnectChecksConfig(t *testing.T) {
 			t.Errorf("Connect = %v, expected an error that contains %q", err, expectedError)
 		}
 	}
-	if actual := must(client.FetchClusterID(t.Context(), f.config.URLs[0], f.config.RootCAs)); actual != f.nodes.ID {
-		t.Errorf("FetchClusterID = %s, expected %s", actual, f.nodes.ID)
-	}
 }

@@ -1,14 +1,11 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"time"
-
-	"github.com/cuvane/cuvane/internal/cluster"
 )
 
 var errTooManyHandshakes = errors.New("too many concurrent handshakes")
@@ -54,23 +51,9 @@ func (t *Transport) serveConnection(c connection, request hello) error {
 		t.runLink(c, peer, request.Lane)
 	case request.Purpose == purposeIntroduction:
 		t.getPeer(peer).wakeDialers()
-	case request.Purpose == purposeStream && t.config.HandleStream != nil:
-		return t.serveStream(c, peer)
 	default:
 		return fmt.Errorf("node %s may not open a connection for %.20q", peer, request.Purpose)
 	}
-	return nil
-}
-
-func (t *Transport) serveStream(c connection, peer cluster.NodeID) error {
-	streams := &t.getQuotas(peer).streams
-	if !streams.reserve(1) {
-		return fmt.Errorf("operator %d already has %d open streams", peer.Operator(), maxOperatorStreams)
-	}
-	defer streams.release(1)
-	defer context.AfterFunc(t.ctx, func() { c.socket.Close() })()
-	t.config.HandleStream(peer, c.tls)
-	c.tls.Close()
 	return nil
 }
 

@@ -24,8 +24,7 @@ const protocolPrefix = "cuvane/1/"
 type purpose string
 
 const (
-	purposeLink   purpose = "link"
-	purposeStream purpose = "stream"
+	purposeLink purpose = "link"
 	// purposeIntroduction delivers the dialer's announcement and asks to be dialed back.
 	purposeIntroduction purpose = "introduction"
 )

@@ -22,8 +22,6 @@ const (
 	// socketBufferSize is the most that one read or write system call transfers.
 	socketBufferSize = 128 << 10
 
-	maxOperatorStreams = 64
-
 	// Until its hello is accepted, a connection may send maxHandshakeSize bytes in all.
 	maxHandshakeSize     = 16 << 10
 	maxHandshakes        = 2048

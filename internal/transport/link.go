@@ -50,7 +50,7 @@ type link struct {
 // runLink serves a connection until it ends. It replaces the lane's previous link, which the peer
 // has evidently given up.
 func (t *Transport) runLink(c connection, peer cluster.NodeID, lane Lane) {
-	l := &link{connection: c, memory: &t.getQuotas(peer).memory, finished: make(chan struct{}), wake: make(chan struct{}, 1)}
+	l := &link{connection: c, memory: t.getMemoryQuota(peer), finished: make(chan struct{}), wake: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	context.AfterFunc(l.ctx, func() { c.socket.Close() })
 	defer close(l.finished)

@@ -80,10 +80,7 @@ type Config struct {
 	Peers map[cluster.NodeID]string
 	// Handler may be called before Start returns.
 	Handler Handler
-	// HandleStream serves a connection that a peer made with OpenStream, which is closed when it
-	// returns. If it is nil, streams are refused.
-	HandleStream func(cluster.NodeID, net.Conn)
-	Logger       *slog.Logger
+	Logger  *slog.Logger
 }
 
 // Transport is one node's set of connections. Its methods are safe for concurrent use.
@@ -99,15 +96,13 @@ type Transport struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	peers     [cluster.OperatorCount][cluster.MaxNodeNumber]peer
-	operators [cluster.OperatorCount]operatorQuotas
+	peers [cluster.OperatorCount][cluster.MaxNodeNumber]peer
+	// memoryQuotas bounds what all nodes of one operator together can make this node hold.
+	memoryQuotas [cluster.OperatorCount]quota
 	// links is a copy-on-write list of the open links, so that Flush takes no lock.
 	links      atomic.Pointer[[]*link]
 	linksMutex sync.Mutex
 }
-
-// operatorQuotas bounds what all nodes of one operator together can make this node hold.
-type operatorQuotas struct{ memory, streams quota }
 
 // Start begins to accept and dial connections.
 func Start(config Config) (*Transport, error) {
@@ -123,9 +118,8 @@ func Start(config Config) (*Transport, error) {
 	t.problems.logger = config.Logger
 	t.directory = newDirectory(config)
 	t.links.Store(new([]*link))
-	for i := range t.operators {
-		t.operators[i].memory.limit = maxOperatorMemory
-		t.operators[i].streams.limit = maxOperatorStreams
+	for i := range t.memoryQuotas {
+		t.memoryQuotas[i].limit = maxOperatorMemory
 	}
 	for id := range config.Peers {
 		t.startDialing(id)
@@ -171,22 +165,12 @@ func (t *Transport) Flush() {
 	}
 }
 
-// OpenStream makes a separate authenticated connection to the peer's Config.HandleStream. The
-// caller closes it and sets its deadlines; ctx bounds only the dialing.
-func (t *Transport) OpenStream(ctx context.Context, peer cluster.NodeID) (net.Conn, error) {
-	connection, err := t.dialOnce(ctx, peer, hello{Purpose: purposeStream})
-	if err != nil {
-		return nil, fmt.Errorf("open stream to node %s: %w", peer, err)
-	}
-	return connection.tls, nil
-}
-
 // ListNodes returns this node, the configured peers and the announced nodes, ordered by ID. A node
 // that is not configured is dropped once no peer has reported it for 10 minutes.
 func (t *Transport) ListNodes() []NodeInfo { return t.directory.listNodes() }
 
-// Close sends what is queued, waits up to 500 ms for the peers to read it, and closes all links and
-// accepted streams. No handler runs after it returns.
+// Close sends what is queued, waits up to 500 ms for the peers to read it, and closes all links.
+// No handler runs after it returns.
 func (t *Transport) Close() {
 	t.cancel()
 	t.config.Listener.Close()
@@ -201,6 +185,4 @@ func (t *Transport) getPeer(id cluster.NodeID) *peer {
 	return &t.peers[id.Operator()-1][id.Number()-1]
 }
 
-func (t *Transport) getQuotas(id cluster.NodeID) *operatorQuotas {
-	return &t.operators[id.Operator()-1]
-}
+func (t *Transport) getMemoryQuota(id cluster.NodeID) *quota { return &t.memoryQuotas[id.Operator()-1] }

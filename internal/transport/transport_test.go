@@ -2,9 +2,7 @@ package transport
 
 import (
 	"bytes"
-	"io"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -68,8 +66,8 @@ func TestSendWithoutConnection(t *testing.T) {
 			t.Errorf("Send to %s returned true", peer)
 		}
 	}
-	if _, err := node.OpenStream(t.Context(), dialerID); err == nil {
-		t.Error("OpenStream to an unknown node succeeded")
+	if _, err := node.dialOnce(t.Context(), dialerID, hello{Purpose: purposeIntroduction}); err == nil {
+		t.Error("a dial to an unknown node succeeded")
 	}
 }
 
@@ -84,14 +82,14 @@ func TestFullQueueClosesLinkAndReleasesMemory(t *testing.T) {
 		}
 	}
 	waitUntil(t, "the link has ended and its memory is released", func() bool {
-		return dialer.getEpoch(acceptorID, LaneBulk) != epoch && dialer.getQuotas(acceptorID).memory.used.Load() == 0
+		return dialer.getEpoch(acceptorID, LaneBulk) != epoch && dialer.getMemoryQuota(acceptorID).used.Load() == 0
 	})
 }
 
 func TestOperatorMemoryBoundsBothDirections(t *testing.T) {
 	t.Parallel()
 	acceptor, dialer := startPair(t, nil)
-	acceptor.getQuotas(dialerID).memory.reserve(maxOperatorMemory)
+	acceptor.getMemoryQuota(dialerID).reserve(maxOperatorMemory)
 	large := make([]byte, residentQueueSize+1)
 	if acceptor.Send(dialerID, LaneForward, large) {
 		t.Error("Send exceeded the operator's memory")
@@ -189,29 +187,4 @@ func TestNodesFormFullMeshFromOneAddress(t *testing.T) {
 		node.waitForLinks(2 * laneCount)
 	}
 	startNode(t, cluster.NewNodeID(1, 1), nil, nodes[3]).waitForLinks(3 * laneCount)
-}
-
-func TestStream(t *testing.T) {
-	t.Parallel()
-	acceptor, dialer := startPair(t, func(config *Config) {
-		config.HandleStream = func(peer cluster.NodeID, stream net.Conn) {
-			if peer == dialerID {
-				_, _ = io.Copy(stream, stream)
-			}
-		}
-	})
-	stream, err := dialer.OpenStream(t.Context(), acceptorID)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stream.Close()
-	sent, received := bytes.Repeat([]byte("checkpoint"), 10*maxHandshakeSize), make([]byte, 100*maxHandshakeSize)
-	go func() { _, _ = stream.Write(sent) }()
-	if _, err := io.ReadFull(stream, received); err != nil || !bytes.Equal(received, sent) {
-		t.Fatalf("the stream did not echo its input: error = %v", err)
-	}
-	acceptor.Close()
-	if _, err := stream.Read(received); err == nil {
-		t.Error("the stream stayed open after Close")
-	}
 }
