@@ -123,6 +123,3 @@ func (c *Coordinator) Process() error {
 
 // GetRequestCount returns the number of requests submitted in this term.
 func (c *Coordinator) GetRequestCount() uint64 { return c.intake.count }
-
-// GetPaymentCount returns the number of payments that are being signed or opened.
-func (c *Coordinator) GetPaymentCount() int { return len(c.payments) }

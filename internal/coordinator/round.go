@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/ledger"
-	"github.com/cuvane/cuvane/internal/peers"
 	"github.com/cuvane/cuvane/internal/signer"
 	"github.com/cuvane/cuvane/internal/wire"
 )
@@ -19,10 +18,6 @@ const (
 	// minRoundTimeout and maxRoundTimeout bound the wait before a round is hedged with another.
 	minRoundTimeout = 50 * time.Millisecond
 	maxRoundTimeout = 600 * time.Millisecond
-	// avoidDuration is how long an operator that abstained or timed out is chosen only as a last resort.
-	avoidDuration = 250 * time.Millisecond
-	// suspectAvoidDuration is the same for a signer whose share seems wrong, but cannot be proved so.
-	suspectAvoidDuration = time.Hour
 	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
 	immediateRetryLimit = 4
 )
@@ -96,104 +91,6 @@ func (c *Coordinator) sendRound(next *round, common wire.SignRequest) {
 		*request = common
 		c.service.config.Network.Send(node, c.config.Shard, request)
 	}
-}
-
-// signerCriteria is what the choice of a round's signers depends on.
-type signerCriteria struct {
-	scheme scheme
-	// A signer counts as behind if it has not acknowledged index, or is further away than maxRoundTrip.
-	index        uint64
-	maxRoundTrip time.Duration
-	// confirmed holds the operators that have verified their key shares.
-	confirmed cluster.OperatorSet
-}
-
-// prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
-// material over turning to signers with a higher penalty, which may well be down.
-func (c *Coordinator) prepareRound(criteria *signerCriteria, next *round) (_ cluster.OperatorSet, isReady bool) {
-	eligible, maxPenalty := cluster.AllOperators&^c.service.config.Bans.Get(), uint32(math.MaxUint32)
-	for {
-		signers, penalty := c.chooseSigners(criteria, eligible)
-		if !signers.IsQuorum() || penalty > maxPenalty {
-			return 0, false
-		}
-		for operator := range signers.All() {
-			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
-		}
-		unready := criteria.scheme.prepare(next)
-		if unready == 0 {
-			return signers, true
-		}
-		eligible, maxPenalty = eligible&^unready, penalty
-	}
-}
-
-// chooseSigners returns up to three of the eligible operators, and the highest penalty among them. It
-// prefers this node, and then those that have already acknowledged the evaluation's entry: they can
-// sign at once, and having been first they are the nearest and least loaded. Ties are broken at random.
-// For an interactive scheme it returns the best three that reach each other, if there are any.
-func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
-	const (
-		penaltyRemote uint32 = 1 << (iota + 8)
-		penaltyBehind
-		// An operator that has not confirmed its key share yet verifies it when asked, or abstains.
-		penaltyUnconfirmed
-		penaltyAvoided
-		penaltySilent
-	)
-	view, random := c.service.config.Peers.GetView(), c.config.Random.Uint64()
-	// A rank holds the penalties, above five random bits, above the operator.
-	ranks := make([]uint32, 0, cluster.OperatorCount)
-	for operator := range eligible.All() {
-		peer := view.GetPeer(c.status.Voters[operator-1])
-		if peer == nil {
-			continue
-		}
-		rank := uint32(random>>(8*operator))&0xf8 | uint32(operator)
-		if peer.ID != c.service.config.Self {
-			rank |= penaltyRemote
-			if c.status.Match[operator-1] < criteria.index || peer.RoundTrip > criteria.maxRoundTrip {
-				rank |= penaltyBehind
-			}
-		}
-		if !criteria.confirmed.Contains(operator) {
-			rank |= penaltyUnconfirmed
-		}
-		if c.now < c.avoidedUntil[operator-1] {
-			rank |= penaltyAvoided
-		}
-		if !peer.IsResponsive || !view.HasCorrectClock(peer) {
-			rank |= penaltySilent
-		}
-		ranks = append(ranks, rank)
-	}
-	slices.Sort(ranks)
-	if criteria.scheme.isInteractive() {
-		ranks = c.findConnectedRanks(view, ranks)
-	}
-	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
-		signers, penalty = signers.With(cluster.Operator(rank&7)), rank&^(penaltyBehind-1)
-	}
-	return signers, penalty
-}
-
-// findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or else ranks.
-func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uint32 {
-	getVoter := func(index int) cluster.NodeID { return c.status.Voters[ranks[index]&7-1] }
-	for k := range ranks {
-		for j := range k {
-			for i := range j {
-				if view.AreConnected([]cluster.NodeID{getVoter(i), getVoter(j), getVoter(k)}) {
-					return []uint32{ranks[i], ranks[j], ranks[k]}
-				}
-			}
-		}
-	}
-	return ranks
-}
-
-func (c *Coordinator) avoid(node cluster.NodeID) {
-	c.avoidedUntil[node.Operator()-1] = max(c.avoidedUntil[node.Operator()-1], c.now+avoidDuration)
 }
 
 // HandleDisconnect restarts the rounds that wait for a node whose connection has closed.
