@@ -76,6 +76,6 @@ no longer holds up other shards. That did not justify the risk.
 
 - An admin can degrade the shard of its business. Requests of 8 MiB have no byte quota, a version conflict still
   reaches the log, and a repeated wallet creation describes up to 1,000 current policies on the event loop.
-- Admission precedes authentication, so unsigned requests that name a wallet compete with that wallet's agents.
-- A shard's inbox is bounded in messages, not in bytes, and all peers share the queue of nonce requests.
+- Admission preceded authentication, and a shard's inbox was not bounded in bytes. design-review.md has both changes.
+- All peers share the queue of nonce requests.
 - A pass occupies one of at least eight goroutines while any of its shards is blocked, so eight blocked passes stop the node's shards.
