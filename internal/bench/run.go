@@ -117,7 +117,9 @@ func (r *run) exercise(ctx context.Context) (err error) {
 		return err
 	}
 	r.measurements.setupDuration = time.Since(setupStart)
-	r.target.client.OpenConnections(1 + int(population.GetInitialRate()*warmLatency.Seconds())/len(r.target.describe().Nodes))
+	countConnections := func(rate float64) int { return int(rate*warmLatency.Seconds()) / len(r.target.describe().Nodes) }
+	backgroundRate, hotRate := population.GetInitialRates()
+	r.target.client.OpenConnections(1+countConnections(backgroundRate), countConnections(hotRate))
 	r.measurements.initialDisks = r.target.measureDisks()
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 	runtime.GC()

@@ -159,13 +159,12 @@ func (p *Population) getBackgroundShare() float64 {
 	return p.cumulativeShares[len(p.cumulativeShares)-1]
 }
 
-// GetInitialRate returns this part's payments per second in the first phase.
-func (p *Population) GetInitialRate() float64 {
-	rate := p.Workload.Phases[0].Rate * p.getBackgroundShare()
+// GetInitialRates returns this part's payments per second in the first phase.
+func (p *Population) GetInitialRates() (backgroundRate, hotRate float64) {
 	for _, wallet := range p.HotWallets {
-		rate += p.getHotWallet(wallet).Rate
+		hotRate += p.getHotWallet(wallet).Rate
 	}
-	return rate
+	return p.Workload.Phases[0].Rate * p.getBackgroundShare(), hotRate
 }
 
 // drawWallet returns the index of a wallet, in proportion to its background traffic.

@@ -133,7 +133,8 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 		var walletCount, businessCount int
 		for number := 1; number <= partCount; number++ {
 			population := NewPopulation(w, Part{number, partCount})
-			rate += population.GetInitialRate()
+			backgroundRate, hotRate := population.GetInitialRates()
+			rate += backgroundRate + hotRate
 			walletCount, businessCount = walletCount+len(population.Wallets), businessCount+len(population.Businesses)
 			for _, wallet := range population.Wallets {
 				walletNumbers[wallet.Number], businessNumbers[population.Businesses[wallet.Business].Number] = true, true

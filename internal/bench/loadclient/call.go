@@ -48,6 +48,8 @@ type Call struct {
 	Timeout time.Duration
 	// IsSlow turns hedging off, and gives each attempt the whole Timeout.
 	IsSlow bool
+	// IsIsolated selects a second connection pool, so that such calls cannot take the others' connections.
+	IsIsolated bool
 	// Observe, if set, is called with each response, on any goroutine, and possibly after Do returns.
 	Observe func(Response)
 }
@@ -200,6 +202,9 @@ func (e *execution) startAttempt(nodeIndex int) {
 	c := e.client
 	operator := cluster.Operator(c.config.Nodes[nodeIndex].Operator)
 	n := c.nodes[nodeIndex]
+	if e.call.IsIsolated {
+		n = c.isolatedNodes[nodeIndex]
+	}
 	e.running, e.lastNode = e.running.With(operator), n
 	timeout := e.call.Timeout
 	if !e.call.IsSlow {

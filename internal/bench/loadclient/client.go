@@ -4,15 +4,13 @@
 package loadclient
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +26,7 @@ type Config struct {
 	ClusterID api.Hash
 	Nodes     []api.Node
 	RootCAs   *x509.CertPool
-	// MaxConnections bounds the connections to each node, and so the calls in flight there.
+	// MaxConnections bounds the connections of each pool to each node, and so the calls in flight there.
 	MaxConnections int
 	// HedgeDelay is how long a call waits for one node before it also asks another.
 	HedgeDelay time.Duration
@@ -36,9 +34,11 @@ type Config struct {
 
 // Client calls a cluster. It is safe for concurrent use.
 type Client struct {
-	config      Config
-	manifest    *cluster.Manifest
-	nodes       []*node
+	config   Config
+	manifest *cluster.Manifest
+	// nodes holds each node's connections, and isolatedNodes those for calls with IsIsolated.
+	nodes, isolatedNodes []*node
+
 	nodeIndexes map[string]int // by URL
 	// byOperator lists the indexes of each operator's nodes.
 	byOperator [cluster.OperatorCount][]int
@@ -59,15 +59,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		if description.Operator < 1 || description.Operator > cluster.OperatorCount {
 			return nil, fmt.Errorf("nodes[%d].operator is %d, expected 1 to %d", i, description.Operator, cluster.OperatorCount)
 		}
-		c.nodes = append(c.nodes, &node{
-			url:        description.URL,
-			host:       parsed.Host,
-			address:    net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443")),
-			tlsConfig:  &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(1)},
-			openTokens: make(chan struct{}, config.MaxConnections),
-			dialTokens: make(chan struct{}, maxConcurrentDials),
-			idleTokens: make(chan struct{}, config.MaxConnections),
-		})
+		c.nodes = append(c.nodes, newNode(description.URL, parsed, config))
+		c.isolatedNodes = append(c.isolatedNodes, newNode(description.URL, parsed, config))
 		c.nodeIndexes[description.URL] = i
 		c.byOperator[description.Operator-1] = append(c.byOperator[description.Operator-1], i)
 	}
@@ -132,14 +125,16 @@ func (c *Client) GetPublic(nodeIndex int, path string, timeout time.Duration, bo
 // LocateShard returns the shard of a business.
 func (c *Client) LocateShard(business string) cluster.Shard { return c.manifest.LocateShard(business) }
 
-// GetMaxConnectionCount returns the bound on the connections to all nodes together.
+// GetMaxConnectionCount returns the bound on one pool's connections to all nodes together.
 func (c *Client) GetMaxConnectionCount() int { return len(c.nodes) * c.config.MaxConnections }
 
-// OpenConnections opens connections ahead of time, until each reachable node has count of them.
-func (c *Client) OpenConnections(count int) {
+// OpenConnections opens connections ahead of time, until each reachable node has count of them, and
+// isolatedCount for calls with IsIsolated.
+func (c *Client) OpenConnections(count, isolatedCount int) {
 	var group sync.WaitGroup
-	for _, n := range c.nodes {
-		group.Go(func() { n.openIdle(count) })
+	for i := range c.nodes {
+		group.Go(func() { c.nodes[i].openIdle(count) })
+		group.Go(func() { c.isolatedNodes[i].openIdle(isolatedCount) })
 	}
 	group.Wait()
 }
@@ -157,7 +152,7 @@ type Statistics struct {
 // GetStatistics returns the counts so far.
 func (c *Client) GetStatistics() Statistics {
 	statistics := Statistics{HedgeCount: c.hedgeCount.Load(), FailureCount: c.failureCount.Load()}
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.nodes, c.isolatedNodes) {
 		statistics.ConnectionCount = max(statistics.ConnectionCount, len(n.openTokens))
 	}
 	return statistics
@@ -169,7 +164,7 @@ func (c *Client) WaitForAttempts() { c.attempts.Wait() }
 // Close waits for all attempts and closes the connections. No call may start during or after it.
 func (c *Client) Close() {
 	c.WaitForAttempts()
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.nodes, c.isolatedNodes) {
 		n.closeIdle()
 	}
 }

@@ -3,11 +3,13 @@ package loadclient
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -46,6 +48,18 @@ type node struct {
 	lastDialFailure atomic.Pointer[dialFailure]
 	// lastAnswerTime is in Unix nanoseconds, and hedgeCredit counts answers that no hedge has used.
 	lastAnswerTime, hedgeCredit atomic.Int64
+}
+
+func newNode(nodeURL string, parsed *url.URL, config Config) *node {
+	return &node{
+		url:        nodeURL,
+		host:       parsed.Host,
+		address:    net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443")),
+		tlsConfig:  &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(1)},
+		openTokens: make(chan struct{}, config.MaxConnections),
+		dialTokens: make(chan struct{}, maxConcurrentDials),
+		idleTokens: make(chan struct{}, config.MaxConnections),
+	}
 }
 
 type dialFailure struct {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/bench/faults"
 	"github.com/cuvane/cuvane/internal/bench/loadclient"
@@ -22,6 +24,8 @@ const recentCount = 32
 type dispatcher struct {
 	*Generator
 	start time.Time
+	// isHot selects the arrivals of the hot wallets instead of those of the background traffic.
+	isHot bool
 	// payments runs each arrival until its first answer.
 	payments *loadclient.Group
 	// inFlight holds one token for each of them.
@@ -37,14 +41,32 @@ type dispatcher struct {
 // each payment has had its first answer or has timed out.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.Samples = newSamples(g.workload.GetDuration())
-	d := &dispatcher{
-		Generator: g, start: start, payments: loadclient.NewGroup(), inFlight: make(chan struct{}, g.Client.GetMaxConnectionCount()),
+	// Hot wallets are other clients, so their backlog must not delay the background's arrivals.
+	background, hot := g.newDispatcher(start, false), g.newDispatcher(start, true)
+	defer logPeriodically(progressInterval, func() { g.logProgress(start, len(background.inFlight)+len(hot.inFlight)) })()
+	var group errgroup.Group
+	group.Go(func() error { return background.run(ctx) })
+	if len(g.Population.HotWallets) > 0 {
+		group.Go(func() error { return hot.run(ctx) })
+	}
+	return group.Wait()
+}
+
+func (g *Generator) newDispatcher(start time.Time, isHot bool) *dispatcher {
+	return &dispatcher{
+		Generator: g, start: start, isHot: isHot, payments: loadclient.NewGroup(), inFlight: make(chan struct{}, g.Client.GetMaxConnectionCount()),
 		earlier: map[int][]history.PaymentID{}, conflictCounts: map[history.PaymentID]api.Amount{},
 	}
-	defer logPeriodically(progressInterval, d.logProgress)()
+}
+
+func (d *dispatcher) run(ctx context.Context) error {
+	g, start := d.Generator, d.start
 	defer d.payments.Wait()
 	defer d.startDue()
 	for arrival := range g.Population.Schedule() {
+		if isHot := g.Population.Wallets[arrival.Wallet].HotNumber != 0; isHot != d.isHot {
+			continue
+		}
 		if len(d.due) >= maxDueCount || time.Since(start) < arrival.Offset || len(d.inFlight) == cap(d.inFlight) {
 			d.startDue()
 		}
@@ -68,10 +90,10 @@ func (g *Generator) Drain() {
 	g.Client.WaitForAttempts()
 }
 
-func (d *dispatcher) logProgress() {
-	counts := d.Samples.getCounts()
-	d.Logger.Info("running", "second", int(time.Since(d.start).Seconds()), "signed", counts[outcomeSigned], "refused", counts[outcomeRefused],
-		"shed", counts[outcomeShed], "rejected", counts[outcomeRejected], "unanswered", counts[outcomeUnanswered], "in_flight", len(d.inFlight))
+func (g *Generator) logProgress(start time.Time, inFlightCount int) {
+	counts := g.Samples.getCounts()
+	g.Logger.Info("running", "second", int(time.Since(start).Seconds()), "signed", counts[outcomeSigned], "refused", counts[outcomeRefused],
+		"shed", counts[outcomeShed], "rejected", counts[outcomeRejected], "unanswered", counts[outcomeUnanswered], "in_flight", inFlightCount)
 }
 
 func (d *dispatcher) dispatchPayment(ctx context.Context, arrival workload.Arrival) {

@@ -32,7 +32,7 @@ func (t *paymentTask) run(ctx context.Context) {
 	due := t.start.Add(t.offset)
 	t.lag = time.Since(due)
 	call := t.newPutCall(t.id)
-	call.Route = t.route
+	call.Route, call.IsIsolated = t.route, t.hotNumber != 0
 	status := t.await(ctx, call)
 	t.Samples.recordFirstAnswer(time.Since(t.start))
 	if status == http.StatusAccepted && !t.isRetry {
