@@ -61,15 +61,76 @@ queue of 192 or more that is not shrinking, now count as an overload.
 latency look short; it is now learned only from steady intervals. A rising load fills the pipeline as an overload
 does; growth now counts only above 1.5 times the base latency. Requiring 2 times cost 3,967 timeouts in the model.
 
+## On separate machines
+
+Five 2-core virtual machines ran the nodes and two 8-core ones the generators, with a 2 ms round trip. The network's
+tunnel took 0.3 of each node's cores under overload, and steal time was 5 to 16%. The workload was `overload.json` with 4,000
+wallets in 600 businesses, and other phases. Each figure is **one run** of 10 to 30 s, and capacity drifted between
+about 7,000 and 8,300/s, so small differences mean nothing.
+
+### Three times capacity: a miss
+
+| Version | Offered | Signed per second | Just before | p50 in the overload | Normal after |
+| --- | --- | --- | --- | --- | --- |
+| As above | 18,000/s (2.3×) | 7,700 | 7,600 to 7,800 at 8,000 offered | 130 to 170 ms | 1 s |
+| A backlog of 400 ms is needed to start | 25,500/s | 5,400 (66%) | 8,100 | 220 to 720 ms | 1 s |
+| A queue of 250 ms instead of 100 (dropped) | 25,500/s | erratic; 3 waits over 2 s | 8,000 | 400 to 2,600 ms | 2 s |
+| No transfers to or for overloaded nodes | 24,000/s | 5,700 (80%) | 7,100 | 210 to 670 ms | 1 s |
+
+The last row is 70% of the best rate seen, 8,100/s, so 80% is not shown. A 429 took 31 to 35 ms at the median and about 530 ms
+at p99. Peak memory was 540 to 830 MiB, against 420 MiB at 3,000/s. Nothing was unanswered.
+
+A node that only sheds reached about 12,000 429s a second, so one costs about 160 µs here, four times the figure in
+[http.md](http.md). At three times capacity that is about a third of the CPUs. I expected a longer queue to help batching.
+Instead it crossed the clients' 400 ms hedge delay, and the arrivals of single nodes swung between 1,200 and 12,900/s,
+probably because queues made nodes look distant and leaders moved. A shedding node is now neither distant nor a target.
+
+### A runaway wallet: met in three runs, missed in the latest
+
+The background was 3,000/s, and its p99 without the runaway 94 to 113 ms in five runs. The generator now gives hot wallets
+their own dispatcher and connections. That was not the whole fault: the first row already has it, on a separate machine.
+
+| Version, each adding to the last | Runaway | Others' p99 | Others shed |
+| --- | --- | --- | --- |
+| Overload limits only | 10,000/s | 909 ms | 5,758 |
+| The runaway gets only spare CPU time | 10,000/s | 635 ms | 969 |
+| Its shard is pinned; 429s delayed by up to 1.6 s (dropped) | 10,000/s | 93 to 160 ms for 7 s, then up to 1,473 ms | 7,203 |
+| Pinned, 429s at once | 10,000/s | 548 ms | 98 |
+| Pinned, 429s after 50 ms, 256 connections | 5,000/s | **145 ms** | 0 |
+| The leader gives up its other shards; 429s at once | 10,000/s | 253 ms | 0 |
+| The same, 429s after 50 ms | 5,000 and 10,000/s | **156 and 167 ms** | 0 |
+| A runaway must exceed 1,500/s a core | 5,000 and twice 10,000/s | 255, 456 and 296 ms | 0, 0 and 129 |
+| The limit lasts while the CPUs are saturated (final) | 10,000/s | 460 ms | 326 |
+
+- Unpinned, the balancer passed the runaway's shard from node to node, and each paid for 1,800 TLS handshakes.
+- Long delays made the client hedge, which spread the load to all five nodes.
+- The 1,500/s threshold is there because one wallet at 2,000/s on an idle cluster became a runaway after one short stall and
+  lost 23% of its payments. With the threshold it lost none, but detection took over a second in one run, and in another the
+  limit ended during a stall. The final row fixes the second fault, untraced, and was no better.
+- At 10,000/s the 429s alone nearly fill two cores, and the outcome depends on the machine: the 167 ms run had a node that
+  kept up. If it does not, the runaway waits over 2 s, the shard can still move (by an election, I suppose), and the one
+  business in 32 that shares the shard is more than the 1% that p99 allows. Only a limit in front of the node, or a
+  cheaper 429, can fix that.
+
+### False shedding
+
+| Case | Before | After | Change |
+| --- | --- | --- | --- |
+| 6,000/s, about 75% of capacity | 667 shed in 3 s | 0 in 8 s and 1 in 3 s, both from a cold start | A stall, probably a garbage collection (they mark for 100 to 400 ms), looked like an overload. The queue must now hold 400 ms of work, or the saturation last 1.1 s. |
+| 3,300/s at a 70 ms round trip | 421, all in the first 2 s | 0 of 57,000; p99 567 ms | After an idle period only a latency above 600 ms counts. |
+| One wallet at 2,000/s | 4,538 | 0 | See above. |
+| A kill, then a 3 s pause of another node, at 3,300/s | | 0; longest wait 573 ms | |
+
+### Restarts at 3,000/s
+
+- A rolling restart shed and lost nothing. The longest wait was 245 ms; each node stopped in 0.3 to 0.5 s and was ready in 0.3 to 0.5 s.
+- **A miss:** a node that was killed and down for 60 s was ready after 5.9 s, not 5 s. All four others slowed while it
+  caught up, and they **shed 1,839 payments** in 4 s; the longest wait was 1.6 s. Catch-up probably needs pacing.
+
 ## Not shown
 
-- `wide-area.json` shed 0 of 16,690 payments in one run, but 182, 1,067 and (final version) 401 of 19,948 in others,
-  at load averages of 28 to 66 and a p99 of 580 to 2,579 ms. It has not run on an idle machine. `failover.json` shed
-  nothing in one run of 30 s.
-- The runaway wallet's bound holds only in the model. In two real runs at 10,000 and 12,000/s, the others' p99 rose
-  from about 80 ms to 7 s or more. The generator lagged by 3 s in both, so they do not show which side failed.
-- A 429 costs 38 µs of CPU, mostly in the kernel and TLS ([http.md](http.md)). At three times capacity that leaves 80%
-  of the peak only while a signed payment costs about 420 µs or more; at 250 µs it leaves 64%.
-- A wallet that raises latency to anything below 100 ms is not limited. It looks like a permitted hot wallet.
+- Nothing here ran on 8-core nodes, or with the workload files at their full rates.
+- A wallet below the runaway threshold that raises latency to anything below 100 ms is not limited.
+- Admission precedes authentication, so forged calls might mark a wallet as a runaway before its business is checked first.
 - If the round trip rises sharply, the old base latency stays for up to a minute, and so it does after an interval
   with only retries. A leader that is also short of CPU then sheds more than it must.

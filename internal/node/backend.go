@@ -25,6 +25,10 @@ func (b backend) Now() time.Time {
 
 func (b backend) LocateLeader(id cluster.Shard) cluster.NodeID { return b.node.set.LocateLeader(id) }
 
+func (b backend) ReportOverload() { b.node.set.ReportOverload() }
+
+func (b backend) PinLeader(id cluster.Shard) { b.node.set.PinLeader(id) }
+
 func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Request) (ledger.Outcome, error) {
 	type result struct {
 		outcome ledger.Outcome

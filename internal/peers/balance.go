@@ -19,7 +19,11 @@ const (
 	// A node's load counts in proportion to its delay plus delayMargin, so a slow or overloaded node
 	// leads less. The margin keeps the delays of healthy nodes from mattering.
 	delayMargin = 4 * time.Millisecond
-	maxDelay    = 100 * time.Millisecond
+	// OverloadDelay is the least that a node reports while it sheds. Its queues explain a long round
+	// trip, so it is neither distant nor congested, and only a draining node gives it a shard.
+	OverloadDelay = 50 * time.Millisecond
+	// MaxDelay bounds a reported delay. A node that reports it gives up all shards that are not pinned.
+	MaxDelay = 100 * time.Millisecond
 )
 
 // Transfer is a proposed move of a shard's leadership, or of one of its replicas.
@@ -30,7 +34,8 @@ type Transfer struct {
 
 // PlanTransfers returns the shards that self should stop leading. A draining or distant node gives
 // up all. Any other gives up at most one: that which best evens out the load between two nodes.
-func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
+// Only a draining node gives up a shard for which isPinned is true.
+func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) bool) []Transfer {
 	own := v.GetPeer(self)
 	if own == nil {
 		return nil
@@ -47,11 +52,11 @@ func (v *View) PlanTransfers(self cluster.NodeID) []Transfer {
 	var bestGain int64
 	for _, status := range own.Status.Shards {
 		target := v.chooseTarget(own, status, loads)
-		if target == nil {
+		if target == nil || !own.Status.IsDraining && isPinned(status.Shard) {
 			continue
 		}
 		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status.Load)
-		if own.Status.IsDraining || isDistant(own, target) {
+		if own.Status.IsDraining || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
 			required = append(required, transfer)
 			loads[target.ID] += weight
 			continue
@@ -72,7 +77,7 @@ func computeWeight(load uint64) int64 { return int64(min(load, maxShardLoad)) + 
 type pressure struct{ load, cost int64 }
 
 func measurePressure(peer *Peer, loads map[cluster.NodeID]int64) pressure {
-	return pressure{load: loads[peer.ID], cost: (min(max(peer.Status.Delay, 0), maxDelay) + delayMargin).Microseconds()}
+	return pressure{load: loads[peer.ID], cost: (min(max(peer.Status.Delay, 0), MaxDelay) + delayMargin).Microseconds()}
 }
 
 // add returns the total cost with weight added to the load.
@@ -91,10 +96,12 @@ func computeGain(from, to pressure, weight int64) int64 {
 // IsCongested reports whether self is further from a quorum than another node, by more than load explains.
 func (v *View) IsCongested(self cluster.NodeID) bool {
 	own := v.GetPeer(self)
-	return own != nil && slices.ContainsFunc(v.Peers, func(peer Peer) bool {
+	return own != nil && !isOverloaded(own) && slices.ContainsFunc(v.Peers, func(peer Peer) bool {
 		return peer.IsResponsive && own.Status.QuorumRoundTrip > peer.Status.QuorumRoundTrip+queueingAllowance
 	})
 }
+
+func isOverloaded(peer *Peer) bool { return peer.Status.Delay >= OverloadDelay }
 
 func isDistant(peer, reference *Peer) bool {
 	return peer.Status.QuorumRoundTrip > reference.Status.QuorumRoundTrip*3/2+distanceMargin
@@ -110,7 +117,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 	for i := range v.Peers {
 		peer := &v.Peers[i]
 		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining && v.HasCorrectClock(peer) &&
-			(own.Status.IsDraining || !isDistant(peer, own)) &&
+			(own.Status.IsDraining || !isDistant(peer, own) && !isOverloaded(peer)) &&
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
 				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID
 			})

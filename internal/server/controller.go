@@ -10,6 +10,8 @@ const (
 	intervalDuration = 100 * time.Millisecond
 	// slowLatency is the latency target, and the queueing delay that an overload is allowed to add.
 	slowLatency = 100 * time.Millisecond
+	// toleratedStall is the backlog, in time, that a garbage collection may leave.
+	toleratedStall = 400 * time.Millisecond
 	// excessiveLatency is more than any healthy deployment takes, a wide-area one included.
 	excessiveLatency = 600 * time.Millisecond
 
@@ -37,13 +39,29 @@ const (
 	minBaseLatency = 10 * time.Millisecond
 )
 
-// interval holds what happened during one intervalDuration. Arrivals include the calls shed.
+// interval holds what happened during one intervalDuration. Arrivals include the calls shed, apart
+// from suspectShed.
 type interval struct {
 	arrivals, completions, slowCompletions int
 	latencySum                             time.Duration
+	// suspectArrivals come from the wallet with the most calls in flight, and the runawayLimiter shed
+	// suspectShed more of its calls.
+	suspectArrivals, suspectShed int
 	// inFlight is the count at the interval's end, and maxMemberCount the most that one wallet held.
 	inFlight, maxMemberCount int
 	schedulerDelay           time.Duration
+}
+
+// sumIntervals adds up the counts of completions and of the suspect's calls.
+func sumIntervals(intervals []interval) (total interval) {
+	for _, past := range intervals {
+		total.completions += past.completions
+		total.slowCompletions += past.slowCompletions
+		total.latencySum += past.latencySum
+		total.suspectArrivals += past.suspectArrivals
+		total.suspectShed += past.suspectShed
+	}
+	return total
 }
 
 func (i *interval) getMeanLatency() time.Duration {
@@ -81,12 +99,24 @@ type controller struct {
 	isOverloaded bool
 	// capacity is the highest rate of completions, per second, during this overload.
 	capacity float64
+
+	runaway runawayLimiter
 }
 
-func (c *controller) recordArrival(now time.Time, inFlight, memberCount int) {
+// recordArrival reports whether the call must be shed as a runaway's. isSuspect marks a call of the
+// wallet with the most calls in flight, and memberCount is the number that the call's wallet has.
+func (c *controller) recordArrival(now time.Time, inFlight, memberCount int, isSuspect bool) (isShed bool) {
 	c.advance(now, inFlight)
+	if isSuspect {
+		if c.runaway.limit > 0 && memberCount >= c.runaway.limit {
+			c.current.suspectShed++
+			return true
+		}
+		c.current.suspectArrivals++
+	}
 	c.current.arrivals++
 	c.current.maxMemberCount = max(c.current.maxMemberCount, memberCount)
+	return false
 }
 
 func (c *controller) recordCompletion(now time.Time, inFlight int, latency time.Duration) {
@@ -112,6 +142,7 @@ func (c *controller) advance(now time.Time, inFlight int) {
 		copy(c.history[1:], c.history[:])
 		c.history[0], c.current = c.current, interval{}
 		c.updateBaseLatency()
+		c.runaway.update(c.history[:], c.isOverloaded)
 		c.updateState()
 	}
 }
@@ -139,14 +170,13 @@ func (c *controller) getBaseLatency() time.Duration {
 func (c *controller) updateState() {
 	if !c.isOverloaded {
 		if c.isQueueStarved() || c.history[0].inFlight >= cmp.Or(c.minQueue, minOverloadQueue) && (c.isQueueGrowing() || c.isQueueStanding()) {
-			_, c.capacity = c.measureRates(growthIntervals)
-			c.isOverloaded = true
+			c.isOverloaded, c.capacity = true, c.measurePeakRate()
 		}
 		return
 	}
 	arrivalRate, completionRate := c.measureRates(rateIntervals)
 	c.capacity = max(c.capacity, completionRate)
-	c.isOverloaded = arrivalRate >= 0.95*c.capacity || c.countSaturated(rateIntervals) > rateIntervals/2
+	c.isOverloaded = arrivalRate >= 0.95*c.capacity || countSaturated(c.history[:rateIntervals]) > rateIntervals/2
 }
 
 func (c *controller) measureRates(intervalCount int) (arrivalRate, completionRate float64) {
@@ -158,8 +188,18 @@ func (c *controller) measureRates(intervalCount int) (arrivalRate, completionRat
 	return arrivalRate, completionRate
 }
 
-func (c *controller) countSaturated(intervalCount int) (count int) {
-	for _, past := range c.history[:intervalCount] {
+// measurePeakRate returns the highest rate of completions over growthIntervals in history. The newest
+// rate is too low if a garbage collection or a burst of TLS handshakes is taking the CPUs.
+func (c *controller) measurePeakRate() float64 {
+	peak := 0
+	for start := range len(c.history) - growthIntervals + 1 {
+		peak = max(peak, sumIntervals(c.history[start:start+growthIntervals]).completions)
+	}
+	return float64(peak) / (growthIntervals * intervalDuration).Seconds()
+}
+
+func countSaturated(intervals []interval) (count int) {
+	for _, past := range intervals {
 		if past.schedulerDelay > saturatedDelay {
 			count++
 		}
@@ -169,18 +209,23 @@ func (c *controller) countSaturated(intervalCount int) (count int) {
 
 // isQueueStarved detects a lack of CPU. Arrivals and completions are then erratic, and much of the
 // queue is outside the gate, in sockets and in clients that wait for a connection. So this rule
-// sums the intervals and asks for no growth.
+// sums the intervals and asks for no growth. A garbage collection saturates few cores for several
+// intervals, so the queue must also be longer than one leaves, or the saturation must outlast one.
 func (c *controller) isQueueStarved() bool {
-	var total interval
-	for _, past := range c.history[:growthIntervals] {
-		total.completions += past.completions
-		total.slowCompletions += past.slowCompletions
-		total.latencySum += past.latencySum
-	}
-	inFlight := c.history[0].inFlight
-	return c.countSaturated(growthIntervals) >= growthIntervals-1 &&
+	total, inFlight := sumIntervals(c.history[:growthIntervals]), c.history[0].inFlight
+	return countSaturated(c.history[:growthIntervals]) >= growthIntervals-1 &&
 		total.isCongested() && total.getMeanLatency() > 2*c.getBaseLatency() &&
-		inFlight >= minSaturatedQueue && 10*inFlight >= 9*c.history[growthIntervals-1].inFlight
+		inFlight >= minSaturatedQueue && 10*inFlight >= 9*c.history[growthIntervals-1].inFlight &&
+		(c.isQueueLong() || countSaturated(c.history[:]) == len(c.history) && c.history[standingIntervals-1].isCongested())
+}
+
+// isQueueLong compares the queue with the peak rate. After an idle period that rate is unknown, and a
+// wide-area pipeline that is filling looks the same, so only an excessive latency counts.
+func (c *controller) isQueueLong() bool {
+	if c.history[standingIntervals].completions == 0 {
+		return c.history[0].getMeanLatency() > excessiveLatency
+	}
+	return float64(c.history[0].inFlight) > c.measurePeakRate()*(c.getBaseLatency()+toleratedStall).Seconds()
 }
 
 // isQueueGrowing detects a sudden overload. The few completions of a failover do not count as
@@ -193,7 +238,7 @@ func (c *controller) isQueueGrowing() bool {
 		}
 	}
 	// A rising load fills a wide-area pipeline in the same way, but at the base latency.
-	return c.history[0].getMeanLatency() > 3*c.getBaseLatency()/2
+	return c.history[0].getMeanLatency() > 3*c.getBaseLatency()/2 && c.isQueueLong()
 }
 
 // isQueueStanding detects a mild overload, a loss of capacity, and a single wallet that keeps a long

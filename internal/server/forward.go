@@ -129,6 +129,8 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 	case leader == s.config.Self:
 		if admission, isAdmitted := s.admit(c); isAdmitted {
 			go func() { s.reply(from, id, c, s.runAdmitted(c, admission)) }()
+		} else if admission.isRunaway {
+			time.AfterFunc(runawayShedDelay, func() { s.reply(from, id, c, s.claim(overloadedResponse)) })
 		} else {
 			s.reply(from, id, c, s.claim(overloadedResponse))
 		}

@@ -37,22 +37,26 @@ type gate struct {
 	mutex               sync.Mutex
 	inFlight            int
 	businesses, members [flowSlotCount]int32
-	heaviestMember      uint16
+	// heaviestMember has the most calls in flight, or had them when it was limited as a runaway.
+	heaviestMember uint16
 }
 
-// ticket is one admitted call.
+// ticket is one admitted call, or the reason for shedding one.
 type ticket struct {
 	gate       *gate
 	flow       flow
 	admittedAt time.Time
+
+	// isRunaway marks a call that the runawayLimiter shed.
+	isRunaway bool
 }
 
 func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	memberCount := int(g.members[f.member])
-	if g.controller != nil {
-		g.controller.recordArrival(now, g.inFlight, memberCount)
+	if g.controller != nil && g.controller.recordArrival(now, g.inFlight, memberCount, f.member == g.heaviestMember) {
+		return ticket{isRunaway: true}, false
 	}
 	limit, memberLimit := g.getLimitsLocked()
 	// When the limits fall, one runaway wallet's backlog must not shut out the others while it drains.
@@ -63,10 +67,14 @@ func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
 	}
 	g.inFlight++
 	g.businesses[f.business]++
-	if g.members[f.member]++; g.members[f.member] > g.members[g.heaviestMember] {
+	if g.members[f.member]++; g.members[f.member] > g.members[g.heaviestMember] && !g.isLimitingRunawayLocked() {
 		g.heaviestMember = f.member
 	}
-	return ticket{g, f, now}, true
+	return ticket{gate: g, flow: f, admittedAt: now}, true
+}
+
+func (g *gate) isLimitingRunawayLocked() bool {
+	return g.controller != nil && g.controller.runaway.limit > 0
 }
 
 func (g *gate) getLimitsLocked() (limit, memberLimit int) {

@@ -56,7 +56,7 @@ func (m model) run() (outcomes []outcome) {
 		return 0
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	g := &gate{limit: classLimits[classPayment], controller: &controller{measureSchedulerDelay: measureDelay}}
+	g := &gate{limit: classLimits[classPayment], controller: &controller{measureSchedulerDelay: measureDelay, runaway: newRunawayLimiter(8)}}
 	for ; now < m.duration; now++ {
 		clock := time.Unix(1e9, 0).Add(time.Duration(now) * time.Millisecond)
 		hotRate := m.hotRate(now)
@@ -189,7 +189,7 @@ func TestControllerIgnoresQuickCallsAndBusyNeighborsInWideArea(t *testing.T) {
 	inFlight := 0
 	for tick := range 3000 {
 		now := time.Unix(1e9, 0).Add(time.Duration(tick) * time.Millisecond)
-		c.recordArrival(now, inFlight, 1)
+		c.recordArrival(now, inFlight, 1, false)
 		switch {
 		case tick%10 == 0:
 			c.recordCompletion(now, inFlight, time.Millisecond) // A retry of a signed payment.

@@ -22,6 +22,9 @@ func (s *Server) lead(c *call) response {
 func (s *Server) admitAndRun(c *call) response {
 	admission, isAdmitted := s.admit(c)
 	if !isAdmitted {
+		if admission.isRunaway {
+			time.Sleep(runawayShedDelay)
+		}
 		return s.claim(overloadedResponse)
 	}
 	return s.runAdmitted(c, admission)
@@ -38,7 +41,13 @@ func (s *Server) admit(c *call) (ticket, bool) {
 		if hasBasePayee(c.body) {
 			class = classBasePayment
 		}
-		return s.gates[class].admit(newFlow(c.business, c.wallet), time.Now())
+		admission, isAdmitted := s.gates[class].admit(newFlow(c.business, c.wallet), time.Now())
+		if admission.isRunaway {
+			s.config.Backend.PinLeader(c.shard)
+		} else if !isAdmitted {
+			s.config.Backend.ReportOverload()
+		}
+		return admission, isAdmitted
 	}
 	return s.gates[class].admit(newFlow(c.business, c.key), time.Now())
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,10 @@ type Backend interface {
 	Now() time.Time
 	// LocateLeader returns the shard's leader, or 0 if it is unknown. Waiting calls poll it.
 	LocateLeader(cluster.Shard) cluster.NodeID
+	// PinLeader keeps the shard out of the next leader transfers, because its load would follow it.
+	PinLeader(cluster.Shard)
+	// ReportOverload says that a payment was shed, so that the node receives no further shards.
+	ReportOverload()
 	// Submit verifies the request's signature and runs it on the local leader. It returns when the
 	// outcome has neither Open nor AwaitsKeys set, or at ctx's end. The same request may be submitted
 	// several times, also concurrently.
@@ -103,7 +108,7 @@ func New(config Config) *Server {
 		s.gates[class].limit = classLimits[class]
 	}
 	for _, class := range [...]class{classPayment, classBasePayment} {
-		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay}
+		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay, runaway: newRunawayLimiter(runtime.GOMAXPROCS(0))}
 	}
 	base := s.gates[classBasePayment].controller
 	base.minQueue, base.maxBaseLatency = minSaturatedQueue, excessiveLatency/2

@@ -9,6 +9,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +77,9 @@ type Set struct {
 
 	isDraining, isRetiring atomic.Bool
 	delay                  delayMeter
-	fetchCount             atomic.Int32
+	// overloadedUntil is the monotonic time at which ReportOverload expires.
+	overloadedUntil atomic.Int64
+	fetchCount      atomic.Int32
 	// isStatusStale asks the next tick to send this node's status early.
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
@@ -217,7 +220,8 @@ func (s *Set) Tick() {
 }
 
 // balanceLeaders transfers leadership once several plans in a row ask for it, because a transfer delays
-// the shard's payments and a burst is no reason for one. A draining or congested node does not wait.
+// the shard's payments and a burst is no reason for one. A node that is draining, is congested or has a
+// pinned shard does not wait.
 func (s *Set) balanceLeaders(now time.Duration) {
 	view, isDraining := s.Peers.GetView(), s.isDraining.Load()
 	isCongested := view.IsCongested(s.config.Self)
@@ -226,8 +230,9 @@ func (s *Set) balanceLeaders(now time.Duration) {
 		return
 	}
 	s.nextBalance = now + balanceInterval
-	transfers := view.PlanTransfers(s.config.Self)
-	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isDraining && !isCongested {
+	transfers := view.PlanTransfers(s.config.Self, func(shard cluster.Shard) bool { return s.shards[shard].isPinnedAt(now) })
+	isUrgent := isDraining || isCongested || s.hasPinnedShard()
+	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isUrgent {
 		return
 	}
 	s.imbalanceCount = 0
@@ -236,8 +241,32 @@ func (s *Set) balanceLeaders(now time.Duration) {
 	}
 }
 
+// ReportOverload makes the node report peers.OverloadDelay for a second.
+func (s *Set) ReportOverload() {
+	s.overloadedUntil.Store(int64(s.config.Clock.GetMonotonicTime() + time.Second))
+}
+
+// PinLeader keeps this node from giving up the shard for pinDuration, unless it is draining. Meanwhile
+// the node reports peers.MaxDelay, so that it gives up its other shards and receives none.
+func (s *Set) PinLeader(shard cluster.Shard) {
+	const pinDuration = 3 * time.Second
+	s.shards[shard].pinnedUntil.Store(int64(s.config.Clock.GetMonotonicTime() + pinDuration))
+}
+
+func (s *Shard) isPinnedAt(now time.Duration) bool { return time.Duration(s.pinnedUntil.Load()) > now }
+
+func (s *Set) hasPinnedShard() bool {
+	now := s.config.Clock.GetMonotonicTime()
+	return slices.ContainsFunc(s.shards, func(shard *Shard) bool { return shard.isPinnedAt(now) })
+}
+
 func (s *Set) broadcastStatus() {
 	own := wire.NodeStatus{Delay: s.delay.update(), IsDraining: s.isDraining.Load(), IsRetiring: s.isRetiring.Load()}
+	if s.hasPinnedShard() {
+		own.Delay = peers.MaxDelay
+	} else if time.Duration(s.overloadedUntil.Load()) > s.config.Clock.GetMonotonicTime() {
+		own.Delay = peers.OverloadDelay
+	}
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
 		if !status.IsHosted || status.IsRemoved {

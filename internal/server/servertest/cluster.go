@@ -170,6 +170,12 @@ func (n *Node) Now() time.Time { return time.Now() }
 // LocateLeader implements server.Backend.
 func (n *Node) LocateLeader(cluster.Shard) cluster.NodeID { return cluster.NodeID(n.leader.Load()) }
 
+// ReportOverload implements server.Backend.
+func (n *Node) ReportOverload() {}
+
+// PinLeader implements server.Backend. Only a test moves the leader.
+func (n *Node) PinLeader(cluster.Shard) {}
+
 // Submit implements server.Backend.
 func (n *Node) Submit(ctx context.Context, shard cluster.Shard, request *wire.Request) (ledger.Outcome, error) {
 	if n.LocateLeader(shard) != n.ID {
