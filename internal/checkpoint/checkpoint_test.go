@@ -147,6 +147,24 @@ func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	}
 }
 
+func TestUnusedSnapshotsMakeRoomForANewOne(t *testing.T) {
+	state := drawState(1, 6)
+	x := newTransfer(64, state, state, state)
+	for _, source := range x.sources {
+		for index := range uint64(maxSnapshots - 1) {
+			source.Add(0, state, index, 1, nil)
+		}
+	}
+	x.drainTasks()
+	x.now, x.fetcher.after = chunkTimeout+1, checkpointIndex
+	for _, source := range x.sources {
+		source.Add(x.now, state, checkpointIndex+1, 1, nil)
+	}
+	if result := x.run(); result != Verified {
+		t.Errorf("the fetcher's state is %d, expected %d", result, Verified)
+	}
+}
+
 func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 	state := drawState(1, 10)
 	expected, x := listRecords(state), newTransfer(64, state, state, state)

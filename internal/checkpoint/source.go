@@ -49,7 +49,7 @@ func NewSource(environment Environment, identity ed25519.PrivateKey) *Source {
 
 // Add starts a checkpoint of state, which must reflect exactly the entries up to index.
 func (s *Source) Add(now time.Duration, state disk.State, index, term uint64, membership []byte) {
-	if len(s.snapshots) >= maxSnapshots {
+	if len(s.snapshots) >= maxSnapshots && !s.evictSnapshot(now) {
 		return
 	}
 	added := &snapshot{
@@ -58,6 +58,17 @@ func (s *Source) Add(now time.Duration, state disk.State, index, term uint64, me
 	}
 	s.snapshots = append(s.snapshots, added)
 	s.continueHashing(added)
+}
+
+// evictSnapshot releases the snapshot that has been unused for longest, if that is over chunkTimeout.
+// Otherwise failed fetches could fill each source with other indexes, so that no three ever agree.
+func (s *Source) evictSnapshot(now time.Duration) bool {
+	oldest := slices.MinFunc(s.snapshots, func(a, b *snapshot) int { return cmp.Compare(a.deadline, b.deadline) })
+	if now-(oldest.deadline-leaseDuration) > chunkTimeout {
+		oldest.deadline = 0
+		_ = s.Tick(now) // The next Tick returns the error again.
+	}
+	return len(s.snapshots) < maxSnapshots
 }
 
 // continueHashing hashes one more chunk. Short tasks let other background work run between them.
