@@ -46,6 +46,8 @@ type payment struct {
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
 	rounds       []*round
 	attemptCount int
+	// failureCounts holds, up to maxFailureCount, the rounds that each operator did not answer with a share.
+	failureCounts [cluster.OperatorCount]uint8
 	// earlyRound is set from the outcome of the payment's request until the next Process.
 	earlyRound *earlyRound
 

@@ -29,6 +29,8 @@ type supply struct {
 	// requestedCount commitments are on their way until deadline.
 	requestedCount int
 	deadline       time.Duration
+	// requestedTotal is the number of commitments requested on this connection.
+	requestedTotal uint64
 	// missCount is the number of rounds that have found no commitment since the last tick.
 	missCount int
 }
@@ -87,7 +89,8 @@ func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
 		supply.commitments = append(supply.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
 	}
 	supply.commitments = supply.commitments[max(0, len(supply.commitments)-p.size-signer.MaxNonceBurst):]
-	supply.requestedCount = max(0, supply.requestedCount-len(message.Commitments))
+	// Only later requests are still pending. A lost one that kept counting would throttle every refill.
+	supply.requestedCount = int(min(uint64(supply.requestedCount), supply.requestedTotal-message.Total))
 	supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
 }
 
@@ -124,7 +127,8 @@ func (p *Pool) refill(supply *supply) {
 			supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
 		}
 		supply.requestedCount += batchSize
-		p.network.Send(supply.link.Peer, 0, &wire.NonceRequest{Count: uint16(batchSize)})
+		supply.requestedTotal += uint64(batchSize)
+		p.network.Send(supply.link.Peer, 0, &wire.NonceRequest{Count: uint16(batchSize), Total: supply.requestedTotal})
 	}
 }
 

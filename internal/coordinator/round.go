@@ -19,7 +19,7 @@ const (
 	minRoundTimeout = 50 * time.Millisecond
 	maxRoundTimeout = 600 * time.Millisecond
 	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
-	immediateRetryLimit = 4
+	immediateRetryLimit = 6
 )
 
 // round is one attempt to sign with three signers and fresh nonces. Its shares are masked, so a
@@ -27,6 +27,8 @@ const (
 type round struct {
 	evaluation *ledger.Evaluation
 	startedAt  time.Duration
+	// failed holds the signers that are counted in the payment's failureCounts for this round.
+	failed cluster.OperatorSet
 	// The arrays are in ascending order of operator.
 	signers  [cluster.Threshold]cluster.NodeID
 	requests [cluster.Threshold]wire.SignRequest
@@ -55,12 +57,15 @@ func (c *Coordinator) startRound(p *payment) {
 		}
 		for i, node := range latest.signers {
 			if latest.replies[i] == nil {
-				c.avoid(node)
+				c.noteFailure(p, latest, node.Operator())
 			}
 		}
 	}
 	next := &round{evaluation: p.evaluation, startedAt: c.now}
-	criteria := signerCriteria{scheme: c.getScheme(p), index: p.evaluation.Index, confirmed: p.keys.Confirmed, maxRoundTrip: math.MaxInt64}
+	criteria := signerCriteria{
+		scheme: c.getScheme(p), index: p.evaluation.Index, maxRoundTrip: math.MaxInt64,
+		confirmed: p.keys.Confirmed, failureCounts: p.failureCounts,
+	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	if !isReady {
 		return // the deadline has passed, so the next tick tries again
@@ -99,6 +104,7 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 		if p.phase == phaseSigning && len(p.rounds) > 0 {
 			latest := p.rounds[len(p.rounds)-1]
 			if rank := slices.Index(latest.signers[:], node); rank >= 0 && latest.replies[rank] == nil {
+				c.noteFailure(p, latest, node.Operator())
 				c.abandonRound(p, len(p.rounds)-1)
 			}
 		}
@@ -138,7 +144,7 @@ func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *w
 	case rank < 0 || answered.replies[rank] != nil:
 	case reply.Verdict == wire.VerdictAbstain:
 		c.service.Counters.Abstentions.Add(1)
-		c.avoid(from)
+		c.noteFailure(p, answered, from.Operator())
 		c.abandonRound(p, index)
 	case reply.Verdict == wire.VerdictObject:
 		c.proposeAbort(p, from.Operator(), reply.Objection)

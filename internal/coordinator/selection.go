@@ -14,6 +14,8 @@ const (
 	avoidDuration = 250 * time.Millisecond
 	// suspectAvoidDuration is the same for a signer whose share seems wrong, but cannot be proved so.
 	suspectAvoidDuration = time.Hour
+	// maxFailureCount is the number of a signer's failures in one payment that lower its rank.
+	maxFailureCount = 3
 )
 
 // signerCriteria is what the choice of a round's signers depends on.
@@ -24,6 +26,8 @@ type signerCriteria struct {
 	maxRoundTrip time.Duration
 	// confirmed holds the operators that have verified their key shares.
 	confirmed cluster.OperatorSet
+	// failureCounts is the payment's.
+	failureCounts [cluster.OperatorCount]uint8
 }
 
 // prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
@@ -57,6 +61,9 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 		// An operator that has not confirmed its key share yet verifies it when asked, or abstains.
 		penaltyUnconfirmed
 		penaltyAvoided
+		// penaltyFailure is multiplied by the failure count, which takes two bits.
+		penaltyFailure
+		_
 		penaltySilent
 	)
 	view, random := c.service.config.Peers.GetView(), c.config.Random.Uint64()
@@ -80,7 +87,9 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 		if c.now < c.avoidedUntil[operator-1] {
 			rank |= penaltyAvoided
 		}
-		if !peer.IsResponsive || !view.HasCorrectClock(peer) {
+		rank |= uint32(criteria.failureCounts[operator-1]) * penaltyFailure
+		isCaughtUp := peer.ID == c.service.config.Self || view.GetShard(c.config.Shard).CaughtUp.Contains(operator)
+		if !peer.IsResponsive || !isCaughtUp || !view.HasCorrectClock(peer) {
 			rank |= penaltySilent
 		}
 		ranks = append(ranks, rank)
@@ -110,6 +119,12 @@ func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uin
 	return ranks
 }
 
-func (c *Coordinator) avoid(node cluster.NodeID) {
-	c.avoidedUntil[node.Operator()-1] = max(c.avoidedUntil[node.Operator()-1], c.now+avoidDuration)
+// noteFailure lowers the rank of a signer that sent no share in r: briefly for all payments, and for p
+// until it ends, because p's next round may start after avoidDuration.
+func (c *Coordinator) noteFailure(p *payment, r *round, operator cluster.Operator) {
+	c.avoidedUntil[operator-1] = max(c.avoidedUntil[operator-1], c.now+avoidDuration)
+	if !r.failed.Contains(operator) {
+		r.failed = r.failed.With(operator)
+		p.failureCounts[operator-1] = min(p.failureCounts[operator-1]+1, maxFailureCount)
+	}
 }

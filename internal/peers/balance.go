@@ -32,8 +32,8 @@ type Transfer struct {
 	To    cluster.NodeID
 }
 
-// PlanTransfers returns the shards that self should stop leading. A draining or distant node gives
-// up all. Any other gives up at most one: that which best evens out the load between two nodes.
+// PlanTransfers returns the shards that self should stop leading. A draining, congested or distant node
+// gives up all. Any other gives up at most one: that which best evens out the load between two nodes.
 // Only a draining node gives up a shard for which isPinned is true.
 func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) bool) []Transfer {
 	own := v.GetPeer(self)
@@ -56,7 +56,7 @@ func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) b
 			continue
 		}
 		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status.Load)
-		if own.Status.IsDraining || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
+		if own.Status.IsDraining || v.IsCongested || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
 			required = append(required, transfer)
 			loads[target.ID] += weight
 			continue
@@ -93,14 +93,6 @@ func computeGain(from, to pressure, weight int64) int64 {
 	return before - max(from.add(-weight), to.add(weight))
 }
 
-// IsCongested reports whether self is further from a quorum than another node, by more than load explains.
-func (v *View) IsCongested(self cluster.NodeID) bool {
-	own := v.GetPeer(self)
-	return own != nil && !isOverloaded(own) && slices.ContainsFunc(v.Peers, func(peer Peer) bool {
-		return peer.IsResponsive && own.Status.QuorumRoundTrip > peer.Status.QuorumRoundTrip+queueingAllowance
-	})
-}
-
 func isOverloaded(peer *Peer) bool { return peer.Status.Delay >= OverloadDelay }
 
 func isDistant(peer, reference *Peer) bool {
@@ -116,10 +108,13 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 	weight := computeWeight(led.Load)
 	for i := range v.Peers {
 		peer := &v.Peers[i]
-		isEligible := peer != own && peer.IsResponsive && !peer.Status.IsDraining && v.HasCorrectClock(peer) &&
-			(own.Status.IsDraining || !isDistant(peer, own) && !isOverloaded(peer)) &&
+		isSlow := isDistant(peer, own) && !v.IsCongested || peer.Status.MeanQuorumRoundTrip > v.congestionThreshold
+		isEligible := peer != own && peer.isConnectedTo(own.ID) && !peer.Status.IsDraining && v.HasCorrectClock(peer) &&
+			(own.Status.IsDraining || !isSlow && !isOverloaded(peer)) &&
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
-				return status.Shard == led.Shard && status.IsCaughtUp && status.Leader == own.ID
+				// The followers of a congested leader keep forgetting it.
+				isFollowing := status.Leader == own.ID || v.IsCongested && status.Leader == 0
+				return status.Shard == led.Shard && status.IsCaughtUp && isFollowing
 			})
 		if isEligible && (best == nil || isDistant(best, peer) || !isDistant(peer, best) && measurePressure(peer, loads).add(weight) < measurePressure(best, loads).add(weight)) {
 			best = peer

@@ -46,6 +46,9 @@ func (l *leadership) runRound(random *rand.Rand, noisePercent uint64) (transferC
 	statuses := map[cluster.NodeID]*wire.NodeStatus{}
 	for index, status := range l.nodes {
 		status.WallTime, status.Shards = trueTime+status.WallTime, shards
+		for operator := range cluster.AllOperators.All() {
+			status.Responsive = append(status.Responsive, getFirstNode(int(operator)))
+		}
 		statuses[getFirstNode(index+1)] = &status
 	}
 	table, _ := newTestTable(statuses)

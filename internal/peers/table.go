@@ -18,9 +18,6 @@ const (
 	silenceTimeout = 4 * StatusInterval
 	// maxRoundTrip bounds a round trip sample, which the peer can falsify.
 	maxRoundTrip = time.Second
-	// queueingAllowance is how far the mean round trip may exceed the minimum before it counts as the
-	// peer's distance. It leaves room for load, and not for a link that keeps retransmitting.
-	queueingAllowance = 80 * time.Millisecond
 	// wideAreaRoundTrip is the round trip to a quorum from which View.IsWideArea is set.
 	wideAreaRoundTrip = 15 * time.Millisecond
 )
@@ -35,13 +32,6 @@ type Peer struct {
 	IsResponsive bool
 
 	receivedAt, meanRoundTrip time.Duration
-}
-
-func (p *Peer) getEffectiveRoundTrip() time.Duration {
-	if p.meanRoundTrip > p.RoundTrip+queueingAllowance {
-		return p.meanRoundTrip
-	}
-	return p.RoundTrip
 }
 
 func (p *Peer) isResponsiveAt(now time.Duration) bool {
@@ -107,6 +97,7 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 			peer.RoundTrip = sample
 		}
 		peer.RoundTrip += (sample - peer.RoundTrip) / 16
+		peer.meanRoundTrip = cmp.Or(peer.meanRoundTrip, sample)
 		peer.meanRoundTrip += (sample - peer.meanRoundTrip) / 4
 	}
 }
@@ -117,6 +108,7 @@ func (t *Table) Broadcast(own wire.NodeStatus) {
 	peers := slices.Clone(t.peers)
 	t.mutex.Unlock()
 	now, quorumRoundTrip := t.clock.GetMonotonicTime(), t.GetView().getQuorumRoundTrip(t.self.Operator())
+	own.MeanQuorumRoundTrip = t.GetView().meanQuorumRoundTrip
 	for _, peer := range peers {
 		if peer.isResponsiveAt(now) {
 			own.Responsive = append(own.Responsive, peer.ID)
@@ -145,6 +137,7 @@ func (t *Table) Refresh() {
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
 	view.IsWideArea = view.isWideArea(t.self.Operator())
 	view.shards = summarizeShards(view.Peers, t.shardCount)
+	view.measureCongestion(t.self)
 	t.view.Store(view)
 }
 

@@ -17,6 +17,11 @@ type View struct {
 	// IsWideArea says that a quorum is so distant that extra messages to save a round trip pay off.
 	IsWideArea bool
 
+	// IsCongested says that this node reaches a quorum far more slowly than most other operators do.
+	IsCongested bool
+
+	// meanQuorumRoundTrip is this node's. A node is congested if its own exceeds congestionThreshold.
+	meanQuorumRoundTrip, congestionThreshold time.Duration
 	// clockOffset converts this node's monotonic clock, in milliseconds, to cluster time.
 	clockOffset    int64
 	hasClockQuorum bool
@@ -82,18 +87,13 @@ func (v *View) ListReplicaNodes(shard cluster.Shard) []cluster.NodeID {
 
 // getQuorumRoundTrip returns the time in which self can hear from two other operators.
 func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
-	var nearest [cluster.OperatorCount]time.Duration
-	for i := range nearest {
-		nearest[i] = maxRoundTrip
-	}
+	nearest := newRoundTrips()
 	for _, peer := range v.Peers {
-		if index := peer.ID.Operator() - 1; peer.IsResponsive {
-			nearest[index] = min(nearest[index], peer.getEffectiveRoundTrip())
+		if peer.IsResponsive {
+			nearest.add(peer.ID.Operator(), peer.RoundTrip)
 		}
 	}
-	nearest[self-1] = 0
-	slices.Sort(nearest[:])
-	return nearest[cluster.Threshold-1]
+	return nearest.getQuorum(self)
 }
 
 // isWideArea reports whether fewer than two other operators are within wideAreaRoundTrip of self. It

@@ -20,8 +20,10 @@ type electionState struct {
 	leaderlessTicks int
 	// hasYielded is set once the replica has postponed a campaign in this term.
 	hasYielded bool
-	grants     []message
-	askedAt    time.Duration
+	// unstableTicks counts down the time in which the replica lets others campaign first.
+	unstableTicks int
+	grants        []message
+	askedAt       time.Duration
 }
 
 func (r *Replica) resetElectionTimer() {
@@ -34,6 +36,9 @@ func (r *Replica) refreshRole() {
 	status := r.node.BasicStatus()
 	term, role, leader := status.GetTerm(), status.RaftState, ID(status.Lead)
 	isNewRole, isNewLeader := term != r.term || role != r.role, leader != 0 && (leader != r.leader || term != r.term)
+	if isNewRole && r.role == raft.StateLeader {
+		r.MarkUnstable()
+	}
 	r.hasYielded = r.hasYielded && term == r.term && !isNewLeader
 	r.term, r.role, r.leader = term, role, leader
 	if isNewRole {
@@ -59,6 +64,7 @@ func (r *Replica) tickElection() {
 		return
 	}
 	r.idleTicks++
+	r.unstableTicks = max(0, r.unstableTicks-1)
 	r.leaderlessTicks++
 	// The lease ends one tick early, because the ticks of different nodes are not in phase.
 	if r.idleTicks >= electionTicks-1 {
@@ -66,10 +72,16 @@ func (r *Replica) tickElection() {
 	}
 	isEarlyCampaign := r.campaignTicks == 1
 	r.campaignTicks = max(0, r.campaignTicks-1)
-	if isEarlyCampaign || r.idleTicks >= r.timeoutTicks {
+	isDelayed := r.unstableTicks > 0 && r.leaderlessTicks < r.timeoutTicks+campaignDelayTicks
+	if (isEarlyCampaign || r.idleTicks >= r.timeoutTicks) && !isDelayed {
 		r.campaign()
 	}
 }
+
+// MarkUnstable says that this replica would make a poor leader. For a few seconds it campaigns only after
+// the others have had time to elect one of themselves. A restart or a lost leadership has the same
+// effect, so that one failing node does not interrupt the shard several times in a row.
+func (r *Replica) MarkUnstable() { r.unstableTicks = stabilityTicks }
 
 // forgetLeader ends the lease during which the library ignores vote requests.
 func (r *Replica) forgetLeader() {
@@ -151,6 +163,9 @@ func (r *Replica) handleVoteRequest(m *message) {
 	if m.term < r.term || m.term > r.spentTerm && r.supportsCandidate(position{m.logTerm, m.index}) {
 		if m.kind == kindPreVote {
 			r.yieldToCandidate(m)
+		} else if m.term > r.term && r.membership.hasMember(m.from) {
+			// The candidate's term deposes the leader anyway, and its delayed heartbeats must not block a successor.
+			r.forgetLeader()
 		}
 		r.stepLibrary(m)
 	}

@@ -18,6 +18,8 @@ type leaderState struct {
 	readPosition uint64
 	// isChangePending is set between proposing a membership change and applying it.
 	isChangePending bool
+	// leadingTicks counts from the election.
+	leadingTicks int
 }
 
 // follower is a leader's view of another voter or of a learner.
@@ -84,9 +86,10 @@ func (r *Replica) tickLeader() {
 	for i := range r.followers {
 		r.followers[i].idleTicks++
 	}
+	r.leadingTicks++
 	r.resignOnShortLog()
 	if r.membership.isJoint() {
-		r.proposeChange(encodeChange(changeLeaveJoint, nil))
+		r.proposeOrTransfer(encodeChange(changeLeaveJoint, nil), !r.membership.getNextVoters().contains(r.id))
 	} else if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.idleTicks >= learnerIdleTicks }); i >= 0 {
 		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
 	}
@@ -151,23 +154,34 @@ func (r *Replica) TransferLeadership(to cluster.Operator) {
 	}
 	if f := r.findFollower(r.membership.voters[to-1]); f != nil && r.canSucceed(f) {
 		r.node.TransferLeader(uint64(f.id))
-		// The library waits for the last acknowledgement, which on a slow link comes after the transfer has
-		// timed out. If all entries are on their way, the request to campaign can follow them at once.
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if ID(id) == f.id && f.bulkIndex <= f.match && f.match < r.log.lastIndex && progress.Next > r.log.lastIndex {
-				r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
-			}
-		})
+		if f.match < r.log.lastIndex {
+			r.sendEarlyTimeoutNow(f)
+		}
 	}
 }
 
-// Resign makes a leader a follower, which starts an ordinary election.
-func (r *Replica) Resign() {
+// sendEarlyTimeoutNow asks f to campaign if all entries are on their way to it. The library waits for
+// their acknowledgement, which on a slow link comes after the transfer has timed out.
+func (r *Replica) sendEarlyTimeoutNow(f *follower) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if ID(id) == f.id && f.bulkIndex <= f.match && progress.Next > r.log.lastIndex {
+			r.send(&message{kind: kindTimeoutNow, to: f.id, term: r.term}, false)
+		}
+	})
+}
+
+// Resign asks the voter of successor to take over, and makes a leader a follower without waiting for the
+// result. It is for links on which a transfer can fail: the election timeout runs meanwhile.
+func (r *Replica) Resign(successor cluster.Operator) {
 	defer r.recoverPanic()
-	if r.isActive() && r.role == raft.StateLeader {
-		r.adoptTerm(r.term + 1)
-		r.resetElectionTimer()
+	if !successor.IsValid() || !r.isActive() || r.role != raft.StateLeader {
+		return
 	}
+	if f := r.findFollower(r.membership.voters[successor-1]); f != nil {
+		r.sendEarlyTimeoutNow(f)
+	}
+	r.adoptTerm(r.term + 1)
+	r.resetElectionTimer()
 }
 
 func (r *Replica) handleFollowerResponse(m *message) error {
@@ -286,13 +300,24 @@ func (r *Replica) handlePromote(m *message) error {
 	if _, err := r.membership.applyChange(r.getScope(), position{}, change); err != nil {
 		return err
 	}
-	// A leader that removed itself would leave the shard without one for an election timeout.
-	if m.from.getSlot() == r.id.getSlot() && r.chooseSuccessor() != nil {
-		r.node.TransferLeader(uint64(r.drawSuccessor().id))
-	} else {
-		r.proposeChange(change)
+	// Other operators' moves go first. Their voters would otherwise pass the leadership back and forth.
+	isOtherLearner := func(other follower) bool { return other.isLearner && other.id != m.from }
+	isDeferred := r.leadingTicks < minLeadingTicks && slices.ContainsFunc(r.followers, isOtherLearner)
+	if removesSelf := m.from.getSlot() == r.id.getSlot(); !removesSelf || !isDeferred {
+		r.proposeOrTransfer(change, removesSelf)
 	}
 	return nil
+}
+
+// proposeOrTransfer leaves a change that removes this replica to a successor. A leader that removed
+// itself would leave the shard without one for an election timeout.
+func (r *Replica) proposeOrTransfer(change []byte, removesSelf bool) {
+	switch {
+	case !removesSelf || r.chooseSuccessor() == nil:
+		r.proposeChange(change)
+	case r.node.BasicStatus().LeadTransferee == 0: // A second successor would split the vote.
+		r.node.TransferLeader(uint64(r.drawSuccessor().id))
+	}
 }
 
 // drawSuccessor is like chooseSuccessor, but picks at random among the voters that hold all committed

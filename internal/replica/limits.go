@@ -14,6 +14,11 @@ const (
 	staggerTicks = 3
 	// yieldTicks is how long a replica postpones its campaign for another's: over a round trip.
 	yieldTicks = 8
+	// campaignDelayTicks postpones the first campaign of a replica that was unstable within stabilityTicks.
+	campaignDelayTicks = electionTicks
+	stabilityTicks     = 150
+	// minLeadingTicks is how long a leader lets other operators' moves precede its own.
+	minLeadingTicks = 100
 	// diskStallTicks is the age, 250 ms rounded up, at which a write counts as stalled.
 	diskStallTicks = 13
 	// learnerIdleTicks is the time without a response after which a leader drops a learner.

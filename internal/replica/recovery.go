@@ -59,6 +59,9 @@ func (r *Replica) startRecovery(isNewID bool) {
 		mayBeRolledBack: !isNewID,
 		hasAdoptedTerm:  isNewID,
 	}
+	if r.log.hardState.Term > 1 {
+		r.MarkUnstable()
+	}
 	// A forgotten vote may still be on its way to a candidate that no reporter has heard from.
 	// After voteLifetime it is either void, or part of a quorum that the reports reveal.
 	if r.mayBeRolledBack && r.config.Trust != disk.TrustProven {

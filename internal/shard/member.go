@@ -57,10 +57,6 @@ type member struct {
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
 
-	// transferTerm is the last term in which handOver tried a transfer, which has failed by resignAt.
-	transferTerm uint64
-	resignAt     time.Duration
-
 	now    time.Duration
 	status Status
 	// err is the first disk error that a callback has met.
@@ -213,6 +209,9 @@ func (m *member) releaseMaskShare(to cluster.NodeID, payment *ledger.Payment) {
 func (m *member) tick() {
 	m.replica.Tick(m.now)
 	m.replica.SetAckBroadcast(m.set.Peers.GetView().IsWideArea)
+	if m.set.Peers.GetView().IsCongested {
+		m.replica.MarkUnstable()
+	}
 	m.tickHeads()
 	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
@@ -253,19 +252,6 @@ func (m *member) advance() (hasMore bool, err error) {
 		m.logger.Debug("leading", "term", m.status.Term)
 	}
 	return hasMore, nil
-}
-
-// handOver transfers leadership. Over congested links that can fail every time, so with mayResign the
-// second attempt in a term starts an ordinary election.
-func (m *member) handOver(to cluster.NodeID, mayResign bool) {
-	if mayResign && m.transferTerm == m.status.Term && m.now >= m.resignAt {
-		m.replica.Resign()
-		return
-	}
-	if m.transferTerm != m.status.Term {
-		m.transferTerm, m.resignAt = m.status.Term, m.now+balanceInterval/2
-	}
-	m.replica.TransferLeadership(to.Operator())
 }
 
 func (m *member) stopCoordinator() {

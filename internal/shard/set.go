@@ -85,7 +85,6 @@ type Set struct {
 	// Only Tick uses these.
 	nextStatus, nextBalance time.Duration
 	imbalanceCount          int
-	wasCongested            bool
 	placement               placement
 }
 
@@ -224,20 +223,24 @@ func (s *Set) Tick() {
 // pinned shard does not wait.
 func (s *Set) balanceLeaders(now time.Duration) {
 	view, isDraining := s.Peers.GetView(), s.isDraining.Load()
-	isCongested := view.IsCongested(s.config.Self)
-	isNewlyCongested := isCongested && !s.wasCongested
-	if s.wasCongested = isCongested; now < s.nextBalance && !isDraining && !isNewlyCongested {
+	if now < s.nextBalance && !isDraining && !view.IsCongested {
 		return
 	}
 	s.nextBalance = now + balanceInterval
 	transfers := view.PlanTransfers(s.config.Self, func(shard cluster.Shard) bool { return s.shards[shard].isPinnedAt(now) })
-	isUrgent := isDraining || isCongested || s.hasPinnedShard()
+	isUrgent := isDraining || view.IsCongested || s.hasPinnedShard()
 	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isUrgent {
 		return
 	}
 	s.imbalanceCount = 0
 	for _, transfer := range transfers {
-		s.shards[transfer.Shard].post(func(m *member) { m.handOver(transfer.To, isCongested && !isNewlyCongested) })
+		s.shards[transfer.Shard].post(func(m *member) {
+			if view.IsCongested {
+				m.replica.Resign(transfer.To.Operator())
+			} else {
+				m.replica.TransferLeadership(transfer.To.Operator())
+			}
+		})
 	}
 }
 

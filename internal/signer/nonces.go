@@ -22,6 +22,7 @@ const (
 type nonceRequest struct {
 	link  peers.Link
 	count int
+	total uint64
 }
 
 // nonceWindow holds the nonces of one link. The one with ID firstID+i is nonces[i], or nil if taken.
@@ -91,22 +92,23 @@ func (s *nonceStore) generate(requests []nonceRequest) {
 		nonces := make([]frost.Nonce, request.count)
 		// If the random source fails there is no reply, and the coordinator turns to other signers.
 		if frost.GenerateNonces(s.config.Random, s.secret, nonces) == nil {
-			s.publish(request.link, nonces)
+			s.publish(request, nonces)
 		}
 	}
 }
 
 // publish stores nonces and sends their commitments, under one lock so that IDs arrive in order.
-func (s *nonceStore) publish(link peers.Link, nonces []frost.Nonce) {
+func (s *nonceStore) publish(request nonceRequest, nonces []frost.Nonce) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	window := s.windows[link]
+	window := s.windows[request.link]
 	if window == nil {
 		clear(nonces)
 		return
 	}
 	message := &wire.Commitments{
 		FirstID:     window.firstID + uint64(len(window.nonces)),
+		Total:       request.total,
 		Commitments: make([]frost.Commitment, len(nonces)),
 	}
 	for i := range nonces {
@@ -114,5 +116,5 @@ func (s *nonceStore) publish(link peers.Link, nonces []frost.Nonce) {
 		window.nonces = append(window.nonces, &nonces[i])
 	}
 	window.discard(max(0, len(window.nonces)-nonceWindowFactor*s.config.NoncePoolSize-MaxNonceBurst))
-	s.config.Network.Send(link.Peer, 0, message)
+	s.config.Network.Send(request.link.Peer, 0, message)
 }

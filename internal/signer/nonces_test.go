@@ -54,7 +54,7 @@ func TestNonceLeavesOnceAndOnlyOnItsLink(t *testing.T) {
 				*link = peers.Link{Peer: cluster.NewNodeID(cluster.Operator(index+1), 1), Epoch: lastEpoch}
 				store.open(*link)
 			case choice < 4 || len(issued) == 0:
-				store.generate([]nonceRequest{{*link, 1 + random.IntN(4)}})
+				store.generate([]nonceRequest{{link: *link, count: 1 + random.IntN(4)}})
 				message := log.messages[len(log.messages)-1]
 				for i, commitment := range message.Commitments {
 					issued = append(issued, &issuedNonce{link: *link, id: message.FirstID + uint64(i), commitment: commitment})
@@ -74,7 +74,7 @@ func TestNonceLeavesOnceAndOnlyOnItsLink(t *testing.T) {
 func TestConcurrentRoundsNeverShareANonce(t *testing.T) {
 	store, log := newTestNonceStore(0)
 	store.open(testLink)
-	store.generate([]nonceRequest{{testLink, MaxNoncesPerRequest}})
+	store.generate([]nonceRequest{{link: testLink, count: MaxNoncesPerRequest}})
 	var takenCount atomic.Int64
 	var rounds sync.WaitGroup
 	for range 4 {
@@ -107,11 +107,11 @@ func TestDiscardedNoncesAreErased(t *testing.T) {
 			}
 		}
 	}
-	store.publish(testLink, nonces[:limit+2])
+	store.publish(nonceRequest{link: testLink}, nonces[:limit+2])
 	expectErased(2)
 	store.erase(testLink)
 	expectErased(limit + 2)
-	store.publish(testLink, nonces[limit+2:]) // generated while the link closed
+	store.publish(nonceRequest{link: testLink}, nonces[limit+2:]) // generated while the link closed
 	expectErased(limit + 3)
 }
 
@@ -119,7 +119,7 @@ func TestFailedRandomSourceYieldsNoNonce(t *testing.T) {
 	store, log := newTestNonceStore(0)
 	store.config.Random = iotest.ErrReader(errors.New("no entropy"))
 	store.open(testLink)
-	if store.generate([]nonceRequest{{testLink, 1}}); len(log.messages) != 0 || len(store.windows[testLink].nonces) != 0 {
+	if store.generate([]nonceRequest{{link: testLink, count: 1}}); len(log.messages) != 0 || len(store.windows[testLink].nonces) != 0 {
 		t.Errorf("%d messages were sent, expected none and no stored nonce", len(log.messages))
 	}
 }

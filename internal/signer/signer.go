@@ -119,7 +119,7 @@ func (s *Signer) HandleDisconnect(link peers.Link) { s.nonces.erase(link) }
 
 // HandleNonceRequest queues a request. The coordinator repeats one that is dropped.
 func (s *Signer) HandleNonceRequest(link peers.Link, request *wire.NonceRequest) {
-	s.NonceRequests.Push(nonceRequest{link: link, count: min(int(request.Count), MaxNoncesPerRequest)})
+	s.NonceRequests.Push(nonceRequest{link: link, count: min(int(request.Count), MaxNoncesPerRequest), total: request.Total})
 }
 
 // signRounds verifies the agents' signatures (I1) and hands the rounds to their protocols.

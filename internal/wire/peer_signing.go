@@ -9,26 +9,37 @@ import (
 )
 
 // NonceRequest asks a signer to generate FROST nonces for the connection that carries the request.
-type NonceRequest struct{ Count uint16 }
+type NonceRequest struct {
+	Count uint16
+	// Total is the sum of Count over this and all earlier requests on the connection.
+	Total uint64
+}
 
 func (*NonceRequest) getKind() messageKind { return kindNonceRequest }
 
 func (m *NonceRequest) appendTo(data []byte) []byte {
-	return binary.AppendUvarint(data, uint64(m.Count))
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(m.Count)), m.Total)
 }
 
-func (m *NonceRequest) readFrom(decoder *Decoder) { m.Count = readUint16[uint16](decoder) }
+func (m *NonceRequest) readFrom(decoder *Decoder) {
+	m.Count = readUint16[uint16](decoder)
+	m.Total = decoder.ReadUvarint()
+}
 
 // Commitments answers a NonceRequest. The nonces' IDs are consecutive from FirstID.
 type Commitments struct {
-	FirstID     uint64
+	FirstID uint64
+	// Total is that of the request. It tells the coordinator that no earlier request is still pending.
+	Total       uint64
 	Commitments []frost.Commitment
 }
 
 func (*Commitments) getKind() messageKind { return kindCommitments }
 
 func (m *Commitments) appendTo(data []byte) []byte {
-	data = binary.AppendUvarint(binary.AppendUvarint(data, m.FirstID), uint64(len(m.Commitments)))
+	for _, value := range [...]uint64{m.FirstID, m.Total, uint64(len(m.Commitments))} {
+		data = binary.AppendUvarint(data, value)
+	}
 	for i := range m.Commitments {
 		data = append(data, m.Commitments[i][:]...)
 	}
@@ -37,6 +48,7 @@ func (m *Commitments) appendTo(data []byte) []byte {
 
 func (m *Commitments) readFrom(decoder *Decoder) {
 	m.FirstID = decoder.ReadUvarint()
+	m.Total = decoder.ReadUvarint()
 	m.Commitments = make([]frost.Commitment, decoder.ReadCount(len(frost.Commitment{})))
 	for i := range m.Commitments {
 		decoder.ReadFixed(m.Commitments[i][:])

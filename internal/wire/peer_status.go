@@ -17,6 +17,8 @@ type NodeStatus struct {
 	SentAt, Echo time.Duration
 	// QuorumRoundTrip is the sender's round trip to the second-nearest other operator.
 	QuorumRoundTrip time.Duration
+	// MeanQuorumRoundTrip includes queueing and retransmissions, and is that of the sender's slowest shard.
+	MeanQuorumRoundTrip time.Duration
 	// Delay is the recent mean time from an input to one of the sender's shards until it has been processed.
 	Delay time.Duration
 	// IsDraining says that the sender is about to stop and must not be made a leader.
@@ -44,7 +46,7 @@ type ShardStatus struct {
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
 
 func (m *NodeStatus) appendTo(data []byte) []byte {
-	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Delay)} {
+	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.MeanQuorumRoundTrip), int64(m.Delay)} {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(data, uint64(len(m.Responsive)))
@@ -67,6 +69,7 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 	m.SentAt = time.Duration(decoder.ReadVarint())
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
+	m.MeanQuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Delay = time.Duration(decoder.ReadVarint())
 	nodeCount := decoder.ReadCount(1)
 	if nodeCount > cluster.OperatorCount*cluster.MaxNodeNumber {

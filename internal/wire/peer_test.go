@@ -18,11 +18,12 @@ func listSampleMessages() []Message {
 	data, cursor := []byte("data"), StreamCursor{Key: []byte("key"), Skip: 9}
 	return []Message{
 		&NodeStatus{
-			WallTime: -1, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Delay: 5, IsDraining: true, Responsive: []cluster.NodeID{0x101, 0x502},
-			Shards: []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
+			WallTime: -1, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, MeanQuorumRoundTrip: 6, Delay: 5, IsDraining: true,
+			Responsive: []cluster.NodeID{0x101, 0x502},
+			Shards:     []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},
-		&NonceRequest{Count: 300},
-		&Commitments{FirstID: 1 << 40, Commitments: []frost.Commitment{{1}, {2}}},
+		&NonceRequest{Count: 300, Total: 600},
+		&Commitments{FirstID: 1 << 40, Total: 600, Commitments: []frost.Commitment{{1}, {2}}},
 		&ReplicaMessage{Data: data},
 		&ECDSAMessage{Data: data},
 		&SignRequest{Payment: 1, Index: 2, Round: 3, Signers: 0b10101, NonceID: 4, Parameters: data},
@@ -65,7 +66,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)
