@@ -53,20 +53,19 @@ func runRandomFaults(w *world) {
 	w.finishRun()
 }
 
-// runMinorityFaults injects bursts of faults into two operators, and leaves the faults in place. Each
-// fault can depose a leader, so the time that P5 allows starts with the last fault of a burst.
+// runMinorityFaults injects faults into two operators, so P5 holds throughout: first in bursts whose
+// faults stay in place for longer than P5 allows a request, and then without a pause.
 func (w *world) runMinorityFaults() {
 	f := w.newInjector(w.drawOperators(cluster.AllOperators, maxDamagedOperators))
 	for range 3 {
-		start := w.getTime()
 		for range w.random.IntN(4) {
 			f.injectFault()
 			f.runTrackingDamage(w.drawDuration(300 * time.Millisecond))
 		}
 		f.injectFault()
-		w.history.RecordOutage(start, w.getTime())
 		f.runTrackingDamage(history.MaxWait + 200*time.Millisecond)
 	}
+	f.injectFaults(faultDuration)
 }
 
 // runOutage injects faults into all operators, and then heals three and isolates the others.
@@ -91,7 +90,7 @@ func (w *world) runOutage() {
 	}
 	w.healOperators(healed)
 	w.network.partition(w.listNodes(healed), w.listNodes(cluster.AllOperators&^healed))
-	w.waitUntil(recoveryTimeout, "the healed operators are caught-up voters", func() bool { return w.areCaughtUp(healed) })
+	w.waitUntil(recoveryTimeout, "three healed operators are caught-up voters", func() bool { return w.listCaughtUp(healed).Len() >= cluster.Threshold })
 	w.logger.Info("the outage has ended")
 	w.history.RecordOutage(start, w.getTime())
 }
@@ -138,20 +137,18 @@ func (w *world) healOperators(operators cluster.OperatorSet) {
 	}
 }
 
-// areCaughtUp reports whether each of operators has, in every shard, a running caught-up voter.
-func (w *world) areCaughtUp(operators cluster.OperatorSet) bool {
+// listCaughtUp returns those of operators that have, in every shard, a running caught-up voter.
+func (w *world) listCaughtUp(operators cluster.OperatorSet) cluster.OperatorSet {
 	for id := range cluster.Shard(w.shardCount) {
-		missing := operators
+		var caughtUp cluster.OperatorSet
 		for _, n := range w.nodes {
 			if status := n.getStatus(id); status.IsTrusted() && !status.IsRemoved && n.isResponsive() {
-				missing = missing.Without(n.id.Operator())
+				caughtUp = caughtUp.With(n.id.Operator())
 			}
 		}
-		if missing != 0 {
-			return false
-		}
+		operators &= caughtUp
 	}
-	return true
+	return operators
 }
 
 func (n *node) isResponsive() bool {
