@@ -41,10 +41,12 @@ func ReadProcess(pid int) Sample {
 }
 
 // MeasureDirectory returns the allocated bytes of all files under a directory, or nil if it cannot be
-// read. Files that disappear during the walk count as empty.
+// read. Files that disappear during the walk count as empty. A file with several hard links, as in a
+// shard that was set aside, counts once.
 func MeasureDirectory(directory string) *int64 {
 	const blockSize = 512
 	var total int64
+	linkedInodes := make(map[uint64]bool)
 	err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		var stat syscall.Stat_t
 		if err == nil {
@@ -52,6 +54,12 @@ func MeasureDirectory(directory string) *int64 {
 		}
 		if errors.Is(err, fs.ErrNotExist) && path != directory {
 			return nil
+		}
+		if stat.Nlink > 1 && stat.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			if linkedInodes[stat.Ino] {
+				return nil
+			}
+			linkedInodes[stat.Ino] = true
 		}
 		total += stat.Blocks * blockSize
 		return err

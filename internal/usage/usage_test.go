@@ -36,7 +36,7 @@ func TestUnknownUsageIsNil(t *testing.T) {
 	}
 }
 
-func TestMeasureDirectoryCountsAllocatedBytes(t *testing.T) {
+func TestMeasureDirectoryCountsAllocatedBytesOnce(t *testing.T) {
 	const writtenSize, sparseSize = 1 << 20, 1 << 30
 	directory, data := t.TempDir(), make([]byte, writtenSize)
 	_, _ = rand.Read(data)
@@ -46,6 +46,11 @@ func TestMeasureDirectoryCountsAllocatedBytes(t *testing.T) {
 	}
 	if err := os.Truncate(path, sparseSize); err != nil {
 		t.Fatal(err)
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		if err := os.Link(path, filepath.Join(directory, name)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if size := *MeasureDirectory(directory); size < writtenSize || size >= 4*writtenSize {
 		t.Errorf("size = %d, expected about %d", size, writtenSize)
