@@ -95,9 +95,10 @@ func (c *call) startAttempt() {
 			case err != nil:
 				w.fail("node %v answered a valid call with: %v", leader.id, err)
 			default:
+				answeredAt := w.now
 				w.schedule(w.drawClientLatency(), func() {
 					// The monitor cannot see what a replica applied in the pass in which its disk failed.
-					if !leader.hasFailed {
+					if !leader.hasFailed || answeredAt < leader.lastPassAt {
 						c.finish(outcome, sent)
 					}
 				})

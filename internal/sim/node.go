@@ -56,6 +56,8 @@ type process struct {
 	lastEpoch uint64
 
 	isStopped, hasFailed, isDraining, isWorkScheduled bool
+	// lastPassAt is when a shard last ran. If hasFailed is set, the disk failed in that pass.
+	lastPassAt time.Duration
 	// deferred holds the events that arrived before pausedUntil, in order.
 	deferred    []func()
 	pausedUntil time.Duration
@@ -204,7 +206,7 @@ func (p *process) ScheduleShard(scheduled *shard.Shard) {
 		if err != nil && !errors.Is(err, errDiskFull) && !p.isDishonest {
 			p.world.fail("node %v stopped: %v", p.id, err)
 		}
-		p.hasFailed = err != nil
+		p.hasFailed, p.lastPassAt = err != nil, p.world.now
 		p.world.monitor.inspectReplicas(p)
 		if err != nil {
 			p.kill()
