@@ -51,7 +51,7 @@ func TestAgentWaitsForApprovalAndPaysOnce(t *testing.T) {
 		for lines.Scan() {
 			output.WriteString(lines.Text() + "\n")
 			if _, command, isWaiting := strings.Cut(lines.Text(), "person: cuvane "); isWaiting {
-				runCommand(command + " --yes")
+				runCommand(command + " --yes --amount 300 --to " + payee.String())
 			}
 		}
 		if lines.Err() != nil || !regexp.MustCompile(expected).MatchString(output.String()) {
