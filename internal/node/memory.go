@@ -1,6 +1,10 @@
 package node
 
-import "runtime"
+import (
+	"math"
+	"runtime"
+	"runtime/debug"
+)
 
 const (
 	// heapPieceSize is small enough that the runtime need not clear more than one piece.
@@ -10,6 +14,8 @@ const (
 	// ballastPieceCount pieces stay allocated. A node allocates a few kilobytes for each payment, so with
 	// a small live heap the garbage collector would run several times a second.
 	ballastPieceCount = 4
+	// softMemoryLimit keeps a node with a million wallets under 4 GiB. GOMEMLIMIT overrides it.
+	softMemoryLimit = 3 << 30
 )
 
 // prepareHeap asks for huge pages for the heap that the node is about to grow, and keeps a ballast
@@ -24,5 +30,8 @@ func prepareHeap() (release func()) {
 	}
 	clear(pieces[:hugePieceCount])
 	runtime.GC()
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(softMemoryLimit)
+	}
 	return func() { runtime.KeepAlive(pieces) }
 }
