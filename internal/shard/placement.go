@@ -17,6 +17,8 @@ const (
 	maxMoves = 8
 	// takeoverDelay is how long a node must be gone before its siblings replace its replicas.
 	takeoverDelay = 5 * time.Minute
+	// siblingTimeout is how long a retiring node waits to hear of a sibling before it restores a replica itself.
+	siblingTimeout = time.Second
 	// A move copies the shard, so an imbalance must last this long for each entry of its log.
 	imbalanceDurationPerEntry = 20 * time.Microsecond
 )
@@ -51,13 +53,18 @@ func (s *Set) claimReplicas(now time.Duration, view *peers.View, siblings *peers
 	for _, shard := range s.shards {
 		reported, since := view.GetShard(shard.id), &s.placement.orphanedSince[shard.id]
 		voter := reported.Voters[self.Operator()-1]
-		if !reported.HasVoters || shard.GetStatus().IsHosted || voter != self && view.GetPeer(voter) != nil {
+		// A replica that a retiring node has lost goes straight to a sibling, or else it would be copied twice.
+		holder := view.GetPeer(voter)
+		isAbandoned := holder != nil && holder.IsResponsive && holder.Status.IsRetiring && !slices.Contains(view.ListReplicaNodes(shard.id), voter)
+		if !reported.HasVoters || shard.GetStatus().IsHosted || voter != self && holder != nil && !isAbandoned {
 			*since = 0
 			continue
 		}
 		*since = cmp.Or(*since, now)
-		isOrphaned := voter == 0 || now-*since >= takeoverDelay
-		if voter == self || isOrphaned && siblings.GetSuccessor(shard.id) == self {
+		successor := siblings.GetSuccessor(shard.id)
+		isOrphaned := voter == 0 || isAbandoned || now-*since >= takeoverDelay
+		isLeftToSibling := isAbandoned && (successor != 0 || now-*since < siblingTimeout)
+		if voter == self && !isLeftToSibling || isOrphaned && successor == self {
 			shard.call(shard.join)
 		}
 	}
