@@ -73,7 +73,7 @@ so their single gains are not known.
 
 ## Corrections to the test itself
 
-These were made after failures, and nobody else has checked them yet.
+These were made after failures. The review below undid the first, and tightened the third and the fifth.
 
 - P5 was first required during continuous faults on two operators. Four deposed leaders in a row take over 2 s in any
   leader-based protocol. Faults now come in bursts and stay in place, and the 2 s start with a burst's last fault.
@@ -83,9 +83,67 @@ These were made after failures, and nobody else has checked them yet.
 - The wait for convergence grows by one round trip for each checkpoint chunk, since chunks are shrunk to 4 KiB.
 - Answers from the pass in which a disk fails are dropped. The monitor cannot see that pass, and reported two stale seals.
 
-## Still failing
+## Review of those corrections
 
-Seeds 2047, 2493, 5738, 7697 and 9784 of commit 6236001 miss P5, all at a 70 ms round trip. In 2493, 5738 and 7697 the
-leader's links turn slow, and in two of them the successor crashes too. Noticing takes about 0.7 s, a failed transfer 0.5 s and the
-election 0.5 s. Seeds 2047 and 9784 miss by 308 ms and 2 ms just after an outage, for reasons not yet traced. A lower
-threshold than 80 ms should help, but could move all leaders at once under overload, which the simulation does not model.
+By a second model session, which wrote neither the simulation nor the corrections.
+
+| Correction | Verdict |
+| --- | --- |
+| Bursts count as outages | **Weaker than P5; undone.** Three operators are up throughout. With faults on only two, a protocol can stop electing them, so four deposed leaders are not inevitable. Minority runs now have the bursts without the exemption, and then the original 6 s of continuous faults. |
+| TCP semantics in minority runs | Kept. A live TCP connection cannot lose or reorder one message, and cuts shorter than a second still drop messages there. |
+| Bad dealer's victims, and healing all five | The exclusions are within P5: a dealer that cheats is outside its threat model, and a replica that needs a checkpoint is not up. But the outage lasted until all five had caught up. **Tightened:** it ends with any three. |
+| Time per checkpoint chunk | Kept. It bounds convergence, which P5 does not promise, and no request's limit changed. |
+| Answers of a failing pass | The reason holds, but the code also dropped earlier answers that were still in flight. **Tightened** to that pass. Its own answers remain unchecked against P3. |
+
+## The last misses of P5
+
+Seeds 2047, 2493, 5738, 7697 and 9784 of commit 6236001 missed P5, all at a 70 ms round trip. They were traced with
+temporary log lines for each round, gate and role change.
+
+15. **Lost nonce requests throttled the pool** (2047, 9784: over 1.1 s without a commitment). A lost request counted as pending
+    for as long as any other delivery renewed the timeout. A reply now echoes its request's running total.
+16. **The quorum round trip counted nodes that were no help** (2493): a sibling without the replica, and a peer that
+    did not hear the leader, whose echo still advanced. It is now computed for each shard.
+17. **A congested leader's transfer and resignation ran in sequence** (5738), and it then campaigned again. It now
+    sends the request to campaign and steps down at once. A congested, restarted or deposed replica campaigns 200 ms late for 3 s.
+18. **Delayed heartbeats of a deposed leader blocked its successor** (7697). A real vote request now ends the lease.
+
+Found by the restored continuous faults, and by later full runs:
+
+19. **A payment retried the same two faulty signers** (up to 2.5 s), because they were avoided for 250 ms and a retry came after 600 ms.
+    Failures now count for the payment's lifetime, and a signer that has not caught up is a last resort.
+20. **Two voters that were both being replaced passed the leadership back and forth,** and a second transfer target split the vote.
+    A leader that inherited its own removal also left without a successor.
+21. **Three fetchers of one shard never finished** (seed 9453 of 5bf237a). Evicting a source's unused snapshot fixed it. My reading, not
+    traced, is that each source's four slots held different indexes.
+22. **A retiring node restored a lost replica only to hand it over** (seed 2035 of 03e8237), which took two fetches. A sibling now takes it directly.
+
+**The congestion rule could cascade.** It switched from the minimum to the mean at 80 ms and compared with the best peer, so equally
+loaded nodes on either side of that step looked 80 ms apart. A node now compares its mean with the median of the other operators' thresholds.
+With a threshold of twice their mean, `TestSharedQueueingCongestsNoNode` still failed 2 of its 14 cases; adding three times their own
+queueing passes all. That test models noise on five tables. Real overload was not measured for this change.
+
+Full runs are too coarse to tune with, so a private harness forced the 70 ms round trip and counted near misses:
+
+| Faults | Code | Seeds | Over 1.6 s | Over 2 s | Longest |
+| --- | --- | --- | --- | --- | --- |
+| Bursts, exempt | before | 1,500 | 9 | 2 | 2.2 s |
+| Bursts, exempt | 15 to 18, with only congested replicas campaigning late | 1,500 | 2 | 0 | 1.67 s |
+| Continuous | the same | 1,000 | 38 | 6 | 3.34 s |
+| Continuous | with 19, the rest of 17 and the last part of 20 | 1,500 | 32 | 3 | 2.21 s |
+| Continuous | with signing in three round trips | 3,000 | 32 | 3 | 2.86 s |
+| Continuous | with the rest of 20 | 3,000 | 32 | 1 | 2.09 s |
+
+Single gains within a row are not known. Two changes were dropped: repeating a pre-vote at once after a rejection with a higher term,
+which seemed to depose a new leader in one trace, and yielding once per campaign, which gave 33 and 1 against 32 and 1.
+
+**One miss remains in that harness.** The leader's connections were reset twice, its links turned slow, and it lost power, within 0.8 s, and it kept leading until the
+last of those. About one seed in nine has such faults at that round trip, so a change that reshuffles the seeds can make one of 10,000 miss P5 again.
+
+## Full runs of seeds 1 to 10,000
+
+| Commit | Result |
+| --- | --- |
+| 5bf237a | 5 fail: four of the old misses, and bug 21 |
+| 669ab8d | all pass |
+| 03e8237 | 1 fails: bug 22 |
