@@ -147,3 +147,4 @@ last of those. About one seed in nine has such faults at that round trip, so a c
 | 5bf237a | 5 fail: four of the old misses, and bug 21 |
 | 669ab8d | all pass |
 | 03e8237 | 1 fails: bug 22 |
+| 4848a27 | all pass, in 5 min 21 s on 14 cores |
