@@ -46,8 +46,6 @@ const (
 // and a pass costs at most two writes to each peer.
 type scheduler struct {
 	queues shard.Queues
-	// backgroundQueues holds those that run outside the passes.
-	backgroundQueues []work.Runner
 	// flush sends the queued peer messages, and fail stops the node.
 	flush func()
 	fail  func(error)
@@ -64,6 +62,11 @@ type scheduler struct {
 	backgroundWakeups chan struct{}
 	itemCount         atomic.Int64
 	pace              atomic.Int64
+	// longTaskWorkerCount is the number of workers that serve queues.Background. It is limited until
+	// ecdsaReservedUntil, a duration since createdAt.
+	longTaskWorkerCount atomic.Int32
+	ecdsaReservedUntil  atomic.Int64
+	createdAt           time.Time
 
 	mutex     sync.Mutex
 	scheduled []*shard.Shard
@@ -72,7 +75,7 @@ type scheduler struct {
 func newScheduler(store *storage.Store, fail func(error)) *scheduler {
 	return &scheduler{
 		store: store, fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
-		turn: make(chan struct{}, 1), helpers: make(chan func()),
+		turn: make(chan struct{}, 1), helpers: make(chan func()), createdAt: time.Now(),
 		backgroundWakeups: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
@@ -95,7 +98,6 @@ func (s *scheduler) ScheduleWork() {
 
 func (s *scheduler) start(set *shard.Set, flush func()) {
 	s.queues, s.flush = set.Queues, flush
-	s.backgroundQueues = []work.Runner{s.queues.ECDSAOpenings, s.queues.ECDSASteps, s.queues.Background}
 	s.startWorkers()
 	s.running.Go(func() { s.runTicks(set) })
 }

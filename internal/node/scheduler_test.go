@@ -30,7 +30,7 @@ func waitForGroup(t *testing.T, description string, group *sync.WaitGroup) {
 	}
 }
 
-// newTestScheduler returns a scheduler and its five queues: those of the passes, then the background one.
+// newTestScheduler returns a scheduler and its queues: four of the passes, then three of the background workers.
 func newTestScheduler(t *testing.T) (*scheduler, []*work.Queue[func()]) {
 	directory := t.TempDir()
 	store, err := storage.Open(storage.Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")})
@@ -38,12 +38,15 @@ func newTestScheduler(t *testing.T) (*scheduler, []*work.Queue[func()]) {
 		t.Fatal(err)
 	}
 	s := newScheduler(store, func(err error) { t.Error(err) })
-	queues := make([]*work.Queue[func()], 5)
+	queues := make([]*work.Queue[func()], 7)
 	for i := range queues {
 		queues[i] = work.NewTaskQueue(1<<20, s.ScheduleWork)
 	}
-	s.queues = shard.Queues{Submissions: queues[0], Rounds: queues[1], Openings: queues[2], Nonces: queues[3]}
-	s.backgroundQueues, s.flush = []work.Runner{queues[4]}, func() {}
+	s.queues = shard.Queues{
+		Submissions: queues[0], Rounds: queues[1], Openings: queues[2], Nonces: queues[3],
+		Background: queues[4], ECDSASteps: queues[5], ECDSAOpenings: queues[6],
+	}
+	s.flush = func() {}
 	t.Cleanup(func() {
 		s.stop()
 		if err := store.Close(); err != nil {
@@ -133,4 +136,37 @@ func TestBlockedTasksDoNotHoldUpTheirStage(t *testing.T) {
 	if count := finishedCount.Load(); count != blockedCount {
 		t.Errorf("the stage ended with %d tasks finished, expected %d", count, blockedCount)
 	}
+}
+
+func TestLongTasksLeaveWorkersForECDSA(t *testing.T) {
+	const workerCount = 4
+	s, queues := newTestScheduler(t)
+	s.backgroundWakeups = make(chan struct{}, workerCount)
+	longTasks, ecdsaSteps := queues[4], queues[5]
+	var started, finished, signed sync.WaitGroup
+	release := make(chan struct{})
+	var startedCount atomic.Int32
+	started.Add(workerCount / 2)
+	for range 2 * workerCount {
+		finished.Add(1)
+		longTasks.Push(func() {
+			if startedCount.Add(1) <= workerCount/2 {
+				started.Done()
+			}
+			<-release
+			finished.Done()
+		})
+	}
+	s.ecdsaReservedUntil.Store(int64(time.Hour))
+	s.startWorkers()
+	func() {
+		defer close(release)
+		waitForGroup(t, "half of the workers are blocked", &started)
+		for range 100 {
+			signed.Add(1)
+			ecdsaSteps.Push(signed.Done)
+			waitForGroup(t, "an ECDSA step has run beside the blocked tasks", &signed)
+		}
+	}()
+	waitForGroup(t, "all long tasks have run", &finished)
 }
