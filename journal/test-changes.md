@@ -1,0 +1,72 @@
+# Independent check of three changed fault tests
+
+A replaced fault test must be as strict as the old one, and someone who did not write the change must check that.
+These verdicts come from reading the code. No test was run for them.
+
+| Change | Verdict |
+| --- | --- |
+| Cluster simulation (669ab8d, 03e8237) | Accepted. Stricter on P1 to P5, but one bound on catch-up time is looser. |
+| Replica simulation's read check (8313f80) | Accepted. Weaker on seeds with broadcast, and still sufficient for what clients are promised. |
+| Commit inference (`replica/peerack.go`) | No safety fault found. |
+| Ceremony test (8849fcc) | Accepted. Stricter. |
+
+## Cluster simulation
+
+- **Minority faults: stricter.** They record no outage, so P5 holds throughout. The 6 s of continuous faults of 08caf87 are back.
+  They now follow the bursts, so they start from a cluster that has already had faults.
+- **Answers before a disk failure: stricter.** The old condition dropped every answer in flight. The new one drops only those made at or
+  after the time of the failing pass. Those remain unchecked against P3.
+- **End of an outage: stricter on P5.** With three healed operators the condition is the same. With five, the exemption ends sooner.
+  **This also removed an assertion:** that all five catch up within 10 s of being healed. The last two are now bounded only by
+  `healAll`, which starts its own timeout later. No promise covers that time, so the trade is right, but it does not only add strictness.
+- `CheckCaughtUp` (975b7ba) is the former `IsReady` under a new name, so convergence requires what it did.
+
+## The read check
+
+With broadcast, a follower can apply an entry before the leader knows of its commit, so the old bound is false by design. The new bound,
+the highest index that any leader has applied, is the one that clients need, because only a leader's coordinator answers them.
+It still detects a deposed leader's read index and a new leader's premature one, if they omit an entry that a leader has applied.
+Two seeds in five keep the old bound. The checks that replicas apply the same entries and that acknowledgements are durable
+are unchanged, and the latter now covers the copies.
+
+It is looser than necessary in one case: a leader has committed an entry and told its followers, but has not applied it because its own
+disk is slow. A bound of the highest commit index of any leader would cover that too. No client has an answer from such an entry.
+
+## Commit inference
+
+**A follower commits nothing that Raft's rule would not.** It needs an entry of the current term on its own disk, and three distinct
+voters, matched by replica ID, that hold it durably in that term. The entry's term proves that the log matches the leader's up to it.
+
+- A truncation lowers `durableIndex` before `inferCommit` runs in the same pass.
+- A delayed acknowledgement stays valid: its sender accepted the entry before any vote in a later term.
+- An acknowledgement from a voter that was rolled back afterwards can equally reach a leader. In both cases the replica that commits
+  holds the entry when it applies it, so the recovery rules face the same situation.
+- Inference stops at an unapplied membership entry, in a joint configuration, and with fewer than five voters.
+
+The leader may crash without ever learning of the commit. Every later leader still holds the entry, which is what I3 needs.
+
+**No signature or linearizable answer can be contradicted by a later read.**
+
+- A follower sends its mask share only to the leader. The coordinator stores an early share, but opens only in `phaseSealed`, after
+  its own replica has applied the seal. The read index therefore covers the seal, and the barrier waits for the record.
+- An early round's shares are masked, and are used only after the leader has applied the reservation.
+- A deposed leader's coordinator cannot answer from an inferred entry. Inference needs a durable entry of the new term, which takes a
+  second pass, and `member.advance` stops the coordinator after the first.
+- A new leader serves nothing until it has applied an entry of its own term, which follows every inferred commit.
+
+**Two reads use the local replica.** `checkRole` only selects an admission gate. `audit/attestation` signs a head that the caller supplies,
+and only if it is a prefix of the committed events, so the attestation stays true. Its role check is not linearizable, however. A lagging
+follower accepts a removed admin, as it did before. With inference, a follower can also return 403 for a removal that the leader's next read
+does not show yet. `docs/api.md` says "Reads are linearizable" and should name this exception.
+
+## Ceremony
+
+The old test required that a failed bootstrap leaves no usable seeds, that the error names `--skip-peers`, and that `--skip-peers` completes
+the run with exactly one successful bootstrap. Its scenario cannot occur in the new order, and each assertion has a successor:
+
+- `TestFailedBootstrapCanBeRepeated` requires neither seeds nor pending seeds after the failure, the original error, and a complete cluster after a second run.
+- `TestPendingSeedsAreCompletedWithoutAnotherBootstrap` requires the hint and the completion. Through `checkCreated` it also requires that
+  `--skip-peers` does not bootstrap again. The old order would give a count of 2.
+
+The second test writes its pending key file by hand, so no test of the two reaches that state through an interruption. Neither they nor the old test
+cover a crash directly after the bootstrap. `node.Bootstrap` skips a shard that already has metadata, so a second call is harmless.
