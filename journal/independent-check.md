@@ -1,0 +1,84 @@
+# The independent check
+
+A model that wrote none of the product listed its promises, recorded what clients sent and received while
+nodes failed, and checked the record. This is a model's check, not an audit. The recorder and checker were
+written for it, share no code with `internal/history`, and are not in the repository.
+
+**Result.** No run broke P1 to P4. Runs 2 and 3 missed P5. The last run, on `6078b65`, found nothing.
+
+## Promises and checks
+
+| Promise | What the record must show |
+| --- | --- |
+| P1 | Each signature verifies (standard library for Solana, go-ethereum for Base), names three signers, and covers bytes and an intent that were sent. Its policy version allows it, and it has its approvals. No forged payee is signed. |
+| P2 | Signed plus reserved is within the wallet's and the business's cap. Each budget read lies between what was confirmed before it and what was sent before it ended. Final budgets equal the record. |
+| P3 | All final answers for a request ID are equal, on every node and in a last read of every payment. Nothing final is later open or missing. No two signatures share bytes or a nonce. Other content under a used ID is a 409. |
+| P4 | No signature or refusal is under a version whose successor was acknowledged before the request was sent. No signature is under one replaced while the payment waited for approval. No read returns an older policy. |
+| P5 | Each call is answered in 2 s, retries included. Time is excused only if the schedule left no quorum and fewer than three nodes were ready. Every refusal has a reason that applies. |
+| API | Only documented status codes; a wallet's address never changes; a late copy of an edit or a freeze has no effect. |
+
+Ten corruptions of a record, such as one changed signature byte, a lost payment and a micro-dollar over a cap,
+were each detected by the expected rule.
+
+Not checked: dishonest operators, midnight, several nodes per operator, a real reboot, admin quorums, and caps
+other than the daily ones. A client cannot see a signature that nobody received, or who really signed.
+
+## Method
+
+Five 8-core virtual machines ran one node each, with 32 shards, built from `git archive`. A sixth ran the clients.
+
+- The recorder made about 700 signed HTTPS calls a second to random nodes, hedged after 400 ms: payments on
+  both chains, retries, conflicts, forged payees, approvals, edits, freezes, and each second a new business
+  whose payments raced for the last cent of a $1 cap.
+- Beside it, `cuvane-bench` ran `peak.json` at 3,000/s and `base.json` at 250/s, plus their hot wallets, with
+  the same new seed. Its verdict was the second opinion.
+
+| Schedule | Faults, over 190 to 230 s |
+| --- | --- |
+| A | Power loss of one, two and all five; two killed; two paused; two-way, one-way and partial partitions; a disk at 10 or 20 IOPS; clocks at +1 day and −10 min; an old data directory, without and with its anchor; a wiped disk. Run 1 added a three-way partition, and run 5 a replaced machine that got only its key file and configuration. |
+| B | Power loss of all five, with only three restarted for 11 s; two wiped at once, one of which then lost power; two rolled back at once; moving partitions; two slow disks; 15% packet loss; 400 ms delay; two clocks at +1 day; a partition with a pause; a replaced machine. |
+| C | 37 random faults on one or two nodes, one every 5 s: power loss, pause, wipe, slow disk, partitions. |
+
+## Runs
+
+| Run | Commit | Seed | Schedule | Recorder's payments (signed Solana, Base) | Generator's signed (Solana, Base) | Longest wait outside outages | Recorder | Generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `921b14f` | 70101 | A | 54,636 (19,474; 6,378) | 553,182; 52,768 | 1.1 s | 36 false alarms | none |
+| 2 | `1136d0c` | 70202 | B | 65,855 (23,227; 7,533) | 668,689; 62,525 | 1.9 s | none | P5: 8,477 and 4 |
+| 3 | `94b39a6` | 70303 | C | 57,444 (21,081; 6,031) | 582,994; 57,084 | 4.9 s | P5: 66 | P5: 405 on Base |
+| 4 | `7e40ce3` | 70303 | C | 57,716 (19,995; 6,799) | 584,507; 57,229 | 1.2 s | 1 false alarm | none |
+| 5 | `6078b65` | 70505 | A | 59,029 (19,871; 7,584) | 596,383; 57,647 | 0.9 s | none | none |
+
+## Findings
+
+**Base payments waited up to 4.9 s after a wipe (run 3).** 63 of the recorder's 66 slow calls were on Base and came
+within 36 s of a wipe; the other three were Solana calls that got 429s during a partition. Checkpoint and key tasks
+share the background workers with ECDSA, last longer than its 2 ms time slice, and could occupy every worker.
+`7e40ce3` keeps half of the workers for ECDSA while Base is in use. On the same seed, the generator's Base p99 fell
+from 1,859 to 471 ms and its maximum from 4.2 to 1.3 s.
+
+That is one run of each, and **the cause is not proved**. The first 76 s of faults were the same, and later ones hit other
+nodes. Other machines of the same pool were busy during run 3, and Solana's median also fell, from 63 to 37 ms. Some slow calls
+came after the rebuilds had ended. If it recurs, look at the ECDSA hedge budget, which can leave a stuck round to
+its 5 s timeout, and at cold pools when exactly three signers remain. What the change costs key generation was not measured.
+
+**A backlog takes more than 2 s to clear (run 2).** After a 16 s outage, about 50,000 requests were waiting, and 8,477 of
+them missed the 2 s. The generator itself lagged by up to 7 s. Not fixed; `docs/promises.md` states it. Outages of 5 s passed.
+
+**Four Base calls of the generator took 5 to 5.8 s (run 2),** around a power loss. Its client holds a 429 until its other
+attempts end, and one to a machine without power ends after 5 s. That matches the times, but was not confirmed. The generator is unchanged.
+
+**After a power loss of all five, three nodes do not sign (run 2).** This is the rule that a disk which cannot be proved current needs
+three peers. The nodes were ready 2.4 s after the other two started. `docs/promises.md` now says so beside P5.
+
+**`/readyz` fails at each change of leader,** often on all nodes for 0.1 to 0.3 s, and on three nodes throughout a partial partition
+in which payments were signed. `cuvane-bench --cluster` excuses that time, so the recorder's check also requires a scheduled outage.
+
+**Disk usage counted hard links repeatedly (run 1).** A node with 13 shards set aside reported 6 GB, and its peers 0.6 GB. Fixed.
+
+## Errors of the check itself
+
+- Ten valid payments seemed to get 401. I searched the batch verifier first. The cause was a data race in the recorder: a late
+  hedge sent an empty body. It also recorded some attempts as whole calls, so run 1's record is incomplete.
+- 26 late edits got 409, and in run 4 a late freeze returned a later version. All were correct: the checker judged them before it had
+  read the later edits. It now does so in a second pass, and run 4's record then passes. Nobody else has reviewed these corrections.
