@@ -134,3 +134,13 @@ their own dispatcher and connections. That was not the whole fault: the first ro
 - Admission precedes authentication, so forged calls might mark a wallet as a runaway before its business is checked first.
 - If the round trip rises sharply, the old base latency stays for up to a minute, and so it does after an interval
   with only retries. A leader that is also short of CPU then sheds more than it must.
+
+## On five 8-core machines
+
+One run each, with 32 shards.
+
+| Check | Result |
+| --- | --- |
+| `overload.json --rate 45000`: 135,000/s for 15 s | 44,400/s signed before it, then 42,900, 36,000 and 38,700 in its three 5 s windows: 81% at worst. The rest got 429, and shedding had ended 5 s after it. The run was stopped before its history was checked. |
+| A runaway at 25,000/s from the same generator as the others | The others' p99 rose from 31 to 901 ms, and that generator lagged by 1.9 s. |
+| The same, with the others on their own generator | Their p99 was 73 ms, 2.4 times its normal value, and none was shed. The bound of 2 is still missed. |

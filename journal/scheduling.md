@@ -49,3 +49,16 @@ Five separate 8-core machines unless noted. These are single runs of 12 to 24 s 
 - **That balancer then moved three leaders a second** under bursty load. It now needs the same imbalance three times in a row, on a smoothed load.
 - **Three collapses were the load generator's:** hedging calls that still waited for a connection, one dispatcher paying for every thread wake-up, and thousands of calls selecting on one context. Each looked like a server fault at first.
 - **Short runs overstate CPU.** The first touch of a page costs 19 µs in these virtual machines, and each wallet and token account is loaded or derived once on every node.
+- **The pace matters little once a node is near saturation.** At 40,000/s, alternating runs with 3 ms and 2 ms gave a median p99 of 131 to 149 ms against 104 to 149 ms, for 3% more CPU. We kept 3 ms.
+- **Huge pages are not cleanly measured.** One pair on a busy machine gave 668 µs with them and 849 µs without, but later runs with them gave 830 to 850 µs.
+- **A quieter machine costs more CPU a payment,** because idle threads spin and are woken more often. That is why `capacity.json` at 20,000/s on 32 cores takes twice the units that 47,000/s takes on five saturated machines.
+
+## Where the CPU goes now
+
+One node during `capacity.json`, by call stack, in percent:
+
+| Apply | Loading wallets and token accounts | Cryptography | HTTP and handlers | Raft | Coordinator and signer | Storage | Peer links | Go scheduler and collector |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | 9 | 15 | 12 | 6 | 10 | 9 | 6 | 10 |
+
+Nothing dominates. Not tried: a batch call, which would remove most of the HTTP share and many packets; profile-guided builds, whose one run was lost in the noise; pinning a shard to a core; and prefetching the wallets of an entry before applying it.
