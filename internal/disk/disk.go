@@ -1,5 +1,5 @@
 // Package disk defines the storage that one replica uses: a log and an ordered key-value state.
-// Package storage implements it on Pebble, and package memorydisk for tests and the simulation.
+// Package storage implements it on segment files and Pebble, and package memorydisk in memory.
 package disk
 
 // Reader reads a replica's state. It is safe for concurrent use.

@@ -21,7 +21,7 @@ const (
 // prepareHeap asks for huge pages for the heap that the node is about to grow, and keeps a ballast
 // until release is called. Go has no setting for huge pages, but it reuses the addresses of freed
 // allocations, and the kernel's advice stays with the addresses. The pieces are never touched, so they
-// take no memory. journal/scheduling.md has the gains.
+// take no memory. journal/scheduling.md has the measurements.
 func prepareHeap() (release func()) {
 	pieces := make([][]byte, hugePieceCount+ballastPieceCount)
 	for i := range pieces {
