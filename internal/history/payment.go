@@ -122,7 +122,8 @@ func (h *History) CountPayments() PaymentID { return PaymentID(h.payments.count.
 
 // GetRequest returns what was passed to AddPayment.
 func (h *History) GetRequest(id PaymentID) Request {
-	r := h.payments.get(id) // These fields never change, so they need no lock.
+	r := h.payments.lock(id) // A final answer overwrites the whole record.
+	defer h.payments.unlock(id)
 	return Request{
 		Wallet:          r.wallet,
 		Agent:           h.agents.get(r.agent),
