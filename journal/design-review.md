@@ -55,5 +55,4 @@ The payment's path is eight files, and each package on it has one job.
 - A flood that names many businesses, each with under 100 rejections a second, is admitted unauthenticated. Any flood uses CPU and connections.
 - Small peer messages share a buffer of up to 64 KiB, which the inbox's bound does not count. A dishonest peer can pin that much with each.
 - A ban applies to one node of an operator until its file is copied, so a dishonest peer gets one failed check for each node.
-- "Draining" has two meanings. In `shard` and `wire` it is a shutdown, and the operator's `drain` is called retiring there.
 - The simulation never calls `ReleaseLog`, which is why it missed the crash above.

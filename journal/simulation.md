@@ -116,7 +116,7 @@ Found by the restored continuous faults, and by later full runs:
     A leader that inherited its own removal also left without a successor.
 21. **Three fetchers of one shard never finished** (seed 9453 of 5bf237a). Evicting a source's unused snapshot fixed it. My reading, not
     traced, is that each source's four slots held different indexes.
-22. **A retiring node restored a lost replica only to hand it over** (seed 2035 of 03e8237), which took two fetches. A sibling now takes it directly.
+22. **A draining node restored a lost replica only to hand it over** (seed 2035 of 03e8237), which took two fetches. A sibling now takes it directly.
 
 **The congestion rule could cascade.** It switched from the minimum to the mean at 80 ms and compared with the best peer, so equally
 loaded nodes on either side of that step looked 80 ms apart. A node now compares its mean with the median of the other operators' thresholds.

@@ -37,7 +37,7 @@ func (n *Node) readDrainMarker() error {
 		return fmt.Errorf("read the drain marker: %w", err)
 	}
 	if isMarked := err == nil; n.isDraining.Swap(isMarked) != isMarked {
-		n.set.SetRetiring(isMarked)
+		n.set.SetDraining(isMarked)
 		n.logger.Info("the drain marker changed", "draining", isMarked)
 	}
 	return nil

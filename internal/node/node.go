@@ -248,7 +248,7 @@ func (n *Node) waitForStop(ctx context.Context) error {
 }
 
 func (n *Node) handOverLeadership() {
-	n.set.Drain()
+	n.set.BeginShutdown()
 	for deadline := time.Now().Add(handoverTimeout); n.isLeading() && n.hasSuccessors() && time.Now().Before(deadline); {
 		time.Sleep(shard.TickInterval)
 	}
@@ -267,7 +267,7 @@ func (n *Node) isLeading() bool {
 func (n *Node) hasSuccessors() bool {
 	var staying cluster.OperatorSet
 	for _, peer := range n.set.Peers.GetView().Peers {
-		if peer.IsResponsive && !peer.Status.IsDraining {
+		if peer.IsResponsive && !peer.Status.IsStopping {
 			staying = staying.With(peer.ID.Operator())
 		}
 	}

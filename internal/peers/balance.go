@@ -20,7 +20,7 @@ const (
 	// leads less. The margin keeps the delays of healthy nodes from mattering.
 	delayMargin = 4 * time.Millisecond
 	// OverloadDelay is the least that a node reports while it sheds. Its queues explain a long round
-	// trip, so it is neither distant nor congested, and only a draining node gives it a shard.
+	// trip, so it is neither distant nor congested, and only a stopping node gives it a shard.
 	OverloadDelay = 50 * time.Millisecond
 	// MaxDelay bounds a reported delay. A node that reports it gives up all shards that are not pinned.
 	MaxDelay = 100 * time.Millisecond
@@ -32,9 +32,9 @@ type Transfer struct {
 	To    cluster.NodeID
 }
 
-// PlanTransfers returns the shards that self should stop leading. A draining, congested or distant node
+// PlanTransfers returns the shards that self should stop leading. A stopping, congested or distant node
 // gives up all. Any other gives up at most one: that which best evens out the load between two nodes.
-// Only a draining node gives up a shard for which isPinned is true.
+// Only a stopping node gives up a shard for which isPinned is true.
 func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) bool) []Transfer {
 	own := v.GetPeer(self)
 	if own == nil {
@@ -52,11 +52,11 @@ func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) b
 	var bestGain int64
 	for _, status := range own.Status.Shards {
 		target := v.chooseTarget(own, status, loads)
-		if target == nil || !own.Status.IsDraining && isPinned(status.Shard) {
+		if target == nil || !own.Status.IsStopping && isPinned(status.Shard) {
 			continue
 		}
 		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status.Load)
-		if own.Status.IsDraining || v.IsCongested || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
+		if own.Status.IsStopping || v.IsCongested || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
 			required = append(required, transfer)
 			loads[target.ID] += weight
 			continue
@@ -109,8 +109,8 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 	for i := range v.Peers {
 		peer := &v.Peers[i]
 		isSlow := isDistant(peer, own) && !v.IsCongested || peer.Status.MeanQuorumRoundTrip > v.congestionThreshold
-		isEligible := peer != own && peer.isConnectedTo(own.ID) && !peer.Status.IsDraining && v.HasCorrectClock(peer) &&
-			(own.Status.IsDraining || !isSlow && !isOverloaded(peer)) &&
+		isEligible := peer != own && peer.isConnectedTo(own.ID) && !peer.Status.IsStopping && v.HasCorrectClock(peer) &&
+			(own.Status.IsStopping || !isSlow && !isOverloaded(peer)) &&
 			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
 				// The followers of a congested leader keep forgetting it.
 				isFollowing := status.Leader == own.ID || v.IsCongested && status.Leader == 0

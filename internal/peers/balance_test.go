@@ -123,7 +123,7 @@ func TestNodeAtMaxDelayKeepsOnlyItsPinnedShardAndSparesOverloadedPeers(t *testin
 
 func TestUnfitNodeEndsUpLeadingNothing(t *testing.T) {
 	for name, status := range map[string]wire.NodeStatus{
-		"draining": {IsDraining: true}, "distant": {QuorumRoundTrip: 100 * time.Millisecond},
+		"stopping": {IsStopping: true}, "distant": {QuorumRoundTrip: 100 * time.Millisecond},
 	} {
 		for seed := range uint64(20) {
 			random := rand.New(rand.NewPCG(seed, 0))

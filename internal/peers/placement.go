@@ -27,7 +27,7 @@ func (v *View) GetSiblings(self cluster.NodeID) *Siblings {
 		if peer.ID.Operator() != self.Operator() || !peer.IsResponsive {
 			continue
 		}
-		if !peer.Status.IsRetiring && !peer.Status.IsDraining {
+		if !peer.Status.IsDraining && !peer.Status.IsStopping {
 			s.targets = append(s.targets, peer)
 		}
 		for _, status := range peer.Status.Shards {
@@ -67,7 +67,7 @@ func (s *Siblings) CountMove(move Transfer) {
 }
 
 // PlanMove returns the candidate replica of this node whose move to the least loaded sibling evens
-// out the load most. A retiring node moves any. It reports false if no move is worthwhile.
+// out the load most. A draining node moves any. It reports false if no move is worthwhile.
 func (s *Siblings) PlanMove(candidates []cluster.Shard) (move Transfer, isPlanned bool) {
 	for _, peer := range s.targets {
 		if peer != s.self && (move.To == 0 || s.loads[peer.ID] < s.loads[move.To]) {
@@ -77,7 +77,7 @@ func (s *Siblings) PlanMove(candidates []cluster.Shard) (move Transfer, isPlanne
 	var bestGain int64
 	for _, shard := range candidates {
 		gain := computeGain(pressure{s.loads[s.self.ID], 1}, pressure{s.loads[move.To], 1}, s.getWeight(shard))
-		if s.self.Status.IsRetiring {
+		if s.self.Status.IsDraining {
 			gain = s.getWeight(shard)
 		}
 		if gain > bestGain {

@@ -11,7 +11,7 @@ import (
 
 // hosting models the nodes of operator 1. Node 2.1 leads every shard.
 type hosting struct {
-	nodeCount, retiringNumber uint8
+	nodeCount, drainingNumber uint8
 	holders                   [testShardCount]cluster.NodeID
 	loads                     [testShardCount]uint64
 }
@@ -20,7 +20,7 @@ func (h *hosting) buildView() *View {
 	leader := getFirstNode(2)
 	statuses := map[cluster.NodeID]*wire.NodeStatus{leader: {}}
 	for number := uint8(1); number <= h.nodeCount; number++ {
-		statuses[cluster.NewNodeID(1, number)] = &wire.NodeStatus{IsRetiring: number == h.retiringNumber}
+		statuses[cluster.NewNodeID(1, number)] = &wire.NodeStatus{IsDraining: number == h.drainingNumber}
 	}
 	for shard, holder := range h.holders {
 		for _, node := range []cluster.NodeID{holder, leader} {
@@ -59,7 +59,7 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 	const maxRoundCount = 40
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		h := &hosting{nodeCount: uint8(2 + random.IntN(4)), retiringNumber: uint8(random.IntN(3)), loads: drawShardLoads(random)}
+		h := &hosting{nodeCount: uint8(2 + random.IntN(4)), drainingNumber: uint8(random.IntN(3)), loads: drawShardLoads(random)}
 		initialCount := 1 + random.IntN(int(h.nodeCount))
 		for shard := range h.holders {
 			h.holders[shard] = cluster.NewNodeID(1, uint8(1+random.IntN(initialCount)))
@@ -72,12 +72,12 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 		weights := make([]int64, h.nodeCount)
 		for shard, holder := range h.holders {
 			weights[holder.Number()-1] += computeWeight(h.loads[shard])
-			if holder.Operator() != 1 || holder.Number() == h.retiringNumber {
-				t.Fatalf("seed %d: node %v holds shard %d, and number %d is retiring", seed, holder, shard, h.retiringNumber)
+			if holder.Operator() != 1 || holder.Number() == h.drainingNumber {
+				t.Fatalf("seed %d: node %v holds shard %d, and number %d is draining", seed, holder, shard, h.drainingNumber)
 			}
 		}
-		if h.retiringNumber > 0 {
-			weights = slices.Delete(weights, int(h.retiringNumber-1), int(h.retiringNumber))
+		if h.drainingNumber > 0 {
+			weights = slices.Delete(weights, int(h.drainingNumber-1), int(h.drainingNumber))
 		}
 		if bound := max(slices.Min(weights)*3/2, computeWeight(slices.Max(h.loads[:]))); slices.Max(weights) > bound {
 			t.Errorf("seed %d: the nodes hold weights %v, expected at most %d", seed, weights, bound)
@@ -86,15 +86,15 @@ func TestReplicasConvergeToEvenLoads(t *testing.T) {
 }
 
 func TestSiblingsAgreeOnASuccessor(t *testing.T) {
-	h := &hosting{nodeCount: 3, retiringNumber: 2}
+	h := &hosting{nodeCount: 3, drainingNumber: 2}
 	for shard := range h.holders {
 		h.holders[shard] = getFirstNode(1)
 	}
 	view := h.buildView()
 	for shard := range cluster.Shard(testShardCount) {
 		successor, other := view.GetSiblings(getFirstNode(1)).GetSuccessor(shard), view.GetSiblings(cluster.NewNodeID(1, 3)).GetSuccessor(shard)
-		if successor != other || successor.Operator() != 1 || successor.Number() == h.retiringNumber {
-			t.Errorf("shard %d has the successors %v and %v, expected one node of operator 1 that is not retiring", shard, successor, other)
+		if successor != other || successor.Operator() != 1 || successor.Number() == h.drainingNumber {
+			t.Errorf("shard %d has the successors %v and %v, expected one node of operator 1 that is not draining", shard, successor, other)
 		}
 	}
 }

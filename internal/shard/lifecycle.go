@@ -71,7 +71,7 @@ func (s *Shard) join() {
 func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.MoveRequest:
-		if link.Peer.Operator() == s.set.config.Self.Operator() && !s.set.isRetiring.Load() {
+		if link.Peer.Operator() == s.set.config.Self.Operator() && !s.set.isDraining.Load() {
 			s.join()
 		}
 	case *wire.CheckpointOffer:

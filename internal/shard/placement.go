@@ -17,7 +17,7 @@ const (
 	maxMoves = 8
 	// takeoverDelay is how long a node must be gone before its siblings replace its replicas.
 	takeoverDelay = 5 * time.Minute
-	// siblingTimeout is how long a retiring node waits to hear of a sibling before it restores a replica itself.
+	// siblingTimeout is how long a draining node waits to hear of a sibling before it restores a replica itself.
 	siblingTimeout = time.Second
 	// A move copies the shard, so an imbalance must last this long for each entry of its log.
 	imbalanceDurationPerEntry = 20 * time.Microsecond
@@ -53,9 +53,9 @@ func (s *Set) claimReplicas(now time.Duration, view *peers.View, siblings *peers
 	for _, shard := range s.shards {
 		reported, since := view.GetShard(shard.id), &s.placement.orphanedSince[shard.id]
 		voter := reported.Voters[self.Operator()-1]
-		// A replica that a retiring node has lost goes straight to a sibling, or else it would be copied twice.
+		// A replica that a draining node has lost goes straight to a sibling, or else it would be copied twice.
 		holder := view.GetPeer(voter)
-		isAbandoned := holder != nil && holder.IsResponsive && holder.Status.IsRetiring && !slices.Contains(view.ListReplicaNodes(shard.id), voter)
+		isAbandoned := holder != nil && holder.IsResponsive && holder.Status.IsDraining && !slices.Contains(view.ListReplicaNodes(shard.id), voter)
 		if !reported.HasVoters || shard.GetStatus().IsHosted || voter != self && holder != nil && !isAbandoned {
 			*since = 0
 			continue
@@ -93,8 +93,8 @@ func (s *Set) moveReplicas(now time.Duration, siblings *peers.Siblings) {
 	for _, move := range p.moves {
 		countMove(move)
 	}
-	isRetiring := s.isRetiring.Load()
-	for len(p.moves) < maxMoves && (isRetiring || !isReceiving) {
+	isDraining := s.isDraining.Load()
+	for len(p.moves) < maxMoves && (isDraining || !isReceiving) {
 		move, isPlanned := siblings.PlanMove(candidates)
 		if !isPlanned {
 			p.imbalancedSince = 0
@@ -102,7 +102,7 @@ func (s *Set) moveReplicas(now time.Duration, siblings *peers.Siblings) {
 		}
 		p.imbalancedSince = cmp.Or(p.imbalancedSince, now)
 		required := time.Duration(s.shards[move.Shard].GetStatus().Applied) * imbalanceDurationPerEntry
-		if now-p.imbalancedSince < min(required, takeoverDelay) && !isRetiring {
+		if now-p.imbalancedSince < min(required, takeoverDelay) && !isDraining {
 			return
 		}
 		p.moves = append(p.moves, move)
@@ -110,5 +110,5 @@ func (s *Set) moveReplicas(now time.Duration, siblings *peers.Siblings) {
 	}
 }
 
-// SetRetiring makes the node hand all its replicas to its operator's other nodes, or stop doing so.
-func (s *Set) SetRetiring(isRetiring bool) { s.isRetiring.Store(isRetiring) }
+// SetDraining makes the node hand all its replicas to its operator's other nodes, or stop doing so.
+func (s *Set) SetDraining(isDraining bool) { s.isDraining.Store(isDraining) }

@@ -37,7 +37,7 @@ func isReplicaReady(status *Status, isOnSibling bool) bool {
 }
 
 func (s *Set) checkReplicas(isAcceptable replicaCondition) error {
-	if s.isDraining.Load() {
+	if s.isStopping.Load() {
 		return errors.New("the node is stopping")
 	}
 	if !s.hasCorrectClock() {

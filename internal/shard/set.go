@@ -75,7 +75,7 @@ type Set struct {
 	submissions *work.Queue[submission]
 	background  *work.Queue[func()]
 
-	isDraining, isRetiring atomic.Bool
+	isStopping, isDraining atomic.Bool
 	delay                  delayMeter
 	// overloadedUntil is the monotonic time at which ReportOverload expires.
 	overloadedUntil atomic.Int64
@@ -219,16 +219,16 @@ func (s *Set) Tick() {
 }
 
 // balanceLeaders transfers leadership once several plans in a row ask for it, because a transfer delays
-// the shard's payments and a burst is no reason for one. A node that is draining, is congested or has a
+// the shard's payments and a burst is no reason for one. A node that is stopping, is congested or has a
 // pinned shard does not wait.
 func (s *Set) balanceLeaders(now time.Duration) {
-	view, isDraining := s.Peers.GetView(), s.isDraining.Load()
-	if now < s.nextBalance && !isDraining && !view.IsCongested {
+	view, isStopping := s.Peers.GetView(), s.isStopping.Load()
+	if now < s.nextBalance && !isStopping && !view.IsCongested {
 		return
 	}
 	s.nextBalance = now + balanceInterval
 	transfers := view.PlanTransfers(s.config.Self, func(shard cluster.Shard) bool { return s.shards[shard].isPinnedAt(now) })
-	isUrgent := isDraining || view.IsCongested || s.hasPinnedShard()
+	isUrgent := isStopping || view.IsCongested || s.hasPinnedShard()
 	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isUrgent {
 		return
 	}
@@ -249,7 +249,7 @@ func (s *Set) ReportOverload() {
 	s.overloadedUntil.Store(int64(s.config.Clock.GetMonotonicTime() + time.Second))
 }
 
-// PinLeader keeps this node from giving up the shard for pinDuration, unless it is draining. Meanwhile
+// PinLeader keeps this node from giving up the shard for pinDuration, unless it is stopping. Meanwhile
 // the node reports peers.MaxDelay, so that it gives up its other shards and receives none.
 func (s *Set) PinLeader(shard cluster.Shard) {
 	const pinDuration = 3 * time.Second
@@ -264,7 +264,7 @@ func (s *Set) hasPinnedShard() bool {
 }
 
 func (s *Set) broadcastStatus() {
-	own := wire.NodeStatus{Delay: s.delay.update(), IsDraining: s.isDraining.Load(), IsRetiring: s.isRetiring.Load()}
+	own := wire.NodeStatus{Delay: s.delay.update(), IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load()}
 	if s.hasPinnedShard() {
 		own.Delay = peers.MaxDelay
 	} else if time.Duration(s.overloadedUntil.Load()) > s.config.Clock.GetMonotonicTime() {
@@ -298,9 +298,9 @@ func (s *Set) LocateLeader(shard cluster.Shard) cluster.NodeID {
 	return 0
 }
 
-// Drain hands every shard that this node leads to another, now and whenever it is elected again.
-func (s *Set) Drain() {
-	s.isDraining.Store(true)
+// BeginShutdown hands every shard that this node leads to another, now and whenever it is elected again.
+func (s *Set) BeginShutdown() {
+	s.isStopping.Store(true)
 	s.isStatusStale.Store(true)
 }
 

@@ -46,8 +46,8 @@ type injector struct {
 func (w *world) newInjector(targets cluster.OperatorSet) *injector {
 	f := &injector{world: w, targets: targets, backups: map[*node][]diskImage{}, skewed: w.drawOperators(targets, 2)}
 	all := []func(*node){
-		(*node).kill, (*node).cutPower, f.crashAtMessage, f.crashAtMessage, f.cutAllPower, f.pauseProcess, f.drainProcess,
-		f.stallDisk, f.fillDisk, f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.skewClock, f.toggleRetiring,
+		(*node).kill, (*node).cutPower, f.crashAtMessage, f.crashAtMessage, f.cutAllPower, f.pauseProcess, f.shutDownProcess,
+		f.stallDisk, f.fillDisk, f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.skewClock, f.toggleDraining,
 		f.resetLinks, f.partitionNodes, f.partitionNodes, f.cutRoutes, f.degradeRoutes,
 	}
 	for len(f.faults) < 3 {
@@ -171,11 +171,11 @@ func (f *injector) pauseProcess(n *node) {
 	n.process.pause(duration)
 }
 
-// drainProcess shuts a node down gracefully.
-func (f *injector) drainProcess(n *node) {
-	f.logFault("drain", n)
-	n.process.set.Drain()
-	n.process.isDraining = true
+// shutDownProcess shuts a node down gracefully.
+func (f *injector) shutDownProcess(n *node) {
+	f.logFault("shutdown", n)
+	n.process.set.BeginShutdown()
+	n.process.isStopping = true
 	n.process.schedule(f.drawDuration(500*time.Millisecond), n.kill)
 }
 
@@ -233,17 +233,17 @@ func (f *injector) skewClock(n *node) {
 	f.logFault("clock", n, "offset", n.clockOffset)
 }
 
-// toggleRetiring makes a node hand its replicas to its sibling, or stop doing so.
-func (f *injector) toggleRetiring(n *node) {
+// toggleDraining makes a node hand its replicas to its sibling, or stop doing so.
+func (f *injector) toggleDraining(n *node) {
 	for _, sibling := range f.listNodes(cluster.NewOperatorSet(n.id.Operator())) {
-		sibling.setRetiring(sibling == n && !n.isRetiring && f.largeOperators.Contains(n.id.Operator()))
+		sibling.setDraining(sibling == n && !n.isDraining && f.largeOperators.Contains(n.id.Operator()))
 	}
-	f.logFault("retire", n, "retiring", n.isRetiring)
+	f.logFault("drain", n, "draining", n.isDraining)
 }
 
-func (n *node) setRetiring(isRetiring bool) {
-	if n.isRetiring = isRetiring; n.process != nil {
-		n.process.set.SetRetiring(isRetiring)
+func (n *node) setDraining(isDraining bool) {
+	if n.isDraining = isDraining; n.process != nil {
+		n.process.set.SetDraining(isDraining)
 	}
 }
 

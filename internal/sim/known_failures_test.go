@@ -25,8 +25,8 @@ func TestConcurrentDuplicatesGetOneSignature(t *testing.T) {
 		for i := range 40 {
 			s.putPayment(p, nil)
 			if s.runFor(10 * time.Millisecond); i == 15 {
-				s.nodes[0].process.set.Drain()
-				s.nodes[0].process.isDraining = true
+				s.nodes[0].process.set.BeginShutdown()
+				s.nodes[0].process.isStopping = true
 			}
 		}
 		s.finish()

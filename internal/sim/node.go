@@ -22,7 +22,7 @@ type node struct {
 	process     *process
 	clockOffset time.Duration
 	bans        cluster.OperatorSet
-	isRetiring  bool
+	isDraining  bool
 
 	// isDishonest exempts the node from the monitor's rules.
 	isDishonest bool
@@ -55,7 +55,7 @@ type process struct {
 	links     map[*node]*link
 	lastEpoch uint64
 
-	isStopped, hasFailed, isDraining, isWorkScheduled bool
+	isStopped, hasFailed, isStopping, isWorkScheduled bool
 	// lastPassAt is when a shard last ran. If hasFailed is set, the disk failed in that pass.
 	lastPassAt time.Duration
 	// deferred holds the events that arrived before pausedUntil, in order.
@@ -84,7 +84,7 @@ func (n *node) start() {
 		Chains: w.newChains(), Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 	})
-	p.set.SetRetiring(n.isRetiring)
+	p.set.SetDraining(n.isDraining)
 	p.program = p.set
 }
 

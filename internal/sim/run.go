@@ -125,7 +125,7 @@ func (w *world) healOperators(operators cluster.OperatorSet) {
 	w.network.heal()
 	for _, n := range w.listNodes(operators) {
 		isUnproven := n.storage.trust == disk.TrustUnproven && !w.monitor.damaged.Contains(n.id.Operator())
-		if isUnproven || n.storage.isFull || n.process != nil && (n.process.isStopped || n.process.isDraining) {
+		if isUnproven || n.storage.isFull || n.process != nil && (n.process.isStopped || n.process.isStopping) {
 			n.kill()
 		}
 		if isUnproven {

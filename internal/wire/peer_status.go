@@ -21,10 +21,10 @@ type NodeStatus struct {
 	MeanQuorumRoundTrip time.Duration
 	// Delay is the recent mean time from an input to one of the sender's shards until it has been processed.
 	Delay time.Duration
-	// IsDraining says that the sender is about to stop and must not be made a leader.
+	// IsStopping says that the sender is about to stop and must not be made a leader.
+	IsStopping bool
+	// IsDraining says that the sender is handing its replicas to its operator's other nodes.
 	IsDraining bool
-	// IsRetiring says that the sender is handing its replicas to its operator's other nodes.
-	IsRetiring bool
 	Shards     []ShardStatus
 	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
 	Responsive []cluster.NodeID
@@ -53,7 +53,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, node := range m.Responsive {
 		data = binary.AppendUvarint(data, uint64(node))
 	}
-	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsDraining), m.IsRetiring), uint64(len(m.Shards)))
+	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied} {
 			data = binary.AppendUvarint(data, value)
@@ -80,7 +80,7 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 	for i := range m.Responsive {
 		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
 	}
-	m.IsDraining, m.IsRetiring = decoder.ReadBool(), decoder.ReadBool()
+	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")

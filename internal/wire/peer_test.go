@@ -18,7 +18,7 @@ func listSampleMessages() []Message {
 	data, cursor := []byte("data"), StreamCursor{Key: []byte("key"), Skip: 9}
 	return []Message{
 		&NodeStatus{
-			WallTime: -1, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, MeanQuorumRoundTrip: 6, Delay: 5, IsDraining: true,
+			WallTime: -1, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, MeanQuorumRoundTrip: 6, Delay: 5, IsStopping: true,
 			Responsive: []cluster.NodeID{0x101, 0x502},
 			Shards:     []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},
