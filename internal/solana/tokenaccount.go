@@ -1,12 +1,6 @@
 package solana
 
-import (
-	"crypto/sha256"
-	"slices"
-	"sync"
-
-	"filippo.io/edwards25519"
-)
+import "sync"
 
 // maxStripeEntries bounds the cache at 2^21 owners.
 const maxStripeEntries = 8192
@@ -40,17 +34,4 @@ func findTokenAccount(owner key) key {
 	account = deriveTokenAccount(owner)
 	stripe.accounts[owner] = account
 	return account
-}
-
-// deriveTokenAccount returns the first hash, from bump 255 down, that is not a point on the curve.
-// Each bump succeeds with probability 1/2.
-func deriveTokenAccount(owner key) key {
-	const bumpOffset = 3 * keySize
-	seeds := slices.Concat(owner[:], tokenProgram[:], usdcMint[:], []byte{255}, associatedTokenProgram[:], []byte("ProgramDerivedAddress"))
-	for ; ; seeds[bumpOffset]-- {
-		candidate := sha256.Sum256(seeds)
-		if _, err := new(edwards25519.Point).SetBytes(candidate[:]); err != nil {
-			return candidate
-		}
-	}
 }
