@@ -46,7 +46,7 @@ func collect[T any](items iter.Seq2[T, error]) (collected []T) {
 }
 
 func TestPay(t *testing.T) {
-	f, ctx := newFixture(t, time.Hour), t.Context()
+	f, ctx := newFixture(t), t.Context()
 	f.nodes.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
 			if request.Kind == wire.PutPayment && !request.IsCanonical() {
@@ -79,7 +79,7 @@ func TestPay(t *testing.T) {
 }
 
 func TestPayWaitsForDecision(t *testing.T) {
-	f, ctx := newFixture(t, time.Hour), t.Context()
+	f, ctx := newFixture(t), t.Context()
 	var payments sync.WaitGroup
 	payments.Go(func() {
 		if payment, err := f.wallet.Pay(ctx, "approve", newIntent(200), transfer); err != nil || len(payment.ApprovedBy) != 1 {
@@ -109,7 +109,7 @@ func TestPayWaitsForDecision(t *testing.T) {
 }
 
 func TestAdministration(t *testing.T) {
-	f, ctx := newFixture(t, time.Hour), t.Context()
+	f, ctx := newFixture(t), t.Context()
 	secondAdmin := f.admin.WithKey(client.GenerateKey())
 	policy := *must(f.admin.GetBusiness(ctx, "acme"))
 	policy.Version, policy.AdminQuorum, policy.Admins = 2, 2, append(policy.Admins, secondAdmin.PublicKey())
@@ -145,7 +145,7 @@ func TestAdministration(t *testing.T) {
 }
 
 func TestListsSpanPages(t *testing.T) {
-	f, ctx := newFixture(t, time.Hour), t.Context()
+	f, ctx := newFixture(t), t.Context()
 	var wallets []api.NewWallet
 	for i := range api.DefaultPageSize + 3 {
 		wallets = append(wallets, api.NewWallet{ID: fmt.Sprintf("agent-%03d", i), Chain: api.ChainSolana, Policy: f.newPolicy(1)})
@@ -170,7 +170,7 @@ func TestListsSpanPages(t *testing.T) {
 }
 
 func TestStreamEventsResumesAfterOutage(t *testing.T) {
-	f := newFixture(t, time.Hour)
+	f := newFixture(t)
 	var sequences []uint64
 	for event, err := range f.admin.StreamEvents(t.Context(), "acme", 1) {
 		if sequences = append(sequences, must(event, err).Sequence); len(sequences) == 3 {

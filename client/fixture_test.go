@@ -55,19 +55,21 @@ func newProblemReply(code api.ProblemCode) reply {
 type fixture struct {
 	nodes                  *servertest.Cluster
 	config                 client.Config
+	agentKey               client.PrivateKey
 	admin, approver, agent *client.Client
 	wallet                 *client.Wallet
 	interceptor            atomic.Pointer[interceptor]
 }
 
-func newFixture(t *testing.T, hedgeDelay time.Duration) *fixture {
+// newFixture turns hedging off, so that the order of attempts does not depend on timing.
+func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{nodes: servertest.Start(t)}
+	f := &fixture{nodes: servertest.Start(t), agentKey: client.GenerateKey()}
 	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply { return forward() })
-	f.config = client.Config{ClusterID: f.nodes.ID, RootCAs: x509.NewCertPool(), Key: client.GenerateKey(), HedgeDelay: hedgeDelay}
+	f.config = client.Config{ClusterID: f.nodes.ID, RootCAs: x509.NewCertPool(), Key: client.GenerateKey(), HedgeDelay: time.Hour}
 	f.startProxies(t)
 	f.admin = must(client.Connect(t.Context(), f.config))
-	f.approver, f.agent = f.admin.WithKey(client.GenerateKey()), f.admin.WithKey(client.GenerateKey())
+	f.approver, f.agent = f.admin.WithKey(client.GenerateKey()), f.admin.WithKey(f.agentKey)
 	must(f.admin.WithKey(client.PrivateKey(f.nodes.PlatformKey)).PutBusiness(t.Context(), "acme", api.BusinessPolicy{
 		Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()},
 	}))

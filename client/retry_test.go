@@ -24,10 +24,12 @@ type recorder struct {
 	signatures []string
 }
 
-func (r *recorder) record(node int, request *http.Request) {
+// record returns the number of requests since the last take.
+func (r *recorder) record(node int, request *http.Request) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.nodes, r.signatures = append(r.nodes, node), append(r.signatures, request.Header.Get(api.HeaderSignature))
+	return len(r.nodes)
 }
 
 func (r *recorder) take() (nodes []int, signatures []string) {
@@ -38,7 +40,7 @@ func (r *recorder) take() (nodes []int, signatures []string) {
 }
 
 func TestFollowsLeader(t *testing.T) {
-	f := newFixture(t, time.Hour)
+	f := newFixture(t)
 	var requests recorder
 	f.intercept(func(node int, request *http.Request, forward func() reply) reply {
 		requests.record(node, request)
@@ -54,18 +56,25 @@ func TestFollowsLeader(t *testing.T) {
 }
 
 func TestHedgesPastHungNodesAndAvoidsThem(t *testing.T) {
-	f := newFixture(t, 100*time.Millisecond)
+	f := newFixture(t)
+	f.config.HedgeDelay = 100 * time.Millisecond
+	agent := must(client.Connect(t.Context(), f.config)).WithKey(f.agentKey)
+	wallet := must(agent.OpenWallet(t.Context(), "acme", "travel"))
 	var requests recorder
-	var hungCount atomic.Int32
 	f.intercept(func(node int, request *http.Request, forward func() reply) reply {
-		requests.record(node, request)
+		if !strings.HasSuffix(request.URL.Path, "/order") {
+			return forward() // A hedged copy of OpenWallet can still arrive.
+		}
+		isHung := requests.record(node, request) <= 2 && request.Method == http.MethodPut
 		answer := forward()
-		if hungCount.Add(1) <= 2 {
+		if isHung {
 			<-request.Context().Done()
 		}
+		// The copies can arrive in any order, and the client avoids a node only after the hedge delay.
+		time.Sleep(2 * f.config.HedgeDelay)
 		return answer
 	})
-	must(f.wallet.Pay(t.Context(), "order", newIntent(1), transfer))
+	must(wallet.Pay(t.Context(), "order", newIntent(1), transfer))
 	nodes, signatures := requests.take()
 	if len(nodes) != 3 || len(slices.Compact(signatures)) != 1 {
 		t.Fatalf("requests went to nodes %v with signatures %q, expected three copies of one request", nodes, signatures)
@@ -73,13 +82,14 @@ func TestHedgesPastHungNodesAndAvoidsThem(t *testing.T) {
 	if budget := must(f.agent.GetWallet(t.Context(), "acme", "travel")).Budget; budget.Signed != api.Dollar {
 		t.Errorf("budget = %+v, expected one payment", budget)
 	}
+	must(wallet.GetPayment(t.Context(), "order", 0))
 	if next, _ := requests.take(); slices.Contains(nodes[:2], next[0]) {
 		t.Errorf("the next call went to node %d, one of the hung nodes %v", next[0], nodes[:2])
 	}
 }
 
 func TestHonorsRetryAfter(t *testing.T) {
-	f := newFixture(t, time.Hour)
+	f := newFixture(t)
 	var retryAt atomic.Pointer[time.Time]
 	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
 		if retryAt.CompareAndSwap(nil, new(time.Now().Add(time.Second))) {
@@ -96,7 +106,7 @@ func TestHonorsRetryAfter(t *testing.T) {
 func TestUnknownOutcomeIsNoFailure(t *testing.T) {
 	for name, laterProblem := range map[string]api.ProblemCode{"outage": api.ProblemUnavailable, "revoked key": api.ProblemForbidden} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, time.Hour)
+			f := newFixture(t)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var requestCount atomic.Int32
@@ -141,7 +151,7 @@ func TestRejectsForgedAnswers(t *testing.T) {
 		"unknown operator":   {getWallet, `"operator":1,`, `"operator":257,`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, time.Hour)
+			f := newFixture(t)
 			var requestCount atomic.Int32
 			f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
 				answer := forward()
@@ -158,7 +168,7 @@ func TestRejectsForgedAnswers(t *testing.T) {
 }
 
 func TestConnectChecksConfig(t *testing.T) {
-	f := newFixture(t, time.Hour)
+	f := newFixture(t)
 	for expectedError, edit := range map[string]func(*client.Config){
 		"ClusterID is zero":             func(config *client.Config) { config.ClusterID = api.Hash{} },
 		"manifest has cluster ID":       func(config *client.Config) { config.ClusterID[0] ^= 1 },
