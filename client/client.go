@@ -7,7 +7,8 @@
 // An error from a call that changes state is one of these:
 //
 //   - [ErrOutcomeUnknown]: the call may have taken effect. Repeat it with the same arguments.
-//   - [*RefusedError] or [*FailedError]: the payment is final and has no signature.
+//   - [*RefusedError]: the payment is final and has no signature.
+//   - [*FailedError]: the payment is final, and an operator may hold its signature. Treat it as paid.
 //   - [*PendingChangeError]: an admin change waits for more admins.
 //   - [*api.Problem]: the cluster rejected the call, and nothing changed.
 //   - Any other error: the arguments are invalid, and nothing was sent.

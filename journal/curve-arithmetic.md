@@ -134,3 +134,28 @@ gave −27.8 on 5,000 calls. Heap buffers that held secrets are erased; register
 
 Intel processors with IFMA select the same kernels and were not measured. `VPMULLQ` is reported to
 be much slower there, which would hurt the narrow layout most.
+
+## Review
+
+A model that wrote none of this code read the generator and the Go code, and searched the generated
+assembly. It found no defect. This is not an audit, and it ran on Zen 5 only.
+
+| Subject | Result |
+| --- | --- |
+| The bound arithmetic | Sound for `add`, `subtract`, `negate`, `combineLanes` and products. A carry's excess is below 2^13, so 19 times it fits one IFMA. The generator reproduces the committed assembly. |
+| Bounds that the generator assumes | Elements in memory are below 2^52, and table entries are carried or canonical. Every writer keeps both. |
+| Bounds toward the library | Tighter than the 2^52 that it documents: `Subtract` adds 2p, so a limb above 2^52 − 38 can underflow. Kernel results are near 2^51, but decoding x = 0 with the sign bit returns exactly 2p. That is correct with no margin, and now has a test. |
+| Encoding and decoding | After a carry the value is below 2p, so one conditional subtraction is canonical. Roots are compared in canonical form, v = d·y² + 1 is never zero, and an invalid lane becomes the identity. |
+| Partial batches | Only the shared inversion crosses vectors, and it fills unused lanes with 1. The digit of an unused lane is −8, inside the table. |
+| Secret look-ups | `lookUpBase` has no branch, no scalar load from a table or of a digit, and no masked memory access. |
+| Features | The instructions need AVX, AVX-512 F, DQ, BW and IFMA, and not VL. `x/sys/cpu` reports the last three only with F and with the system's support. |
+| Stacks and preemption | The kernels are leaves with a stack check, and their aligned spill areas fit their frames. They use none of BP, R14, R15 and K0. The runtime does not preempt assembly, and the longest call is 125 squarings. |
+
+One difference from the library was undocumented. The library panics on an uninitialized `Point`; the vector
+backend computes on, and in `Encode` its Z = 0 would erase the same lane of up to 31 other vectors. No caller can
+pass one, because invalid encodings decode to the identity, so the package comment now states the precondition.
+
+New tests cover both look-ups with every digit in every lane, `convertNarrow` at the limb bounds, digit extraction,
+workspaces filled with zeros and with ones, erasure of secrets, collections during stack growth, and the
+assembly's instruction set and data flow. Five planted bugs each failed them: three missing erasures, the zero
+lane in the inversion, and a mask moved to a general-purpose register.

@@ -137,3 +137,15 @@ func TestLeaderCanMisreportSealedPayment(t *testing.T) {
 		r.require(shown.Status == api.StatusFailed && budget.Signed == paymentAmount, "status is %s with %s counted, expected failed and counted", shown.Status, budget.Signed)
 	})
 }
+
+// This shows why no check of the record could make failed mean unsigned: a seal cannot be verified before
+// it is opened, and the mask shares that prove it wrong also open the correct one.
+func TestLeaderHoldsSignatureOfPaymentThatProvablyFailed(t *testing.T) {
+	runRogue(t, func(r *rogue) {
+		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
+		corrupted := *correct
+		corruptScalar(&corrupted.Masked)
+		r.appendEntry(0, wire.AppendSeal(nil, corrupted))
+		r.require(!r.canOpen(&corrupted) && r.canOpen(correct), "expected a signature from the leader's own sum, and none from the log's seal")
+	})
+}
