@@ -15,6 +15,8 @@ type Reader interface {
 // crash may lose the latest batches, but never part of a batch or a batch before one that survives.
 type State interface {
 	Reader
+	// Prefetch is a hint that a Get of key follows soon. It does not block, and changes no result.
+	Prefetch(key []byte)
 	NewBatch() Batch
 	NewSnapshot() Snapshot
 }

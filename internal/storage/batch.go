@@ -6,11 +6,11 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/prefetch"
 )
 
 // The bounds of the batches that are kept for reuse. A sync.Pool would drop them at each collection.
@@ -32,6 +32,7 @@ type batch struct {
 type batchOperation struct {
 	// keyPrefix is the first 8 bytes of the key, which decide most comparisons.
 	keyPrefix                         uint64
+	keyHash                           uint64
 	keyOffset, valueOffset, endOffset int
 	isDeletion                        bool
 }
@@ -71,10 +72,11 @@ func (b *batch) Delete(key []byte) { b.addOperation(key, nil, true) }
 func (b *batch) addOperation(key, value []byte, isDeletion bool) {
 	var prefix [8]byte
 	copy(prefix[:], key)
-	offset := len(b.data)
+	offset, hash := len(b.data), hashKey(key)
+	prefetch.Value(b.state.getFilter(key).locateBlock(hash)) // for Commit
 	b.order = append(b.order, int32(len(b.operations)))
 	b.data = append(append(b.data, key...), value...)
-	b.operations = append(b.operations, batchOperation{binary.BigEndian.Uint64(prefix[:]), offset, offset + len(key), len(b.data), isDeletion})
+	b.operations = append(b.operations, batchOperation{binary.BigEndian.Uint64(prefix[:]), hash, offset, offset + len(key), len(b.data), isDeletion})
 }
 
 func (b *batch) getKey(operation *batchOperation) []byte {
@@ -103,18 +105,21 @@ func (s *shardState) awaitCommit() error {
 
 func (b *batch) Commit() error {
 	s := b.state
-	s.handoverMutex.Lock()
-	defer s.handoverMutex.Unlock()
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
 	if err := cmp.Or(s.awaitCommit(), s.store.failure.get()); err != nil {
 		return err
 	}
 	if !s.gate.enter() {
 		return ErrClosed
 	}
-	pending := &pendingCommit{done: make(chan struct{})}
-	pending.keys.blocks = make([][2]atomic.Uint64, 1+len(b.operations)/initialKeysPerBlock)
+	pending := &pendingCommit{keys: make(bloomFilter, 1+len(b.operations)/initialKeysPerBlock), done: make(chan struct{})}
 	for i := range b.operations {
-		pending.keys.add(b.getKey(&b.operations[i]))
+		operation := &b.operations[i]
+		pending.keys.add(operation.keyHash)
+		if !operation.isDeletion {
+			s.addToFilters(b.getKey(operation), operation.keyHash)
+		}
 	}
 	s.pending.Store(pending)
 	go func() {
@@ -129,8 +134,6 @@ func (b *batch) Commit() error {
 
 func (b *batch) insert() error {
 	s := b.state
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
 	b.encodeWrites()
 	if err := s.store.write(func() error { return b.writes.Commit(pebble.NoSync) }); err != nil {
 		return err
@@ -139,8 +142,7 @@ func (b *batch) insert() error {
 	return nil
 }
 
-// encodeWrites fills writes with the last operation on each key, in key order, and adds the keys to
-// the filters.
+// encodeWrites fills writes with the last operation on each key, in key order.
 func (b *batch) encodeWrites() {
 	order := b.order
 	slices.SortFunc(order, func(i, j int32) int {
@@ -162,7 +164,6 @@ func (b *batch) encodeWrites() {
 		} else {
 			write = b.writes.SetDeferred(generationSize+len(key), len(value))
 			copy(write.Value, value)
-			b.state.addToFilters(key)
 		}
 		b.state.generation.putKey(write.Key, key)
 		_ = write.Finish() // it fails only for an indexed batch

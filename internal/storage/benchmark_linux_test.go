@@ -212,7 +212,7 @@ func measureReads(b *testing.B, store *Store) {
 	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(len(keys)), "hit-us")
 
 	missCount := 0
-	for start = time.Now(); state.(*shardState).filters[0].active.Load() == nil; missCount++ {
+	for start = time.Now(); state.(*shardState).filters[0].load() == nil; missCount++ {
 		_, _, err := state.Get(generateKey())
 		mustSucceed(b, err)
 	}

@@ -15,6 +15,7 @@ func TestFilterNeverHidesCommittedKey(t *testing.T) {
 	state := openReplica(t, store, 0).state.(*shardState)
 	formatKey := func(number uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{0xff}, number) }
 	checkKey := func(number uint64, expected bool) {
+		state.Prefetch(formatKey(number))
 		if _, found, err := state.Get(formatKey(number)); found != expected || err != nil {
 			t.Errorf("Get of key %d = %t, %v, expected %t", number, found, err, expected)
 		}
@@ -41,15 +42,15 @@ func TestFilterNeverHidesCommittedKey(t *testing.T) {
 	reader.Wait()
 
 	// A build that starts now has to scan in several steps.
-	for filter := &state.filters[0xff]; filter.isBuilding.Load() || filter.active.Load().getSize() < keyCount; {
+	for state.builders[0xff].isBuilding.Load() || state.filters[0xff].load().getSize() < keyCount {
 		checkKey(keyCount+absentCount.Add(1), false)
 	}
-	falsePositiveCount := 0
+	filter, falsePositiveCount := state.filters[0xff].load(), 0
 	for number := range uint64(keyCount) {
-		if state.isAbsent(formatKey(number)) {
+		if !filter.mayContain(hashKey(formatKey(number))) {
 			t.Fatalf("the filter lacks key %d", number)
 		}
-		if !state.isAbsent(formatKey(keyCount + number)) {
+		if filter.mayContain(hashKey(formatKey(keyCount + number))) {
 			falsePositiveCount++
 		}
 	}

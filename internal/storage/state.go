@@ -35,12 +35,13 @@ type shardState struct {
 	generation generation
 	gate       gate
 
-	// handoverMutex admits one Commit at a time to pending.
-	handoverMutex sync.Mutex
-	pending       atomic.Pointer[pendingCommit]
-	// commitMutex makes a commit and its additions to the filters one step.
+	// commitMutex admits one Commit at a time to pending and to the filters.
 	commitMutex sync.Mutex
-	filters     [256]keyTypeFilter
+	pending     atomic.Pointer[pendingCommit]
+	// filters and builders are indexed by the first byte of a key. A filter holds every committed key
+	// of its type, including the pending ones. A Get that it answers reads nothing else.
+	filters  [256]atomicFilter
+	builders [256]filterBuilder
 }
 
 func (s *stateStore) newShardState(g generation) *shardState {
@@ -51,18 +52,20 @@ func (s *stateStore) newShardState(g generation) *shardState {
 func (s *shardState) close() {
 	s.gate.close()
 	for i := range s.filters {
-		s.store.filterBudget.freeBytes.Add(s.filters[i].active.Swap(nil).getSize())
+		s.store.filterBudget.freeBytes.Add(s.filters[i].load().getSize())
+		s.filters[i].store(nil)
 	}
 }
 
 func (s *shardState) Get(key []byte) ([]byte, bool, error) {
-	if pending := s.pending.Load(); pending != nil && pending.keys.mayContain(key) {
+	hash := hashKey(key)
+	if !s.getFilter(key).mayContain(hash) {
+		return nil, false, nil
+	}
+	if pending := s.pending.Load(); pending != nil && pending.keys.mayContain(hash) {
 		if err := s.awaitCommit(); err != nil {
 			return nil, false, err
 		}
-	}
-	if s.isAbsent(key) {
-		return nil, false, nil
 	}
 	value, found, err := s.get(s.store.database, key)
 	if !found && err == nil {

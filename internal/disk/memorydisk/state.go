@@ -51,6 +51,8 @@ func (s state) Scan(lower, upper []byte, descending bool, visit func(key, value 
 	return s.NewSnapshot().Scan(lower, upper, descending, visit)
 }
 
+func (state) Prefetch([]byte) {}
+
 func (s state) NewBatch() disk.Batch { return &batch{disk: s.Disk} }
 
 func (s state) NewSnapshot() disk.Snapshot {
