@@ -80,17 +80,18 @@ func TestEtaHidesAlicesInputs(t *testing.T) {
 // Without the final XOR, Bob could invert a pad to Alice's row and so learn Δ.
 func TestPadsFollowTheCorrelationRobustHash(t *testing.T) {
 	const row, part = 5, 3
-	permutation, input := newBlockCipher(block{9}), block{1, 2, 3}
+	key, input := block{9}, block{1, 2, 3}
 	var pads rowPads
-	pads.expandRows(permutation, &[otCount]block{row: input})
+	activeBackend.expandRows(&pads, key, &[otCount]block{row: input})
 
 	var inner block
+	permutation := newBlockCipher(key)
 	permutation.Encrypt(inner[:], input[:])
 	expected := block{0: row, 8: part}
 	expected.xorBlock(&inner)
 	permutation.Encrypt(expected[:], expected[:])
 	expected.xorBlock(&inner)
-	if actual := pads[row*blocksPerRow+part]; actual != expected {
+	if actual := block(pads[part/2][row*residueSize+part%2*blockSize:]); actual != expected {
 		t.Errorf("the pad is %x, expected π(π(x) ⊕ t) ⊕ π(x) = %x", actual, expected)
 	}
 }

@@ -33,3 +33,18 @@ func transposeTile(tile *[64]uint64) {
 		}
 	}
 }
+
+func (b *block) loadWords() (low, high uint64) {
+	return binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
+}
+
+func (b *block) storeWords(low, high uint64) {
+	binary.LittleEndian.PutUint64(b[:], low)
+	binary.LittleEndian.PutUint64(b[8:], high)
+}
+
+func (b *block) xorBlock(other *block) {
+	low, high := b.loadWords()
+	otherLow, otherHigh := other.loadWords()
+	b.storeWords(low^otherLow, high^otherHigh)
+}

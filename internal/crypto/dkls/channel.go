@@ -89,7 +89,8 @@ func (c *aliceChannel) handleExtension(p packet) channelOutput {
 	}
 	reply := newPacket(kindMultiply, c.id, encodeIndex(batchIndex))
 	_, voleMessages := reply.splitBatch()
-	workspace := new(voleWorkspace)
+	workspace := acquireWorkspace()
+	defer workspace.release()
 	correlations := make([]aliceCorrelation, batchSize)
 	for instance := range correlations {
 		voleMessage := voleMessages[instance*voleMessageSize:][:voleMessageSize]
@@ -169,7 +170,8 @@ func (c *bobChannel) handleMultiply(p packet) channelOutput {
 	}
 	batch := c.pending[0]
 	c.pending = slices.Delete(c.pending, 0, 1)
-	workspace := new(voleWorkspace)
+	workspace := acquireWorkspace()
+	defer workspace.release()
 	correlations := make([]bobCorrelation, batchSize)
 	for instance := range correlations {
 		var err error

@@ -277,7 +277,7 @@ func TestHandleMessageRejectsMalformedMessages(t *testing.T) {
 	valid := newPacket(kindCommit, digest{}, nil)
 	for expected, data := range map[string][]byte{
 		"length is 0":       nil,
-		"version is 2":      slices.Concat([]byte{2}, valid[1:]),
+		"version is 1":      slices.Concat([]byte{1}, valid[1:]),
 		"kind 0 is unknown": slices.Concat([]byte{formatVersion, 0}, valid[2:]),
 		"has 127 bytes":     valid[:len(valid)-1],
 		"has 129 bytes":     slices.Concat(valid, []byte{0}),

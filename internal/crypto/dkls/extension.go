@@ -3,7 +3,6 @@ package dkls
 import (
 	"crypto/cipher"
 	"crypto/subtle"
-	"encoding/binary"
 )
 
 // One batch of SoftSpokenOT gives Bob choice bits β and a bit matrix V, and Alice a matrix W, with
@@ -205,21 +204,4 @@ func newColumnHasher(challenge digest) *columnHasher {
 func (h *columnHasher) hashColumn(destination []byte, input *column) {
 	tag := h.gmac.Seal(destination[:0], h.nonce[:], nil, input[:])
 	subtle.XORBytes(tag, tag, h.constant[:])
-}
-
-// transposeRows extracts the rows that belong to one VOLE instance.
-func (m *matrix) transposeRows(instance int, rows *[otCount]block) {
-	var tile [64]uint64
-	for firstRow := 0; firstRow < otCount; firstRow += 64 {
-		offset := (instance*otCount + firstRow) / 8
-		for firstColumn := 0; firstColumn < securityBits; firstColumn += 64 {
-			for i := range tile {
-				tile[i] = binary.LittleEndian.Uint64(m[firstColumn+i][offset:])
-			}
-			transposeTile(&tile)
-			for i, word := range &tile {
-				binary.LittleEndian.PutUint64(rows[firstRow+i][firstColumn/8:], word)
-			}
-		}
-	}
 }

@@ -11,7 +11,7 @@ import (
 // A message is a version byte, a kind byte, a 32-byte channel or session ID, and a body whose length
 // the kind determines.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	headerSize    = 2 + digestSize
 	// batchIndexSize is the length of the counter that starts the body of a batch message.
 	batchIndexSize = 8

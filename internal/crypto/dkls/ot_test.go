@@ -85,8 +85,8 @@ func TestExtensionRowsAreCorrelatedAndNeverRepeat(t *testing.T) {
 		var aliceRows, bobRows [otCount]block
 		choiceSum := 0
 		for instance := range batchSize {
-			aliceBatch.columns.transposeRows(instance, &aliceRows)
-			bobBatch.columns.transposeRows(instance, &bobRows)
+			activeBackend.transposeRows(&aliceRows, &aliceBatch.columns, instance)
+			activeBackend.transposeRows(&bobRows, &bobBatch.columns, instance)
 			for row, expected := range bobRows {
 				choice := getBit(bobBatch.choices[:], instance*otCount+row)
 				choiceSum += choice
@@ -145,13 +145,15 @@ func TestEqualRowsGiveDistinctPads(t *testing.T) {
 	var pads rowPads
 	seenBlocks := map[block]bool{}
 	for key := range byte(2) {
-		pads.expandRows(newBlockCipher(block{key}), new([otCount]block))
-		for _, pad := range pads {
-			seenBlocks[pad] = true
+		activeBackend.expandRows(&pads, block{key}, new([otCount]block))
+		for i := range pads {
+			for pad := range slices.Chunk(pads[i][:], blockSize) {
+				seenBlocks[block(pad)] = true
+			}
 		}
 	}
-	if len(seenBlocks) != 2*len(pads) {
-		t.Errorf("got %d distinct blocks, expected %d", len(seenBlocks), 2*len(pads))
+	if expected := 2 * maskedRowsSize / blockSize; len(seenBlocks) != expected {
+		t.Errorf("got %d distinct blocks, expected %d", len(seenBlocks), expected)
 	}
 }
 

@@ -25,26 +25,28 @@ func generateEdgeInteger(random *rand.Rand) residue {
 	return residue{generateLimb(order.l0), generateLimb(order.l1), generateLimb(order.l2), generateLimb(order.l3)}
 }
 
+func assertCongruent(t *testing.T, operation string, actual residue, expected *big.Int) {
+	t.Helper()
+	if convertToBig(actual).Cmp(new(big.Int).Mod(expected, groupOrder)) != 0 {
+		t.Fatalf("%s: got %x, expected %x modulo q", operation, convertToBig(actual), expected)
+	}
+}
+
 func TestResidueArithmeticMatchesBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	assertCongruent := func(operation string, actual residue, expected *big.Int) {
-		if convertToBig(actual).Cmp(new(big.Int).Mod(expected, groupOrder)) != 0 {
-			t.Fatalf("%s: got %x, expected %x modulo q", operation, convertToBig(actual), expected)
-		}
-	}
 	var sum accumulator
 	expectedSum := new(big.Int)
 	for range 30000 {
 		rawX, rawY := generateEdgeInteger(random), generateEdgeInteger(random)
 		bigX, bigY := convertToBig(rawX), convertToBig(rawY)
 		x, y := loadResidue(bigX.FillBytes(make([]byte, residueSize))), rawY.reduceOnce(0)
-		assertCongruent("load", x, bigX)
-		assertCongruent("add", x.add(y), new(big.Int).Add(bigX, bigY))
-		assertCongruent("subtract", x.subtract(y), new(big.Int).Sub(bigX, bigY))
+		assertCongruent(t, "load", x, bigX)
+		assertCongruent(t, "add", x.add(y), new(big.Int).Add(bigX, bigY))
+		assertCongruent(t, "subtract", x.subtract(y), new(big.Int).Sub(bigX, bigY))
 		wide := new(big.Int).Lsh(bigY, 256)
-		assertCongruent("reduce", (&accumulator{low: rawX, high: y}).reduce(), wide.Add(wide, bigX))
+		assertCongruent(t, "reduce", (&accumulator{low: rawX, high: y}).reduce(), wide.Add(wide, bigX))
 		sum.addProduct(x, y)
-		assertCongruent("addProduct", sum.reduce(), expectedSum.Add(expectedSum, new(big.Int).Mul(bigX, bigY)))
+		assertCongruent(t, "addProduct", sum.reduce(), expectedSum.Add(expectedSum, new(big.Int).Mul(bigX, bigY)))
 	}
 }
 

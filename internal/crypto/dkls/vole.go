@@ -1,7 +1,6 @@
 package dkls
 
 import (
-	"crypto/cipher"
 	"crypto/subtle"
 	"sync"
 )
@@ -11,10 +10,9 @@ const (
 	otCount    = 512            // ξ
 	inputCount = 2              // ℓ: the nonce share and the key share
 	rowWidth   = inputCount + 1 // ℓ + ρ; the last element masks the check
-	rowSize    = rowWidth * residueSize
 
-	// Alice's message holds ã, η and μ.
-	maskedRowsSize  = otCount * rowSize
+	// Alice's message holds ã as rowWidth vectors, η and μ.
+	maskedRowsSize  = rowWidth * vectorSize
 	voleMessageSize = maskedRowsSize + residueSize + digestSize
 )
 
@@ -34,30 +32,44 @@ type (
 
 // getGadget returns the gadget vector g. It is a constant, so that neither party can influence it
 // (footnote a of Protocol 5.2).
-var getGadget = sync.OnceValue(func() *[otCount]residue {
-	gadget := new([otCount]residue)
-	for row := range gadget {
+var getGadget = sync.OnceValue(func() *vector {
+	gadget := new(vector)
+	for row := range otCount {
 		uniform := hashValues("vole-gadget", encodeIndex(row))
-		gadget[row] = loadResidue(uniform[:])
+		gadget.setElement(row, loadResidue(uniform[:]))
 	}
 	return gadget
 })
 
 // voleWorkspace holds the buffers for one VOLE instance at a time.
 type voleWorkspace struct {
-	rows, flippedRows [otCount]block
-	pads              [2]rowPads
-	checkValues       [otCount * residueSize]byte // the vector μ
+	rows [otCount]block
+	pads [2]rowPads
+	// checkValues is μ. Only Bob uses choices, which is β, and negatedEtas, in which each element is −η.
+	checkValues, choices, negatedEtas vector
+}
+
+var workspaces = sync.Pool{New: func() any { return new(voleWorkspace) }}
+
+func acquireWorkspace() *voleWorkspace { return workspaces.Get().(*voleWorkspace) }
+
+// release erases the workspace's secrets and returns it to the pool.
+func (w *voleWorkspace) release() {
+	*w = voleWorkspace{}
+	workspaces.Put(w)
 }
 
 // loadInstance transposes the rows of an instance. It returns the instance's ID, which is the
-// paper's sid and binds the whole OT transcript, and the permutation for its row hash.
-func (w *voleWorkspace) loadInstance(batch *otBatch, instance int) (digest, cipher.Block) {
-	batch.columns.transposeRows(instance, &w.rows)
-	id := hashValues("vole-id", batch.transcript[:], encodeIndex(instance))
-	key := hashValues("vole-permutation", id[:])
-	return id, newBlockCipher(block(key[:]))
+// paper's sid and binds the whole OT transcript, and the key of its row hash.
+func (w *voleWorkspace) loadInstance(batch *otBatch, instance int) (id digest, key block) {
+	activeBackend.transposeRows(&w.rows, &batch.columns, instance)
+	id = hashValues("vole-id", batch.transcript[:], encodeIndex(instance))
+	uniform := hashValues("vole-permutation", id[:])
+	return id, block(uniform[:])
 }
+
+// getMaskedInput returns the part of ã in message that belongs to the input at index.
+func getMaskedInput(message []byte, index int) *vector { return (*vector)(message[index*vectorSize:]) }
 
 func deriveTheta(id digest, maskedRows []byte) (theta [inputCount]residue) {
 	seed := hashValues("vole-challenge", id[:], maskedRows)
@@ -83,24 +95,18 @@ func (w *voleWorkspace) hashCheckValues(id digest) digest {
 
 // multiplyAsAlice is steps 2 and 3 of Protocol 5.2, on random inputs. It fills message.
 func (w *voleWorkspace) multiplyAsAlice(random *generator, delta block, batch *otBatch, instance int, message []byte) aliceCorrelation {
-	id, permutation := w.loadInstance(batch, instance)
-	w.flippedRows = w.rows
-	for row := range w.flippedRows {
-		w.flippedRows[row].xorBlock(&delta)
+	id, key := w.loadInstance(batch, instance)
+	activeBackend.expandRows(&w.pads[0], key, &w.rows) // α⁰
+	for row := range w.rows {
+		w.rows[row].xorBlock(&delta)
 	}
-	w.pads[0].expandRows(permutation, &w.rows)        // α⁰
-	w.pads[1].expandRows(permutation, &w.flippedRows) // α¹
+	activeBackend.expandRows(&w.pads[1], key, &w.rows) // α¹
 
 	var inputs [rowWidth]residue // a ‖ â
 	for i := range inputs {
 		uniform := random.generateBytes()
 		inputs[i] = loadResidue(uniform[:])
-	}
-	for row := range otCount {
-		for i := range inputs { // ã = α⁰ − α¹ + (a ‖ â)
-			masked := w.pads[0].getElement(row, i).subtract(w.pads[1].getElement(row, i)).add(inputs[i])
-			masked.store(message[row*rowSize+i*residueSize:])
-		}
+		activeBackend.maskInput(getMaskedInput(message, i), &w.pads[0][i], &w.pads[1][i], inputs[i]) // ã = α⁰ − α¹ + (a ‖ â)
 	}
 	return w.proveInputs(id, &inputs, message)
 }
@@ -108,25 +114,14 @@ func (w *voleWorkspace) multiplyAsAlice(random *generator, delta block, batch *o
 // proveInputs completes step 3 once message holds ã: it computes θ, η, μ and c.
 func (w *voleWorkspace) proveInputs(id digest, inputs *[rowWidth]residue, message []byte) aliceCorrelation {
 	theta := deriveTheta(id, message[:maskedRowsSize])
-	gadget := getGadget()
-	var sums [inputCount]accumulator
-	for row := range otCount {
-		var alpha [rowWidth]residue
-		for i := range alpha {
-			alpha[i] = w.pads[0].getElement(row, i)
-		}
-		combineRow(&theta, &alpha).store(w.checkValues[row*residueSize:])
-		for i := range sums {
-			sums[i].addProduct(gadget[row], alpha[i])
-		}
-	}
 	combineRow(&theta, inputs).store(message[maskedRowsSize:]) // η
+	activeBackend.combineRows(&w.checkValues, &theta, &w.pads[0])
 	mu := w.hashCheckValues(id)
 	copy(message[maskedRowsSize+residueSize:], mu[:])
 
 	correlation := aliceCorrelation{id: id, a: [inputCount]residue(inputs[:])}
-	for i := range sums {
-		correlation.c[i] = residue{}.subtract(sums[i].reduce()) // c = −Σ g_j·α⁰_j
+	for i := range correlation.c {
+		correlation.c[i] = residue{}.subtract(activeBackend.computeInnerProduct(getGadget(), &w.pads[0][i])) // c = −Σ g_j·α⁰_j
 	}
 	return correlation
 }
@@ -134,33 +129,28 @@ func (w *voleWorkspace) proveInputs(id digest, inputs *[rowWidth]residue, messag
 // multiplyAsBob is steps 1 and 4 of Protocol 5.2. Elements of message are read modulo q; the
 // challenge binds their exact bytes.
 func (w *voleWorkspace) multiplyAsBob(batch *otBatch, instance int, message []byte) (bobCorrelation, error) {
-	id, permutation := w.loadInstance(batch, instance)
-	w.pads[0].expandRows(permutation, &w.rows) // γ
-	theta := deriveTheta(id, message[:maskedRowsSize])
-	eta := loadResidue(message[maskedRowsSize:])
-
-	gadget := getGadget()
-	correlation := bobCorrelation{id: id}
-	var sums [inputCount]accumulator
+	id, key := w.loadInstance(batch, instance)
 	for row := range otCount {
-		choice := uint64(getBit(batch.choices[:], instance*otCount+row))
-		correlation.b = correlation.b.add(gadget[row].multiplyByBit(choice)) // b = ⟨g, β⟩
-		var shares [rowWidth]residue
-		for i := range shares { // ḋ ‖ d̂ = γ + β·ã
-			masked := loadResidue(message[row*rowSize+i*residueSize:])
-			shares[i] = w.pads[0].getElement(row, i).add(masked.multiplyByBit(choice))
-		}
-		combineRow(&theta, &shares).subtract(eta.multiplyByBit(choice)).store(w.checkValues[row*residueSize:]) // μ′
-		for i := range sums {
-			sums[i].addProduct(gadget[row], shares[i])
-		}
+		w.choices.setElement(row, residue{l0: uint64(getBit(batch.choices[:], instance*otCount+row))})
 	}
+	shares := &w.pads[0]
+	activeBackend.expandRows(shares, key, &w.rows) // γ
+	for i := range shares {
+		activeBackend.addSelected(&shares[i], &w.choices, getMaskedInput(message, i)) // ḋ ‖ d̂ = γ + β·ã
+	}
+
+	theta := deriveTheta(id, message[:maskedRowsSize])
+	w.negatedEtas.fill(residue{}.subtract(loadResidue(message[maskedRowsSize:])))
+	activeBackend.combineRows(&w.checkValues, &theta, shares)
+	activeBackend.addSelected(&w.checkValues, &w.choices, &w.negatedEtas) // μ′ = d̂ + θ·ḋ − β·η
 	mu := w.hashCheckValues(id)
 	if subtle.ConstantTimeCompare(mu[:], message[maskedRowsSize+residueSize:]) != 1 {
 		return bobCorrelation{}, ErrVOLECheck
 	}
-	for i := range sums {
-		correlation.d[i] = sums[i].reduce() // d = Σ g_j·ḋ_j
+
+	correlation := bobCorrelation{id: id, b: activeBackend.sumSelected(&w.choices, getGadget())} // b = ⟨g, β⟩
+	for i := range correlation.d {
+		correlation.d[i] = activeBackend.computeInnerProduct(getGadget(), &shares[i]) // d = Σ g_j·ḋ_j
 	}
 	return correlation, nil
 }

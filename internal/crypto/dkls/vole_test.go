@@ -42,9 +42,9 @@ func TestVOLECheckRejectsInconsistentInputs(t *testing.T) {
 		offsets := [][rowWidth]residue{{0: one}, {1: one}, {2: one}, {0: one, 2: residue{}.subtract(theta[0])}}[row%4]
 		var inputs [rowWidth]residue
 		for i, offset := range offsets {
-			element := message[row*rowSize+i*residueSize:]
-			inputs[i] = loadResidue(element).subtract(workspace.pads[0].getElement(row, i)).add(workspace.pads[1].getElement(row, i))
-			loadResidue(element).add(offset).store(element)
+			masked := getMaskedInput(message, i)
+			inputs[i] = masked.getElement(row).subtract(workspace.pads[0][i].getElement(row)).add(workspace.pads[1][i].getElement(row))
+			masked.setElement(row, masked.getElement(row).add(offset))
 		}
 		workspace.proveInputs(id, &inputs, message)
 
