@@ -79,6 +79,9 @@ func checkDecoding(t *testing.T, encodings [][32]byte) {
 		if _, err := expected.SetBytes(encoding[:]); valid[i] != (err == nil) {
 			t.Fatalf("encoding %x is valid: %t, but the library returns error %v", encoding, valid[i], err)
 		}
+		if isOnCurve := VarTimeIsOnCurve(&encoding); isOnCurve != valid[i] {
+			t.Fatalf("encoding %x is on the curve: %t, expected %t", encoding, isOnCurve, valid[i])
+		}
 		checkPoint(t, points, i, expected)
 		if isCanonical := VarTimeIsCanonicalEncoding(&encoding); valid[i] && isCanonical != ([32]byte(expected.Bytes()) == encoding) {
 			t.Fatalf("encoding %x is canonical: %t, but it encodes again as %x", encoding, isCanonical, expected.Bytes())

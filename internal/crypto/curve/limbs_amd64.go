@@ -28,10 +28,10 @@ var (
 	fieldZero = new(field.Element)
 	fieldOne  = new(field.Element).One()
 	fieldTwo  = new(field.Element).Add(fieldOne, fieldOne)
-	// curveD is the curve parameter d = −121665/121666.
+	// curveD is the curve parameter d.
 	curveD = func() *field.Element {
-		d := new(field.Element).Mult32(fieldOne, 121666)
-		return d.Negate(d.Mult32(d.Invert(d), 121665))
+		d := new(field.Element).Mult32(fieldOne, dDenominator)
+		return d.Negate(d.Mult32(d.Invert(d), dNumerator))
 	}()
 	curve2D = new(field.Element).Add(curveD, curveD)
 
