@@ -38,10 +38,12 @@ So the protocol is written here, once, against the batch functions of package `c
   Go cannot forbid copying a `Nonce`; the pool that owns them must not keep a copy.
 - **Shares are not verified in the normal case.** Three share checks would cost more than the three
   shares. The final signature is verified, and `VerifyShare` names the faulty signer if that fails.
-- **There are two verification rules.** Replicas must agree on client signatures, so those follow
-  ZIP 215, without small-order or non-canonical keys. The finished signature is checked as
-  `crypto/ed25519` does, with no cofactor. Each item has its own equation, so a verdict never depends
-  on the rest of its batch.
+- **All verification is cofactored.** Replicas must agree on client signatures, so those follow
+  ZIP 215, without small-order or non-canonical keys. The finished signature was first checked as
+  `crypto/ed25519` does, with no cofactor, which rules out a weighted sum over a batch. It now follows
+  RFC 9591, section 6.1, with a canonical R that is not of small order. Keys and commitments are
+  multiplied by 8 on receipt, so a signature on which the two rules differ has an R that no honest
+  signer computed, and is a forgery.
 
 ## Evidence
 

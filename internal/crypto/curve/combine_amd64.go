@@ -29,6 +29,15 @@ var digitOffset = func() (words [4]uint64) {
 	return words
 }()
 
+// addDigitOffset returns the integer whose windows, each minus maxDigit, are the digits of scalar.
+func addDigitOffset(scalar *Scalar) [4]uint64 {
+	words, carry := loadWords((*[32]byte)(scalar.Bytes())), uint64(0)
+	for i := range words {
+		words[i], carry = bits.Add64(words[i], digitOffset[i], carry)
+	}
+	return words
+}
+
 // accumulator holds one partial sum for each of up to eight results.
 type accumulator interface {
 	// buildTable tabulates the multiples of points[i·stride] for result i. It overwrites the sums.
@@ -84,9 +93,8 @@ func (w *workspace) combineTerms(results []Point, scalars []Scalar, points []Poi
 	for term := range termCount {
 		var integers integerVector
 		for lane := range results {
-			var carry uint64
-			for i, word := range loadWords((*[32]byte)(scalars[lane*stride+term].Bytes())) {
-				integers[i][lane], carry = bits.Add64(word, digitOffset[i], carry)
+			for i, word := range addDigitOffset(&scalars[lane*stride+term]) {
+				integers[i][lane] = word
 			}
 		}
 		extractDigits(&w.digits[term][0], &integers, windowBits, windowCount)

@@ -31,6 +31,7 @@ type backend interface {
 	multiplyByCofactor(points []Point)
 	multiplyBase(products []Point, scalars []Scalar)
 	varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point)
+	varTimeSum(result *Point, scalars []Scalar, points []Point)
 	hash(digests [][64]byte, messages []paddedMessage)
 }
 
@@ -84,6 +85,15 @@ func VarTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Poi
 		requireLength("baseScalars", len(baseScalars), len(results))
 	}
 	activeBackend.varTimeCombine(results, baseScalars, scalars, points)
+}
+
+// ShortScalarBits is the length up to which a scalar costs VarTimeSum half as much.
+const ShortScalarBits = 126
+
+// VarTimeSum sets result to Σ scalars[i]·points[i]. All terms share one chain of doublings.
+func VarTimeSum(result *Point, scalars []Scalar, points []Point) {
+	requireLength("scalars", len(scalars), len(points))
+	activeBackend.varTimeSum(result, scalars, points)
 }
 
 func requireLength(name string, actual, expected int) {

@@ -194,6 +194,26 @@ func TestCombine(t *testing.T) {
 	})
 }
 
+func TestSum(t *testing.T) {
+	runBackends(t, func(t *testing.T, random *rand.ChaCha8) {
+		for _, size := range append([]int{129}, batchSizes...) {
+			scalars, points := generateScalars(random, size), generatePoints(random, size)
+			expected := edwards25519.NewIdentityPoint()
+			for i := range points {
+				if random.Uint64()%3 == 0 { // 15 to 17 bytes, on both sides of ShortScalarBits
+					encoding := make([]byte, 32)
+					copy(encoding, scalars[i].Bytes()[:15+random.Uint64()%3])
+					_, _ = scalars[i].SetCanonicalBytes(encoding)
+				}
+				expected.Add(expected, new(Point).ScalarMult(&scalars[i], &points[i]))
+			}
+			actual := generatePoints(random, 1)
+			VarTimeSum(&actual[0], scalars, points)
+			checkPoint(t, actual, 0, expected)
+		}
+	})
+}
+
 func TestHasher(t *testing.T) {
 	runBackends(t, func(t *testing.T, random *rand.ChaCha8) {
 		var hasher Hasher

@@ -76,6 +76,17 @@ func varTimeLookUpWide(addend, table *pointVector, digits *digitVector)
 //go:noescape
 func lookUpBase(addend *pointVector, table *baseWindow, digits *digitVector, lanes uint8)
 
+// transposeWide exchanges lane i of table[j] with lane j of table[i].
+//
+//go:noescape
+func transposeWide(table *[laneCount]pointVector)
+
+// lookUpLanes sets each lane of addend to lane |digit| − 1 of multiples, negated if the digit is
+// negative, or to the identity if it is zero. The multiples must be results of field kernels.
+//
+//go:noescape
+func lookUpLanes(addend, multiples *pointVector, digits *digitVector)
+
 // doubleNarrow1 doubles two points in the narrow layout count times.
 //
 //go:noescape

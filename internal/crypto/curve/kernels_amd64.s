@@ -4249,6 +4249,287 @@ DATA vector12<>+48(SB)/8, $0x0000000000000010
 DATA vector12<>+56(SB)/8, $0x0000000000000010
 GLOBL vector12<>(SB), RODATA|NOPTR, $64
 
+// func transposeWide(table *[8][4][5][8]uint64)
+// Requires: AVX, AVX512F
+TEXT ·transposeWide(SB), $0-8
+	MOVQ table+0(FP), AX
+	LEAQ 1280(AX), CX
+
+loop:
+	VMOVDQU64 (AX), Z0
+	VMOVDQU64 1280(AX), Z1
+	VMOVDQU64 2560(AX), Z2
+	VMOVDQU64 3840(AX), Z3
+	VMOVDQU64 5120(AX), Z4
+	VMOVDQU64 6400(AX), Z5
+	VMOVDQU64 7680(AX), Z6
+	VMOVDQU64 8960(AX), Z7
+	VMOVDQU64 vector13<>+0(SB), Z8
+	VMOVDQU64 vector14<>+0(SB), Z9
+	VPERMI2Q  Z1, Z0, Z8
+	VPERMI2Q  Z1, Z0, Z9
+	VMOVDQU64 vector13<>+0(SB), Z0
+	VMOVDQU64 vector14<>+0(SB), Z1
+	VPERMI2Q  Z3, Z2, Z0
+	VPERMI2Q  Z3, Z2, Z1
+	VMOVDQU64 vector13<>+0(SB), Z2
+	VMOVDQU64 vector14<>+0(SB), Z3
+	VPERMI2Q  Z5, Z4, Z2
+	VPERMI2Q  Z5, Z4, Z3
+	VMOVDQU64 vector13<>+0(SB), Z4
+	VMOVDQU64 vector14<>+0(SB), Z5
+	VPERMI2Q  Z7, Z6, Z4
+	VPERMI2Q  Z7, Z6, Z5
+	VMOVDQU64 vector15<>+0(SB), Z6
+	VMOVDQU64 vector16<>+0(SB), Z7
+	VPERMI2Q  Z0, Z8, Z6
+	VPERMI2Q  Z0, Z8, Z7
+	VMOVDQU64 vector15<>+0(SB), Z0
+	VMOVDQU64 vector16<>+0(SB), Z8
+	VPERMI2Q  Z1, Z9, Z0
+	VPERMI2Q  Z1, Z9, Z8
+	VMOVDQU64 vector15<>+0(SB), Z1
+	VMOVDQU64 vector16<>+0(SB), Z9
+	VPERMI2Q  Z4, Z2, Z1
+	VPERMI2Q  Z4, Z2, Z9
+	VMOVDQU64 vector15<>+0(SB), Z2
+	VMOVDQU64 vector16<>+0(SB), Z4
+	VPERMI2Q  Z5, Z3, Z2
+	VPERMI2Q  Z5, Z3, Z4
+	VMOVDQU64 vector17<>+0(SB), Z3
+	VMOVDQU64 vector18<>+0(SB), Z5
+	VPERMI2Q  Z1, Z6, Z3
+	VPERMI2Q  Z1, Z6, Z5
+	VMOVDQU64 vector17<>+0(SB), Z1
+	VMOVDQU64 vector18<>+0(SB), Z6
+	VPERMI2Q  Z2, Z0, Z1
+	VPERMI2Q  Z2, Z0, Z6
+	VMOVDQU64 vector17<>+0(SB), Z0
+	VMOVDQU64 vector18<>+0(SB), Z2
+	VPERMI2Q  Z9, Z7, Z0
+	VPERMI2Q  Z9, Z7, Z2
+	VMOVDQU64 vector17<>+0(SB), Z7
+	VMOVDQU64 vector18<>+0(SB), Z9
+	VPERMI2Q  Z4, Z8, Z7
+	VPERMI2Q  Z4, Z8, Z9
+	VMOVDQU64 Z3, (AX)
+	VMOVDQU64 Z1, 1280(AX)
+	VMOVDQU64 Z0, 2560(AX)
+	VMOVDQU64 Z7, 3840(AX)
+	VMOVDQU64 Z5, 5120(AX)
+	VMOVDQU64 Z6, 6400(AX)
+	VMOVDQU64 Z2, 7680(AX)
+	VMOVDQU64 Z9, 8960(AX)
+	ADDQ      $0x40, AX
+	CMPQ      AX, CX
+	JNE       loop
+	VZEROUPPER
+	RET
+
+DATA vector13<>+0(SB)/8, $0x0000000000000000
+DATA vector13<>+8(SB)/8, $0x0000000000000008
+DATA vector13<>+16(SB)/8, $0x0000000000000002
+DATA vector13<>+24(SB)/8, $0x000000000000000a
+DATA vector13<>+32(SB)/8, $0x0000000000000004
+DATA vector13<>+40(SB)/8, $0x000000000000000c
+DATA vector13<>+48(SB)/8, $0x0000000000000006
+DATA vector13<>+56(SB)/8, $0x000000000000000e
+GLOBL vector13<>(SB), RODATA|NOPTR, $64
+
+DATA vector14<>+0(SB)/8, $0x0000000000000001
+DATA vector14<>+8(SB)/8, $0x0000000000000009
+DATA vector14<>+16(SB)/8, $0x0000000000000003
+DATA vector14<>+24(SB)/8, $0x000000000000000b
+DATA vector14<>+32(SB)/8, $0x0000000000000005
+DATA vector14<>+40(SB)/8, $0x000000000000000d
+DATA vector14<>+48(SB)/8, $0x0000000000000007
+DATA vector14<>+56(SB)/8, $0x000000000000000f
+GLOBL vector14<>(SB), RODATA|NOPTR, $64
+
+DATA vector15<>+0(SB)/8, $0x0000000000000000
+DATA vector15<>+8(SB)/8, $0x0000000000000001
+DATA vector15<>+16(SB)/8, $0x0000000000000008
+DATA vector15<>+24(SB)/8, $0x0000000000000009
+DATA vector15<>+32(SB)/8, $0x0000000000000004
+DATA vector15<>+40(SB)/8, $0x0000000000000005
+DATA vector15<>+48(SB)/8, $0x000000000000000c
+DATA vector15<>+56(SB)/8, $0x000000000000000d
+GLOBL vector15<>(SB), RODATA|NOPTR, $64
+
+DATA vector16<>+0(SB)/8, $0x0000000000000002
+DATA vector16<>+8(SB)/8, $0x0000000000000003
+DATA vector16<>+16(SB)/8, $0x000000000000000a
+DATA vector16<>+24(SB)/8, $0x000000000000000b
+DATA vector16<>+32(SB)/8, $0x0000000000000006
+DATA vector16<>+40(SB)/8, $0x0000000000000007
+DATA vector16<>+48(SB)/8, $0x000000000000000e
+DATA vector16<>+56(SB)/8, $0x000000000000000f
+GLOBL vector16<>(SB), RODATA|NOPTR, $64
+
+DATA vector17<>+0(SB)/8, $0x0000000000000000
+DATA vector17<>+8(SB)/8, $0x0000000000000001
+DATA vector17<>+16(SB)/8, $0x0000000000000002
+DATA vector17<>+24(SB)/8, $0x0000000000000003
+DATA vector17<>+32(SB)/8, $0x0000000000000008
+DATA vector17<>+40(SB)/8, $0x0000000000000009
+DATA vector17<>+48(SB)/8, $0x000000000000000a
+DATA vector17<>+56(SB)/8, $0x000000000000000b
+GLOBL vector17<>(SB), RODATA|NOPTR, $64
+
+DATA vector18<>+0(SB)/8, $0x0000000000000004
+DATA vector18<>+8(SB)/8, $0x0000000000000005
+DATA vector18<>+16(SB)/8, $0x0000000000000006
+DATA vector18<>+24(SB)/8, $0x0000000000000007
+DATA vector18<>+32(SB)/8, $0x000000000000000c
+DATA vector18<>+40(SB)/8, $0x000000000000000d
+DATA vector18<>+48(SB)/8, $0x000000000000000e
+DATA vector18<>+56(SB)/8, $0x000000000000000f
+GLOBL vector18<>(SB), RODATA|NOPTR, $64
+
+// func lookUpLanes(addend *[4][5][8]uint64, multiples *[4][5][8]uint64, digits *[8]int8)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·lookUpLanes(SB), $0-24
+	MOVQ      multiples+8(FP), AX
+	MOVQ      digits+16(FP), CX
+	VPMOVSXBQ (CX), Z0
+	VPMOVQ2M  Z0, K1
+	VPTESTMQ  Z0, Z0, K2
+	VPABSQ    Z0, Z0
+	VPSUBQ    vector19<>+0(SB), Z0, Z0
+	VMOVDQU64 vector19<>+0(SB), Z1
+	VPERMQ    (AX), Z0, K2, Z1
+	VPXORQ    Z2, Z2, Z2
+	VPERMQ    64(AX), Z0, K2, Z2
+	VPXORQ    Z3, Z3, Z3
+	VPERMQ    128(AX), Z0, K2, Z3
+	VPXORQ    Z4, Z4, Z4
+	VPERMQ    192(AX), Z0, K2, Z4
+	VPXORQ    Z5, Z5, Z5
+	VPERMQ    256(AX), Z0, K2, Z5
+	VMOVDQU64 vector19<>+0(SB), Z6
+	VPERMQ    320(AX), Z0, K2, Z6
+	VPXORQ    Z7, Z7, Z7
+	VPERMQ    384(AX), Z0, K2, Z7
+	VPXORQ    Z8, Z8, Z8
+	VPERMQ    448(AX), Z0, K2, Z8
+	VPXORQ    Z9, Z9, Z9
+	VPERMQ    512(AX), Z0, K2, Z9
+	VPXORQ    Z10, Z10, Z10
+	VPERMQ    576(AX), Z0, K2, Z10
+	VMOVDQU64 vector20<>+0(SB), Z11
+	VPERMQ    640(AX), Z0, K2, Z11
+	VPXORQ    Z12, Z12, Z12
+	VPERMQ    704(AX), Z0, K2, Z12
+	VPXORQ    Z13, Z13, Z13
+	VPERMQ    768(AX), Z0, K2, Z13
+	VPXORQ    Z14, Z14, Z14
+	VPERMQ    832(AX), Z0, K2, Z14
+	VPXORQ    Z15, Z15, Z15
+	VPERMQ    896(AX), Z0, K2, Z15
+	VMOVDQU64 vector21<>+0(SB), Z16
+	VPERMQ    960(AX), Z0, K2, Z16
+	VPXORQ    Z17, Z17, Z17
+	VPERMQ    1024(AX), Z0, K2, Z17
+	VPXORQ    Z18, Z18, Z18
+	VPERMQ    1088(AX), Z0, K2, Z18
+	VPXORQ    Z19, Z19, Z19
+	VPERMQ    1152(AX), Z0, K2, Z19
+	VPXORQ    Z20, Z20, Z20
+	VPERMQ    1216(AX), Z0, K2, Z20
+	MOVQ      addend+0(FP), AX
+	VMOVDQU64 Z11, 640(AX)
+	VMOVDQU64 Z12, 704(AX)
+	VMOVDQU64 Z13, 768(AX)
+	VMOVDQU64 Z14, 832(AX)
+	VMOVDQU64 Z15, 896(AX)
+	VMOVDQU64 Z1, Z0
+	VMOVDQU64 Z6, K1, Z0
+	VMOVDQU64 Z2, Z11
+	VMOVDQU64 Z7, K1, Z11
+	VMOVDQU64 Z3, Z12
+	VMOVDQU64 Z8, K1, Z12
+	VMOVDQU64 Z4, Z13
+	VMOVDQU64 Z9, K1, Z13
+	VMOVDQU64 Z5, Z14
+	VMOVDQU64 Z10, K1, Z14
+	VMOVDQU64 Z6, Z6
+	VMOVDQU64 Z1, K1, Z6
+	VMOVDQU64 Z7, Z1
+	VMOVDQU64 Z2, K1, Z1
+	VMOVDQU64 Z8, Z2
+	VMOVDQU64 Z3, K1, Z2
+	VMOVDQU64 Z9, Z3
+	VMOVDQU64 Z4, K1, Z3
+	VMOVDQU64 Z10, Z4
+	VMOVDQU64 Z5, K1, Z4
+	VMOVDQU64 vector10<>+0(SB), Z5
+	VPSUBQ    Z16, Z5, Z5
+	VMOVDQU64 vector11<>+0(SB), Z7
+	VPSUBQ    Z17, Z7, Z7
+	VMOVDQU64 vector11<>+0(SB), Z8
+	VPSUBQ    Z18, Z8, Z8
+	VMOVDQU64 vector11<>+0(SB), Z9
+	VPSUBQ    Z19, Z9, Z9
+	VMOVDQU64 vector11<>+0(SB), Z10
+	VPSUBQ    Z20, Z10, Z10
+	VMOVDQU64 Z16, Z15
+	VMOVDQU64 Z5, K1, Z15
+	VMOVDQU64 Z17, Z5
+	VMOVDQU64 Z7, K1, Z5
+	VMOVDQU64 Z18, Z7
+	VMOVDQU64 Z8, K1, Z7
+	VMOVDQU64 Z19, Z8
+	VMOVDQU64 Z9, K1, Z8
+	VMOVDQU64 Z20, Z9
+	VMOVDQU64 Z10, K1, Z9
+	VMOVDQU64 Z0, (AX)
+	VMOVDQU64 Z11, 64(AX)
+	VMOVDQU64 Z12, 128(AX)
+	VMOVDQU64 Z13, 192(AX)
+	VMOVDQU64 Z14, 256(AX)
+	VMOVDQU64 Z6, 320(AX)
+	VMOVDQU64 Z1, 384(AX)
+	VMOVDQU64 Z2, 448(AX)
+	VMOVDQU64 Z3, 512(AX)
+	VMOVDQU64 Z4, 576(AX)
+	VMOVDQU64 Z15, 960(AX)
+	VMOVDQU64 Z5, 1024(AX)
+	VMOVDQU64 Z7, 1088(AX)
+	VMOVDQU64 Z8, 1152(AX)
+	VMOVDQU64 Z9, 1216(AX)
+	VZEROUPPER
+	RET
+
+DATA vector19<>+0(SB)/8, $0x0000000000000001
+DATA vector19<>+8(SB)/8, $0x0000000000000001
+DATA vector19<>+16(SB)/8, $0x0000000000000001
+DATA vector19<>+24(SB)/8, $0x0000000000000001
+DATA vector19<>+32(SB)/8, $0x0000000000000001
+DATA vector19<>+40(SB)/8, $0x0000000000000001
+DATA vector19<>+48(SB)/8, $0x0000000000000001
+DATA vector19<>+56(SB)/8, $0x0000000000000001
+GLOBL vector19<>(SB), RODATA|NOPTR, $64
+
+DATA vector20<>+0(SB)/8, $0x0000000000000002
+DATA vector20<>+8(SB)/8, $0x0000000000000002
+DATA vector20<>+16(SB)/8, $0x0000000000000002
+DATA vector20<>+24(SB)/8, $0x0000000000000002
+DATA vector20<>+32(SB)/8, $0x0000000000000002
+DATA vector20<>+40(SB)/8, $0x0000000000000002
+DATA vector20<>+48(SB)/8, $0x0000000000000002
+DATA vector20<>+56(SB)/8, $0x0000000000000002
+GLOBL vector20<>(SB), RODATA|NOPTR, $64
+
+DATA vector21<>+0(SB)/8, $0x0000000000000000
+DATA vector21<>+8(SB)/8, $0x0000000000000000
+DATA vector21<>+16(SB)/8, $0x0000000000000000
+DATA vector21<>+24(SB)/8, $0x0000000000000000
+DATA vector21<>+32(SB)/8, $0x0000000000000000
+DATA vector21<>+40(SB)/8, $0x0000000000000000
+DATA vector21<>+48(SB)/8, $0x0000000000000000
+DATA vector21<>+56(SB)/8, $0x0000000000000000
+GLOBL vector21<>(SB), RODATA|NOPTR, $64
+
 // func doubleNarrow1(points *[5][8]uint64, count int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
 TEXT ·doubleNarrow1(SB), $0-16
@@ -4262,19 +4543,19 @@ TEXT ·doubleNarrow1(SB), $0-16
 
 loop:
 	VPERMQ      $0x61, Z0, Z5
-	VPMULLQ     vector13<>+0(SB), Z0, Z0
+	VPMULLQ     vector22<>+0(SB), Z0, Z0
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0x61, Z1, Z5
-	VPMULLQ     vector13<>+0(SB), Z1, Z1
+	VPMULLQ     vector22<>+0(SB), Z1, Z1
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0x61, Z2, Z5
-	VPMULLQ     vector13<>+0(SB), Z2, Z2
+	VPMULLQ     vector22<>+0(SB), Z2, Z2
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0x61, Z3, Z5
-	VPMULLQ     vector13<>+0(SB), Z3, Z3
+	VPMULLQ     vector22<>+0(SB), Z3, Z3
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0x61, Z4, Z5
-	VPMULLQ     vector13<>+0(SB), Z4, Z4
+	VPMULLQ     vector22<>+0(SB), Z4, Z4
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
 	VPANDQ      vector0<>+0(SB), Z0, Z6
@@ -4377,38 +4658,38 @@ loop:
 	VPXORQ      Z5, Z5, Z5
 	VPMADD52LUQ Z6, Z6, Z5
 	VPADDQ      Z5, Z4, Z4
-	VPMULLQ     vector14<>+0(SB), Z4, Z5
+	VPMULLQ     vector23<>+0(SB), Z4, Z5
 	VPERMQ      $0x55, Z4, Z6
 	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector15<>+0(SB), Z4, Z4
+	VPMULLQ     vector24<>+0(SB), Z4, Z4
 	VPADDQ      vector6<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z4, Z5, Z4
-	VPMULLQ     vector14<>+0(SB), Z0, Z5
+	VPMULLQ     vector23<>+0(SB), Z0, Z5
 	VPERMQ      $0x55, Z0, Z6
 	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector15<>+0(SB), Z0, Z0
+	VPMULLQ     vector24<>+0(SB), Z0, Z0
 	VPADDQ      vector7<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z0, Z5, Z0
-	VPMULLQ     vector14<>+0(SB), Z1, Z5
+	VPMULLQ     vector23<>+0(SB), Z1, Z5
 	VPERMQ      $0x55, Z1, Z6
 	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector15<>+0(SB), Z1, Z1
+	VPMULLQ     vector24<>+0(SB), Z1, Z1
 	VPADDQ      vector7<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z1, Z5, Z1
-	VPMULLQ     vector14<>+0(SB), Z2, Z5
+	VPMULLQ     vector23<>+0(SB), Z2, Z5
 	VPERMQ      $0x55, Z2, Z6
 	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector15<>+0(SB), Z2, Z2
+	VPMULLQ     vector24<>+0(SB), Z2, Z2
 	VPADDQ      vector7<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z2, Z5, Z2
-	VPMULLQ     vector14<>+0(SB), Z3, Z5
+	VPMULLQ     vector23<>+0(SB), Z3, Z5
 	VPERMQ      $0x55, Z3, Z6
 	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector15<>+0(SB), Z3, Z3
+	VPMULLQ     vector24<>+0(SB), Z3, Z3
 	VPADDQ      vector7<>+0(SB), Z5, Z5
 	VPADDQ      Z6, Z5, Z5
 	VPADDQ      Z3, Z5, Z3
@@ -4557,35 +4838,35 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA vector13<>+0(SB)/8, $0x0000000000000001
-DATA vector13<>+8(SB)/8, $0x0000000000000000
-DATA vector13<>+16(SB)/8, $0x0000000000000000
-DATA vector13<>+24(SB)/8, $0x0000000000000000
-DATA vector13<>+32(SB)/8, $0x0000000000000001
-DATA vector13<>+40(SB)/8, $0x0000000000000000
-DATA vector13<>+48(SB)/8, $0x0000000000000000
-DATA vector13<>+56(SB)/8, $0x0000000000000000
-GLOBL vector13<>(SB), RODATA|NOPTR, $64
+DATA vector22<>+0(SB)/8, $0x0000000000000001
+DATA vector22<>+8(SB)/8, $0x0000000000000000
+DATA vector22<>+16(SB)/8, $0x0000000000000000
+DATA vector22<>+24(SB)/8, $0x0000000000000000
+DATA vector22<>+32(SB)/8, $0x0000000000000001
+DATA vector22<>+40(SB)/8, $0x0000000000000000
+DATA vector22<>+48(SB)/8, $0x0000000000000000
+DATA vector22<>+56(SB)/8, $0x0000000000000000
+GLOBL vector22<>(SB), RODATA|NOPTR, $64
 
-DATA vector14<>+0(SB)/8, $0xffffffffffffffff
-DATA vector14<>+8(SB)/8, $0x0000000000000000
-DATA vector14<>+16(SB)/8, $0x0000000000000002
-DATA vector14<>+24(SB)/8, $0x0000000000000000
-DATA vector14<>+32(SB)/8, $0xffffffffffffffff
-DATA vector14<>+40(SB)/8, $0x0000000000000000
-DATA vector14<>+48(SB)/8, $0x0000000000000002
-DATA vector14<>+56(SB)/8, $0x0000000000000000
-GLOBL vector14<>(SB), RODATA|NOPTR, $64
+DATA vector23<>+0(SB)/8, $0xffffffffffffffff
+DATA vector23<>+8(SB)/8, $0x0000000000000000
+DATA vector23<>+16(SB)/8, $0x0000000000000002
+DATA vector23<>+24(SB)/8, $0x0000000000000000
+DATA vector23<>+32(SB)/8, $0xffffffffffffffff
+DATA vector23<>+40(SB)/8, $0x0000000000000000
+DATA vector23<>+48(SB)/8, $0x0000000000000002
+DATA vector23<>+56(SB)/8, $0x0000000000000000
+GLOBL vector23<>(SB), RODATA|NOPTR, $64
 
-DATA vector15<>+0(SB)/8, $0x0000000000000001
-DATA vector15<>+8(SB)/8, $0xffffffffffffffff
-DATA vector15<>+16(SB)/8, $0xffffffffffffffff
-DATA vector15<>+24(SB)/8, $0x0000000000000001
-DATA vector15<>+32(SB)/8, $0x0000000000000001
-DATA vector15<>+40(SB)/8, $0xffffffffffffffff
-DATA vector15<>+48(SB)/8, $0xffffffffffffffff
-DATA vector15<>+56(SB)/8, $0x0000000000000001
-GLOBL vector15<>(SB), RODATA|NOPTR, $64
+DATA vector24<>+0(SB)/8, $0x0000000000000001
+DATA vector24<>+8(SB)/8, $0xffffffffffffffff
+DATA vector24<>+16(SB)/8, $0xffffffffffffffff
+DATA vector24<>+24(SB)/8, $0x0000000000000001
+DATA vector24<>+32(SB)/8, $0x0000000000000001
+DATA vector24<>+40(SB)/8, $0xffffffffffffffff
+DATA vector24<>+48(SB)/8, $0xffffffffffffffff
+DATA vector24<>+56(SB)/8, $0x0000000000000001
+GLOBL vector24<>(SB), RODATA|NOPTR, $64
 
 // func doubleNarrow2(points *[5][8]uint64, count int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
@@ -4605,19 +4886,19 @@ TEXT ·doubleNarrow2(SB), $0-16
 
 loop:
 	VPERMQ      $0x61, Z0, Z10
-	VPMULLQ     vector13<>+0(SB), Z0, Z0
+	VPMULLQ     vector22<>+0(SB), Z0, Z0
 	VPADDQ      Z0, Z10, Z0
 	VPERMQ      $0x61, Z1, Z10
-	VPMULLQ     vector13<>+0(SB), Z1, Z1
+	VPMULLQ     vector22<>+0(SB), Z1, Z1
 	VPADDQ      Z1, Z10, Z1
 	VPERMQ      $0x61, Z2, Z10
-	VPMULLQ     vector13<>+0(SB), Z2, Z2
+	VPMULLQ     vector22<>+0(SB), Z2, Z2
 	VPADDQ      Z2, Z10, Z2
 	VPERMQ      $0x61, Z3, Z10
-	VPMULLQ     vector13<>+0(SB), Z3, Z3
+	VPMULLQ     vector22<>+0(SB), Z3, Z3
 	VPADDQ      Z3, Z10, Z3
 	VPERMQ      $0x61, Z4, Z10
-	VPMULLQ     vector13<>+0(SB), Z4, Z4
+	VPMULLQ     vector22<>+0(SB), Z4, Z4
 	VPADDQ      Z4, Z10, Z4
 	VPSRLQ      $0x33, Z4, Z10
 	VPANDQ      vector0<>+0(SB), Z0, Z11
@@ -4701,19 +4982,19 @@ loop:
 	VPMADD52LUQ Z11, Z11, Z10
 	VPADDQ      Z10, Z4, Z4
 	VPERMQ      $0x61, Z5, Z10
-	VPMULLQ     vector13<>+0(SB), Z5, Z5
+	VPMULLQ     vector22<>+0(SB), Z5, Z5
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0x61, Z6, Z10
-	VPMULLQ     vector13<>+0(SB), Z6, Z6
+	VPMULLQ     vector22<>+0(SB), Z6, Z6
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0x61, Z7, Z10
-	VPMULLQ     vector13<>+0(SB), Z7, Z7
+	VPMULLQ     vector22<>+0(SB), Z7, Z7
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0x61, Z8, Z10
-	VPMULLQ     vector13<>+0(SB), Z8, Z8
+	VPMULLQ     vector22<>+0(SB), Z8, Z8
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0x61, Z9, Z10
-	VPMULLQ     vector13<>+0(SB), Z9, Z9
+	VPMULLQ     vector22<>+0(SB), Z9, Z9
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
 	VPANDQ      vector0<>+0(SB), Z5, Z11
@@ -4796,38 +5077,38 @@ loop:
 	VPXORQ      Z10, Z10, Z10
 	VPMADD52LUQ Z11, Z11, Z10
 	VPADDQ      Z10, Z9, Z9
-	VPMULLQ     vector14<>+0(SB), Z4, Z10
+	VPMULLQ     vector23<>+0(SB), Z4, Z10
 	VPERMQ      $0x55, Z4, Z11
 	VPERMQ      $0xff, Z4, Z4
-	VPMULLQ     vector15<>+0(SB), Z4, Z4
+	VPMULLQ     vector24<>+0(SB), Z4, Z4
 	VPADDQ      vector6<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z4, Z10, Z4
-	VPMULLQ     vector14<>+0(SB), Z0, Z10
+	VPMULLQ     vector23<>+0(SB), Z0, Z10
 	VPERMQ      $0x55, Z0, Z11
 	VPERMQ      $0xff, Z0, Z0
-	VPMULLQ     vector15<>+0(SB), Z0, Z0
+	VPMULLQ     vector24<>+0(SB), Z0, Z0
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z0, Z10, Z0
-	VPMULLQ     vector14<>+0(SB), Z1, Z10
+	VPMULLQ     vector23<>+0(SB), Z1, Z10
 	VPERMQ      $0x55, Z1, Z11
 	VPERMQ      $0xff, Z1, Z1
-	VPMULLQ     vector15<>+0(SB), Z1, Z1
+	VPMULLQ     vector24<>+0(SB), Z1, Z1
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z1, Z10, Z1
-	VPMULLQ     vector14<>+0(SB), Z2, Z10
+	VPMULLQ     vector23<>+0(SB), Z2, Z10
 	VPERMQ      $0x55, Z2, Z11
 	VPERMQ      $0xff, Z2, Z2
-	VPMULLQ     vector15<>+0(SB), Z2, Z2
+	VPMULLQ     vector24<>+0(SB), Z2, Z2
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z2, Z10, Z2
-	VPMULLQ     vector14<>+0(SB), Z3, Z10
+	VPMULLQ     vector23<>+0(SB), Z3, Z10
 	VPERMQ      $0x55, Z3, Z11
 	VPERMQ      $0xff, Z3, Z3
-	VPMULLQ     vector15<>+0(SB), Z3, Z3
+	VPMULLQ     vector24<>+0(SB), Z3, Z3
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z3, Z10, Z3
@@ -4935,38 +5216,38 @@ loop:
 	VMOVDQU64   Z13, Z2
 	VMOVDQU64   Z3, Z3
 	VMOVDQU64   Z10, Z4
-	VPMULLQ     vector14<>+0(SB), Z9, Z10
+	VPMULLQ     vector23<>+0(SB), Z9, Z10
 	VPERMQ      $0x55, Z9, Z11
 	VPERMQ      $0xff, Z9, Z9
-	VPMULLQ     vector15<>+0(SB), Z9, Z9
+	VPMULLQ     vector24<>+0(SB), Z9, Z9
 	VPADDQ      vector6<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z9, Z10, Z9
-	VPMULLQ     vector14<>+0(SB), Z5, Z10
+	VPMULLQ     vector23<>+0(SB), Z5, Z10
 	VPERMQ      $0x55, Z5, Z11
 	VPERMQ      $0xff, Z5, Z5
-	VPMULLQ     vector15<>+0(SB), Z5, Z5
+	VPMULLQ     vector24<>+0(SB), Z5, Z5
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z5, Z10, Z5
-	VPMULLQ     vector14<>+0(SB), Z6, Z10
+	VPMULLQ     vector23<>+0(SB), Z6, Z10
 	VPERMQ      $0x55, Z6, Z11
 	VPERMQ      $0xff, Z6, Z6
-	VPMULLQ     vector15<>+0(SB), Z6, Z6
+	VPMULLQ     vector24<>+0(SB), Z6, Z6
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z6, Z10, Z6
-	VPMULLQ     vector14<>+0(SB), Z7, Z10
+	VPMULLQ     vector23<>+0(SB), Z7, Z10
 	VPERMQ      $0x55, Z7, Z11
 	VPERMQ      $0xff, Z7, Z7
-	VPMULLQ     vector15<>+0(SB), Z7, Z7
+	VPMULLQ     vector24<>+0(SB), Z7, Z7
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z7, Z10, Z7
-	VPMULLQ     vector14<>+0(SB), Z8, Z10
+	VPMULLQ     vector23<>+0(SB), Z8, Z10
 	VPERMQ      $0x55, Z8, Z11
 	VPERMQ      $0xff, Z8, Z8
-	VPMULLQ     vector15<>+0(SB), Z8, Z8
+	VPMULLQ     vector24<>+0(SB), Z8, Z8
 	VPADDQ      vector7<>+0(SB), Z10, Z10
 	VPADDQ      Z11, Z10, Z10
 	VPADDQ      Z8, Z10, Z8
@@ -5144,23 +5425,23 @@ TEXT ·addNarrow1(SB), $0-16
 	VMOVDQU64   192(AX), Z8
 	VMOVDQU64   256(AX), Z9
 	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector16<>+0(SB), Z5, Z5
+	VPMULLQ     vector25<>+0(SB), Z5, Z5
 	VPADDQ      vector2<>+0(SB), Z10, Z10
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector16<>+0(SB), Z6, Z6
+	VPMULLQ     vector25<>+0(SB), Z6, Z6
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector16<>+0(SB), Z7, Z7
+	VPMULLQ     vector25<>+0(SB), Z7, Z7
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector16<>+0(SB), Z8, Z8
+	VPMULLQ     vector25<>+0(SB), Z8, Z8
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector16<>+0(SB), Z9, Z9
+	VPMULLQ     vector25<>+0(SB), Z9, Z9
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
@@ -5275,27 +5556,27 @@ TEXT ·addNarrow1(SB), $0-16
 	VPADDQ      Z5, Z9, Z0
 	VPERMQ      $0x69, Z0, Z5
 	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector17<>+0(SB), Z0, Z0
+	VPMULLQ     vector26<>+0(SB), Z0, Z0
 	VPADDQ      vector8<>+0(SB), Z5, Z5
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0x69, Z1, Z5
 	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector17<>+0(SB), Z1, Z1
+	VPMULLQ     vector26<>+0(SB), Z1, Z1
 	VPADDQ      vector9<>+0(SB), Z5, Z5
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0x69, Z2, Z5
 	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector17<>+0(SB), Z2, Z2
+	VPMULLQ     vector26<>+0(SB), Z2, Z2
 	VPADDQ      vector9<>+0(SB), Z5, Z5
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0x69, Z3, Z5
 	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector17<>+0(SB), Z3, Z3
+	VPMULLQ     vector26<>+0(SB), Z3, Z3
 	VPADDQ      vector9<>+0(SB), Z5, Z5
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0x69, Z4, Z5
 	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector17<>+0(SB), Z4, Z4
+	VPMULLQ     vector26<>+0(SB), Z4, Z4
 	VPADDQ      vector9<>+0(SB), Z5, Z5
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
@@ -5436,25 +5717,25 @@ TEXT ·addNarrow1(SB), $0-16
 	VZEROUPPER
 	RET
 
-DATA vector16<>+0(SB)/8, $0xffffffffffffffff
-DATA vector16<>+8(SB)/8, $0x0000000000000001
-DATA vector16<>+16(SB)/8, $0x0000000000000000
-DATA vector16<>+24(SB)/8, $0x0000000000000000
-DATA vector16<>+32(SB)/8, $0xffffffffffffffff
-DATA vector16<>+40(SB)/8, $0x0000000000000001
-DATA vector16<>+48(SB)/8, $0x0000000000000000
-DATA vector16<>+56(SB)/8, $0x0000000000000000
-GLOBL vector16<>(SB), RODATA|NOPTR, $64
+DATA vector25<>+0(SB)/8, $0xffffffffffffffff
+DATA vector25<>+8(SB)/8, $0x0000000000000001
+DATA vector25<>+16(SB)/8, $0x0000000000000000
+DATA vector25<>+24(SB)/8, $0x0000000000000000
+DATA vector25<>+32(SB)/8, $0xffffffffffffffff
+DATA vector25<>+40(SB)/8, $0x0000000000000001
+DATA vector25<>+48(SB)/8, $0x0000000000000000
+DATA vector25<>+56(SB)/8, $0x0000000000000000
+GLOBL vector25<>(SB), RODATA|NOPTR, $64
 
-DATA vector17<>+0(SB)/8, $0xffffffffffffffff
-DATA vector17<>+8(SB)/8, $0x0000000000000001
-DATA vector17<>+16(SB)/8, $0xffffffffffffffff
-DATA vector17<>+24(SB)/8, $0x0000000000000001
-DATA vector17<>+32(SB)/8, $0xffffffffffffffff
-DATA vector17<>+40(SB)/8, $0x0000000000000001
-DATA vector17<>+48(SB)/8, $0xffffffffffffffff
-DATA vector17<>+56(SB)/8, $0x0000000000000001
-GLOBL vector17<>(SB), RODATA|NOPTR, $64
+DATA vector26<>+0(SB)/8, $0xffffffffffffffff
+DATA vector26<>+8(SB)/8, $0x0000000000000001
+DATA vector26<>+16(SB)/8, $0xffffffffffffffff
+DATA vector26<>+24(SB)/8, $0x0000000000000001
+DATA vector26<>+32(SB)/8, $0xffffffffffffffff
+DATA vector26<>+40(SB)/8, $0x0000000000000001
+DATA vector26<>+48(SB)/8, $0xffffffffffffffff
+DATA vector26<>+56(SB)/8, $0x0000000000000001
+GLOBL vector26<>(SB), RODATA|NOPTR, $64
 
 // func addNarrow2(points *[5][8]uint64, addends *[4]*[5][8]uint64)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
@@ -5481,23 +5762,23 @@ TEXT ·addNarrow2(SB), $0-16
 	VMOVDQU64   192(AX), Z8
 	VMOVDQU64   256(AX), Z9
 	VPERMQ      $0xe1, Z5, Z10
-	VPMULLQ     vector16<>+0(SB), Z5, Z5
+	VPMULLQ     vector25<>+0(SB), Z5, Z5
 	VPADDQ      vector2<>+0(SB), Z10, Z10
 	VPADDQ      Z5, Z10, Z5
 	VPERMQ      $0xe1, Z6, Z10
-	VPMULLQ     vector16<>+0(SB), Z6, Z6
+	VPMULLQ     vector25<>+0(SB), Z6, Z6
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z6, Z10, Z6
 	VPERMQ      $0xe1, Z7, Z10
-	VPMULLQ     vector16<>+0(SB), Z7, Z7
+	VPMULLQ     vector25<>+0(SB), Z7, Z7
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z7, Z10, Z7
 	VPERMQ      $0xe1, Z8, Z10
-	VPMULLQ     vector16<>+0(SB), Z8, Z8
+	VPMULLQ     vector25<>+0(SB), Z8, Z8
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z8, Z10, Z8
 	VPERMQ      $0xe1, Z9, Z10
-	VPMULLQ     vector16<>+0(SB), Z9, Z9
+	VPMULLQ     vector25<>+0(SB), Z9, Z9
 	VPADDQ      vector3<>+0(SB), Z10, Z10
 	VPADDQ      Z9, Z10, Z9
 	VPSRLQ      $0x33, Z9, Z10
@@ -5612,23 +5893,23 @@ TEXT ·addNarrow2(SB), $0-16
 	VMOVDQU64   512(AX), Z13
 	VMOVDQU64   576(AX), Z14
 	VPERMQ      $0xe1, Z10, Z15
-	VPMULLQ     vector16<>+0(SB), Z10, Z10
+	VPMULLQ     vector25<>+0(SB), Z10, Z10
 	VPADDQ      vector2<>+0(SB), Z15, Z15
 	VPADDQ      Z10, Z15, Z10
 	VPERMQ      $0xe1, Z11, Z15
-	VPMULLQ     vector16<>+0(SB), Z11, Z11
+	VPMULLQ     vector25<>+0(SB), Z11, Z11
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z11, Z15, Z11
 	VPERMQ      $0xe1, Z12, Z15
-	VPMULLQ     vector16<>+0(SB), Z12, Z12
+	VPMULLQ     vector25<>+0(SB), Z12, Z12
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z12, Z15, Z12
 	VPERMQ      $0xe1, Z13, Z15
-	VPMULLQ     vector16<>+0(SB), Z13, Z13
+	VPMULLQ     vector25<>+0(SB), Z13, Z13
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z13, Z15, Z13
 	VPERMQ      $0xe1, Z14, Z15
-	VPMULLQ     vector16<>+0(SB), Z14, Z14
+	VPMULLQ     vector25<>+0(SB), Z14, Z14
 	VPADDQ      vector3<>+0(SB), Z15, Z15
 	VPADDQ      Z14, Z15, Z14
 	VPSRLQ      $0x33, Z14, Z15
@@ -5727,27 +6008,27 @@ TEXT ·addNarrow2(SB), $0-16
 	VPADDQ      Z10, Z14, Z5
 	VPERMQ      $0x69, Z0, Z10
 	VPERMQ      $0x3c, Z0, Z0
-	VPMULLQ     vector17<>+0(SB), Z0, Z0
+	VPMULLQ     vector26<>+0(SB), Z0, Z0
 	VPADDQ      vector8<>+0(SB), Z10, Z10
 	VPADDQ      Z0, Z10, Z0
 	VPERMQ      $0x69, Z1, Z10
 	VPERMQ      $0x3c, Z1, Z1
-	VPMULLQ     vector17<>+0(SB), Z1, Z1
+	VPMULLQ     vector26<>+0(SB), Z1, Z1
 	VPADDQ      vector9<>+0(SB), Z10, Z10
 	VPADDQ      Z1, Z10, Z1
 	VPERMQ      $0x69, Z2, Z10
 	VPERMQ      $0x3c, Z2, Z2
-	VPMULLQ     vector17<>+0(SB), Z2, Z2
+	VPMULLQ     vector26<>+0(SB), Z2, Z2
 	VPADDQ      vector9<>+0(SB), Z10, Z10
 	VPADDQ      Z2, Z10, Z2
 	VPERMQ      $0x69, Z3, Z10
 	VPERMQ      $0x3c, Z3, Z3
-	VPMULLQ     vector17<>+0(SB), Z3, Z3
+	VPMULLQ     vector26<>+0(SB), Z3, Z3
 	VPADDQ      vector9<>+0(SB), Z10, Z10
 	VPADDQ      Z3, Z10, Z3
 	VPERMQ      $0x69, Z4, Z10
 	VPERMQ      $0x3c, Z4, Z4
-	VPMULLQ     vector17<>+0(SB), Z4, Z4
+	VPMULLQ     vector26<>+0(SB), Z4, Z4
 	VPADDQ      vector9<>+0(SB), Z10, Z10
 	VPADDQ      Z4, Z10, Z4
 	VPSRLQ      $0x33, Z4, Z10
@@ -5871,27 +6152,27 @@ TEXT ·addNarrow2(SB), $0-16
 	VMOVDQU64   Z2, 256(AX)
 	VPERMQ      $0x69, Z5, Z0
 	VPERMQ      $0x3c, Z5, Z1
-	VPMULLQ     vector17<>+0(SB), Z1, Z1
+	VPMULLQ     vector26<>+0(SB), Z1, Z1
 	VPADDQ      vector8<>+0(SB), Z0, Z0
 	VPADDQ      Z1, Z0, Z0
 	VPERMQ      $0x69, Z6, Z1
 	VPERMQ      $0x3c, Z6, Z2
-	VPMULLQ     vector17<>+0(SB), Z2, Z2
+	VPMULLQ     vector26<>+0(SB), Z2, Z2
 	VPADDQ      vector9<>+0(SB), Z1, Z1
 	VPADDQ      Z2, Z1, Z1
 	VPERMQ      $0x69, Z7, Z2
 	VPERMQ      $0x3c, Z7, Z3
-	VPMULLQ     vector17<>+0(SB), Z3, Z3
+	VPMULLQ     vector26<>+0(SB), Z3, Z3
 	VPADDQ      vector9<>+0(SB), Z2, Z2
 	VPADDQ      Z3, Z2, Z2
 	VPERMQ      $0x69, Z8, Z3
 	VPERMQ      $0x3c, Z8, Z4
-	VPMULLQ     vector17<>+0(SB), Z4, Z4
+	VPMULLQ     vector26<>+0(SB), Z4, Z4
 	VPADDQ      vector9<>+0(SB), Z3, Z3
 	VPADDQ      Z4, Z3, Z3
 	VPERMQ      $0x69, Z9, Z4
 	VPERMQ      $0x3c, Z9, Z5
-	VPMULLQ     vector17<>+0(SB), Z5, Z5
+	VPMULLQ     vector26<>+0(SB), Z5, Z5
 	VPADDQ      vector9<>+0(SB), Z4, Z4
 	VPADDQ      Z5, Z4, Z4
 	VPSRLQ      $0x33, Z4, Z5
@@ -6026,23 +6307,23 @@ TEXT ·convertNarrow(SB), $0-32
 	VMOVDQU64   192(AX), Z3
 	VMOVDQU64   256(AX), Z4
 	VPERMQ      $0xe1, Z0, Z5
-	VPMULLQ     vector16<>+0(SB), Z0, Z0
+	VPMULLQ     vector25<>+0(SB), Z0, Z0
 	VPADDQ      vector2<>+0(SB), Z5, Z5
 	VPADDQ      Z0, Z5, Z0
 	VPERMQ      $0xe1, Z1, Z5
-	VPMULLQ     vector16<>+0(SB), Z1, Z1
+	VPMULLQ     vector25<>+0(SB), Z1, Z1
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z1, Z5, Z1
 	VPERMQ      $0xe1, Z2, Z5
-	VPMULLQ     vector16<>+0(SB), Z2, Z2
+	VPMULLQ     vector25<>+0(SB), Z2, Z2
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z2, Z5, Z2
 	VPERMQ      $0xe1, Z3, Z5
-	VPMULLQ     vector16<>+0(SB), Z3, Z3
+	VPMULLQ     vector25<>+0(SB), Z3, Z3
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z3, Z5, Z3
 	VPERMQ      $0xe1, Z4, Z5
-	VPMULLQ     vector16<>+0(SB), Z4, Z4
+	VPMULLQ     vector25<>+0(SB), Z4, Z4
 	VPADDQ      vector3<>+0(SB), Z5, Z5
 	VPADDQ      Z4, Z5, Z4
 	VPSRLQ      $0x33, Z4, Z5
@@ -6183,19 +6464,19 @@ TEXT ·convertNarrow(SB), $0-32
 	VMOVDQU64   Z1, 192(AX)
 	VMOVDQU64   Z2, 256(AX)
 	VPERMQ      $0xe1, Z6, Z3
-	VPMULLQ     vector18<>+0(SB), Z3, Z3
+	VPMULLQ     vector27<>+0(SB), Z3, Z3
 	VPADDQ      vector10<>+0(SB), Z3, Z3
 	VPERMQ      $0xe1, Z4, Z4
-	VPMULLQ     vector18<>+0(SB), Z4, Z4
+	VPMULLQ     vector27<>+0(SB), Z4, Z4
 	VPADDQ      vector11<>+0(SB), Z4, Z4
 	VPERMQ      $0xe1, Z0, Z0
-	VPMULLQ     vector18<>+0(SB), Z0, Z0
+	VPMULLQ     vector27<>+0(SB), Z0, Z0
 	VPADDQ      vector11<>+0(SB), Z0, Z0
 	VPERMQ      $0xe1, Z1, Z1
-	VPMULLQ     vector18<>+0(SB), Z1, Z1
+	VPMULLQ     vector27<>+0(SB), Z1, Z1
 	VPADDQ      vector11<>+0(SB), Z1, Z1
 	VPERMQ      $0xe1, Z2, Z2
-	VPMULLQ     vector18<>+0(SB), Z2, Z2
+	VPMULLQ     vector27<>+0(SB), Z2, Z2
 	VPADDQ      vector11<>+0(SB), Z2, Z2
 	VPSRLQ      $0x33, Z2, Z5
 	VPANDQ      vector0<>+0(SB), Z3, Z6
@@ -6221,15 +6502,15 @@ TEXT ·convertNarrow(SB), $0-32
 	VZEROUPPER
 	RET
 
-DATA vector18<>+0(SB)/8, $0x0000000000000001
-DATA vector18<>+8(SB)/8, $0x0000000000000001
-DATA vector18<>+16(SB)/8, $0x0000000000000001
-DATA vector18<>+24(SB)/8, $0xffffffffffffffff
-DATA vector18<>+32(SB)/8, $0x0000000000000001
-DATA vector18<>+40(SB)/8, $0x0000000000000001
-DATA vector18<>+48(SB)/8, $0x0000000000000001
-DATA vector18<>+56(SB)/8, $0xffffffffffffffff
-GLOBL vector18<>(SB), RODATA|NOPTR, $64
+DATA vector27<>+0(SB)/8, $0x0000000000000001
+DATA vector27<>+8(SB)/8, $0x0000000000000001
+DATA vector27<>+16(SB)/8, $0x0000000000000001
+DATA vector27<>+24(SB)/8, $0xffffffffffffffff
+DATA vector27<>+32(SB)/8, $0x0000000000000001
+DATA vector27<>+40(SB)/8, $0x0000000000000001
+DATA vector27<>+48(SB)/8, $0x0000000000000001
+DATA vector27<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector27<>(SB), RODATA|NOPTR, $64
 
 // func extractDigits(digits *[8]int8, words *[4][8]uint64, width int, count int)
 // Requires: AVX, AVX512F
@@ -6238,11 +6519,11 @@ TEXT ·extractDigits(SB), $0-32
 	MOVQ         words+8(FP), CX
 	MOVQ         width+16(FP), DX
 	VPBROADCASTQ DX, Z0
-	VMOVDQU64    vector19<>+0(SB), Z1
+	VMOVDQU64    vector28<>+0(SB), Z1
 	VPSUBQ       Z0, Z1, Z1
-	VMOVDQU64    vector20<>+0(SB), Z2
+	VMOVDQU64    vector29<>+0(SB), Z2
 	VPSRLVQ      Z1, Z2, Z2
-	VMOVDQU64    vector21<>+0(SB), Z3
+	VMOVDQU64    vector19<>+0(SB), Z3
 	VPSLLVQ      Z0, Z3, Z3
 	VPSRLQ       $0x01, Z3, Z3
 	VMOVDQU64    (CX), Z4
@@ -6271,35 +6552,25 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA vector19<>+0(SB)/8, $0x0000000000000040
-DATA vector19<>+8(SB)/8, $0x0000000000000040
-DATA vector19<>+16(SB)/8, $0x0000000000000040
-DATA vector19<>+24(SB)/8, $0x0000000000000040
-DATA vector19<>+32(SB)/8, $0x0000000000000040
-DATA vector19<>+40(SB)/8, $0x0000000000000040
-DATA vector19<>+48(SB)/8, $0x0000000000000040
-DATA vector19<>+56(SB)/8, $0x0000000000000040
-GLOBL vector19<>(SB), RODATA|NOPTR, $64
+DATA vector28<>+0(SB)/8, $0x0000000000000040
+DATA vector28<>+8(SB)/8, $0x0000000000000040
+DATA vector28<>+16(SB)/8, $0x0000000000000040
+DATA vector28<>+24(SB)/8, $0x0000000000000040
+DATA vector28<>+32(SB)/8, $0x0000000000000040
+DATA vector28<>+40(SB)/8, $0x0000000000000040
+DATA vector28<>+48(SB)/8, $0x0000000000000040
+DATA vector28<>+56(SB)/8, $0x0000000000000040
+GLOBL vector28<>(SB), RODATA|NOPTR, $64
 
-DATA vector20<>+0(SB)/8, $0xffffffffffffffff
-DATA vector20<>+8(SB)/8, $0xffffffffffffffff
-DATA vector20<>+16(SB)/8, $0xffffffffffffffff
-DATA vector20<>+24(SB)/8, $0xffffffffffffffff
-DATA vector20<>+32(SB)/8, $0xffffffffffffffff
-DATA vector20<>+40(SB)/8, $0xffffffffffffffff
-DATA vector20<>+48(SB)/8, $0xffffffffffffffff
-DATA vector20<>+56(SB)/8, $0xffffffffffffffff
-GLOBL vector20<>(SB), RODATA|NOPTR, $64
-
-DATA vector21<>+0(SB)/8, $0x0000000000000001
-DATA vector21<>+8(SB)/8, $0x0000000000000001
-DATA vector21<>+16(SB)/8, $0x0000000000000001
-DATA vector21<>+24(SB)/8, $0x0000000000000001
-DATA vector21<>+32(SB)/8, $0x0000000000000001
-DATA vector21<>+40(SB)/8, $0x0000000000000001
-DATA vector21<>+48(SB)/8, $0x0000000000000001
-DATA vector21<>+56(SB)/8, $0x0000000000000001
-GLOBL vector21<>(SB), RODATA|NOPTR, $64
+DATA vector29<>+0(SB)/8, $0xffffffffffffffff
+DATA vector29<>+8(SB)/8, $0xffffffffffffffff
+DATA vector29<>+16(SB)/8, $0xffffffffffffffff
+DATA vector29<>+24(SB)/8, $0xffffffffffffffff
+DATA vector29<>+32(SB)/8, $0xffffffffffffffff
+DATA vector29<>+40(SB)/8, $0xffffffffffffffff
+DATA vector29<>+48(SB)/8, $0xffffffffffffffff
+DATA vector29<>+56(SB)/8, $0xffffffffffffffff
+GLOBL vector29<>(SB), RODATA|NOPTR, $64
 
 DATA roundConstants<>+0(SB)/8, $0x428a2f98d728ae22
 DATA roundConstants<>+8(SB)/8, $0x7137449123ef65cd
@@ -6389,138 +6660,138 @@ TEXT ·compressSHA512(SB), $0-17
 	MOVQ        blocks+8(FP), AX
 	MOVQ        (AX), CX
 	VMOVDQU64   (CX), Z0
-	VPSHUFB     vector22<>+0(SB), Z0, Z0
+	VPSHUFB     vector30<>+0(SB), Z0, Z0
 	VMOVDQU64   64(CX), Z1
-	VPSHUFB     vector22<>+0(SB), Z1, Z1
+	VPSHUFB     vector30<>+0(SB), Z1, Z1
 	MOVQ        8(AX), CX
 	VMOVDQU64   (CX), Z2
-	VPSHUFB     vector22<>+0(SB), Z2, Z2
+	VPSHUFB     vector30<>+0(SB), Z2, Z2
 	VMOVDQU64   64(CX), Z3
-	VPSHUFB     vector22<>+0(SB), Z3, Z3
+	VPSHUFB     vector30<>+0(SB), Z3, Z3
 	MOVQ        16(AX), CX
 	VMOVDQU64   (CX), Z4
-	VPSHUFB     vector22<>+0(SB), Z4, Z4
+	VPSHUFB     vector30<>+0(SB), Z4, Z4
 	VMOVDQU64   64(CX), Z5
-	VPSHUFB     vector22<>+0(SB), Z5, Z5
+	VPSHUFB     vector30<>+0(SB), Z5, Z5
 	MOVQ        24(AX), CX
 	VMOVDQU64   (CX), Z6
-	VPSHUFB     vector22<>+0(SB), Z6, Z6
+	VPSHUFB     vector30<>+0(SB), Z6, Z6
 	VMOVDQU64   64(CX), Z7
-	VPSHUFB     vector22<>+0(SB), Z7, Z7
+	VPSHUFB     vector30<>+0(SB), Z7, Z7
 	MOVQ        32(AX), CX
 	VMOVDQU64   (CX), Z8
-	VPSHUFB     vector22<>+0(SB), Z8, Z8
+	VPSHUFB     vector30<>+0(SB), Z8, Z8
 	VMOVDQU64   64(CX), Z9
-	VPSHUFB     vector22<>+0(SB), Z9, Z9
+	VPSHUFB     vector30<>+0(SB), Z9, Z9
 	MOVQ        40(AX), CX
 	VMOVDQU64   (CX), Z10
-	VPSHUFB     vector22<>+0(SB), Z10, Z10
+	VPSHUFB     vector30<>+0(SB), Z10, Z10
 	VMOVDQU64   64(CX), Z11
-	VPSHUFB     vector22<>+0(SB), Z11, Z11
+	VPSHUFB     vector30<>+0(SB), Z11, Z11
 	MOVQ        48(AX), CX
 	VMOVDQU64   (CX), Z12
-	VPSHUFB     vector22<>+0(SB), Z12, Z12
+	VPSHUFB     vector30<>+0(SB), Z12, Z12
 	VMOVDQU64   64(CX), Z13
-	VPSHUFB     vector22<>+0(SB), Z13, Z13
+	VPSHUFB     vector30<>+0(SB), Z13, Z13
 	MOVQ        56(AX), AX
 	VMOVDQU64   (AX), Z14
-	VPSHUFB     vector22<>+0(SB), Z14, Z14
+	VPSHUFB     vector30<>+0(SB), Z14, Z14
 	VMOVDQU64   64(AX), Z15
-	VPSHUFB     vector22<>+0(SB), Z15, Z15
-	VMOVDQU64   vector23<>+0(SB), Z16
-	VMOVDQU64   vector24<>+0(SB), Z17
+	VPSHUFB     vector30<>+0(SB), Z15, Z15
+	VMOVDQU64   vector13<>+0(SB), Z16
+	VMOVDQU64   vector14<>+0(SB), Z17
 	VPERMI2Q    Z2, Z0, Z16
 	VPERMI2Q    Z2, Z0, Z17
-	VMOVDQU64   vector23<>+0(SB), Z0
-	VMOVDQU64   vector24<>+0(SB), Z2
+	VMOVDQU64   vector13<>+0(SB), Z0
+	VMOVDQU64   vector14<>+0(SB), Z2
 	VPERMI2Q    Z6, Z4, Z0
 	VPERMI2Q    Z6, Z4, Z2
-	VMOVDQU64   vector23<>+0(SB), Z4
-	VMOVDQU64   vector24<>+0(SB), Z6
+	VMOVDQU64   vector13<>+0(SB), Z4
+	VMOVDQU64   vector14<>+0(SB), Z6
 	VPERMI2Q    Z10, Z8, Z4
 	VPERMI2Q    Z10, Z8, Z6
-	VMOVDQU64   vector23<>+0(SB), Z8
-	VMOVDQU64   vector24<>+0(SB), Z10
+	VMOVDQU64   vector13<>+0(SB), Z8
+	VMOVDQU64   vector14<>+0(SB), Z10
 	VPERMI2Q    Z14, Z12, Z8
 	VPERMI2Q    Z14, Z12, Z10
-	VMOVDQU64   vector25<>+0(SB), Z12
-	VMOVDQU64   vector26<>+0(SB), Z14
+	VMOVDQU64   vector15<>+0(SB), Z12
+	VMOVDQU64   vector16<>+0(SB), Z14
 	VPERMI2Q    Z0, Z16, Z12
 	VPERMI2Q    Z0, Z16, Z14
-	VMOVDQU64   vector25<>+0(SB), Z0
-	VMOVDQU64   vector26<>+0(SB), Z16
+	VMOVDQU64   vector15<>+0(SB), Z0
+	VMOVDQU64   vector16<>+0(SB), Z16
 	VPERMI2Q    Z2, Z17, Z0
 	VPERMI2Q    Z2, Z17, Z16
-	VMOVDQU64   vector25<>+0(SB), Z2
-	VMOVDQU64   vector26<>+0(SB), Z17
+	VMOVDQU64   vector15<>+0(SB), Z2
+	VMOVDQU64   vector16<>+0(SB), Z17
 	VPERMI2Q    Z8, Z4, Z2
 	VPERMI2Q    Z8, Z4, Z17
-	VMOVDQU64   vector25<>+0(SB), Z4
-	VMOVDQU64   vector26<>+0(SB), Z8
+	VMOVDQU64   vector15<>+0(SB), Z4
+	VMOVDQU64   vector16<>+0(SB), Z8
 	VPERMI2Q    Z10, Z6, Z4
 	VPERMI2Q    Z10, Z6, Z8
-	VMOVDQU64   vector27<>+0(SB), Z6
-	VMOVDQU64   vector28<>+0(SB), Z10
+	VMOVDQU64   vector17<>+0(SB), Z6
+	VMOVDQU64   vector18<>+0(SB), Z10
 	VPERMI2Q    Z2, Z12, Z6
 	VPERMI2Q    Z2, Z12, Z10
-	VMOVDQU64   vector27<>+0(SB), Z2
-	VMOVDQU64   vector28<>+0(SB), Z12
+	VMOVDQU64   vector17<>+0(SB), Z2
+	VMOVDQU64   vector18<>+0(SB), Z12
 	VPERMI2Q    Z4, Z0, Z2
 	VPERMI2Q    Z4, Z0, Z12
-	VMOVDQU64   vector27<>+0(SB), Z0
-	VMOVDQU64   vector28<>+0(SB), Z4
+	VMOVDQU64   vector17<>+0(SB), Z0
+	VMOVDQU64   vector18<>+0(SB), Z4
 	VPERMI2Q    Z17, Z14, Z0
 	VPERMI2Q    Z17, Z14, Z4
-	VMOVDQU64   vector27<>+0(SB), Z14
-	VMOVDQU64   vector28<>+0(SB), Z17
+	VMOVDQU64   vector17<>+0(SB), Z14
+	VMOVDQU64   vector18<>+0(SB), Z17
 	VPERMI2Q    Z8, Z16, Z14
 	VPERMI2Q    Z8, Z16, Z17
-	VMOVDQU64   vector23<>+0(SB), Z8
-	VMOVDQU64   vector24<>+0(SB), Z16
+	VMOVDQU64   vector13<>+0(SB), Z8
+	VMOVDQU64   vector14<>+0(SB), Z16
 	VPERMI2Q    Z3, Z1, Z8
 	VPERMI2Q    Z3, Z1, Z16
-	VMOVDQU64   vector23<>+0(SB), Z1
-	VMOVDQU64   vector24<>+0(SB), Z3
+	VMOVDQU64   vector13<>+0(SB), Z1
+	VMOVDQU64   vector14<>+0(SB), Z3
 	VPERMI2Q    Z7, Z5, Z1
 	VPERMI2Q    Z7, Z5, Z3
-	VMOVDQU64   vector23<>+0(SB), Z5
-	VMOVDQU64   vector24<>+0(SB), Z7
+	VMOVDQU64   vector13<>+0(SB), Z5
+	VMOVDQU64   vector14<>+0(SB), Z7
 	VPERMI2Q    Z11, Z9, Z5
 	VPERMI2Q    Z11, Z9, Z7
-	VMOVDQU64   vector23<>+0(SB), Z9
-	VMOVDQU64   vector24<>+0(SB), Z11
+	VMOVDQU64   vector13<>+0(SB), Z9
+	VMOVDQU64   vector14<>+0(SB), Z11
 	VPERMI2Q    Z15, Z13, Z9
 	VPERMI2Q    Z15, Z13, Z11
-	VMOVDQU64   vector25<>+0(SB), Z13
-	VMOVDQU64   vector26<>+0(SB), Z15
+	VMOVDQU64   vector15<>+0(SB), Z13
+	VMOVDQU64   vector16<>+0(SB), Z15
 	VPERMI2Q    Z1, Z8, Z13
 	VPERMI2Q    Z1, Z8, Z15
-	VMOVDQU64   vector25<>+0(SB), Z1
-	VMOVDQU64   vector26<>+0(SB), Z8
+	VMOVDQU64   vector15<>+0(SB), Z1
+	VMOVDQU64   vector16<>+0(SB), Z8
 	VPERMI2Q    Z3, Z16, Z1
 	VPERMI2Q    Z3, Z16, Z8
-	VMOVDQU64   vector25<>+0(SB), Z3
-	VMOVDQU64   vector26<>+0(SB), Z16
+	VMOVDQU64   vector15<>+0(SB), Z3
+	VMOVDQU64   vector16<>+0(SB), Z16
 	VPERMI2Q    Z9, Z5, Z3
 	VPERMI2Q    Z9, Z5, Z16
-	VMOVDQU64   vector25<>+0(SB), Z5
-	VMOVDQU64   vector26<>+0(SB), Z9
+	VMOVDQU64   vector15<>+0(SB), Z5
+	VMOVDQU64   vector16<>+0(SB), Z9
 	VPERMI2Q    Z11, Z7, Z5
 	VPERMI2Q    Z11, Z7, Z9
-	VMOVDQU64   vector27<>+0(SB), Z7
-	VMOVDQU64   vector28<>+0(SB), Z11
+	VMOVDQU64   vector17<>+0(SB), Z7
+	VMOVDQU64   vector18<>+0(SB), Z11
 	VPERMI2Q    Z3, Z13, Z7
 	VPERMI2Q    Z3, Z13, Z11
-	VMOVDQU64   vector27<>+0(SB), Z3
-	VMOVDQU64   vector28<>+0(SB), Z13
+	VMOVDQU64   vector17<>+0(SB), Z3
+	VMOVDQU64   vector18<>+0(SB), Z13
 	VPERMI2Q    Z5, Z1, Z3
 	VPERMI2Q    Z5, Z1, Z13
-	VMOVDQU64   vector27<>+0(SB), Z1
-	VMOVDQU64   vector28<>+0(SB), Z5
+	VMOVDQU64   vector17<>+0(SB), Z1
+	VMOVDQU64   vector18<>+0(SB), Z5
 	VPERMI2Q    Z16, Z15, Z1
 	VPERMI2Q    Z16, Z15, Z5
-	VMOVDQU64   vector27<>+0(SB), Z15
-	VMOVDQU64   vector28<>+0(SB), Z16
+	VMOVDQU64   vector17<>+0(SB), Z15
+	VMOVDQU64   vector18<>+0(SB), Z16
 	VPERMI2Q    Z9, Z8, Z15
 	VPERMI2Q    Z9, Z8, Z16
 	MOVQ        state+0(FP), AX
@@ -8777,72 +9048,12 @@ TEXT ·compressSHA512(SB), $0-17
 	VZEROUPPER
 	RET
 
-DATA vector22<>+0(SB)/8, $0x0001020304050607
-DATA vector22<>+8(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector22<>+16(SB)/8, $0x0001020304050607
-DATA vector22<>+24(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector22<>+32(SB)/8, $0x0001020304050607
-DATA vector22<>+40(SB)/8, $0x08090a0b0c0d0e0f
-DATA vector22<>+48(SB)/8, $0x0001020304050607
-DATA vector22<>+56(SB)/8, $0x08090a0b0c0d0e0f
-GLOBL vector22<>(SB), RODATA|NOPTR, $64
-
-DATA vector23<>+0(SB)/8, $0x0000000000000000
-DATA vector23<>+8(SB)/8, $0x0000000000000008
-DATA vector23<>+16(SB)/8, $0x0000000000000002
-DATA vector23<>+24(SB)/8, $0x000000000000000a
-DATA vector23<>+32(SB)/8, $0x0000000000000004
-DATA vector23<>+40(SB)/8, $0x000000000000000c
-DATA vector23<>+48(SB)/8, $0x0000000000000006
-DATA vector23<>+56(SB)/8, $0x000000000000000e
-GLOBL vector23<>(SB), RODATA|NOPTR, $64
-
-DATA vector24<>+0(SB)/8, $0x0000000000000001
-DATA vector24<>+8(SB)/8, $0x0000000000000009
-DATA vector24<>+16(SB)/8, $0x0000000000000003
-DATA vector24<>+24(SB)/8, $0x000000000000000b
-DATA vector24<>+32(SB)/8, $0x0000000000000005
-DATA vector24<>+40(SB)/8, $0x000000000000000d
-DATA vector24<>+48(SB)/8, $0x0000000000000007
-DATA vector24<>+56(SB)/8, $0x000000000000000f
-GLOBL vector24<>(SB), RODATA|NOPTR, $64
-
-DATA vector25<>+0(SB)/8, $0x0000000000000000
-DATA vector25<>+8(SB)/8, $0x0000000000000001
-DATA vector25<>+16(SB)/8, $0x0000000000000008
-DATA vector25<>+24(SB)/8, $0x0000000000000009
-DATA vector25<>+32(SB)/8, $0x0000000000000004
-DATA vector25<>+40(SB)/8, $0x0000000000000005
-DATA vector25<>+48(SB)/8, $0x000000000000000c
-DATA vector25<>+56(SB)/8, $0x000000000000000d
-GLOBL vector25<>(SB), RODATA|NOPTR, $64
-
-DATA vector26<>+0(SB)/8, $0x0000000000000002
-DATA vector26<>+8(SB)/8, $0x0000000000000003
-DATA vector26<>+16(SB)/8, $0x000000000000000a
-DATA vector26<>+24(SB)/8, $0x000000000000000b
-DATA vector26<>+32(SB)/8, $0x0000000000000006
-DATA vector26<>+40(SB)/8, $0x0000000000000007
-DATA vector26<>+48(SB)/8, $0x000000000000000e
-DATA vector26<>+56(SB)/8, $0x000000000000000f
-GLOBL vector26<>(SB), RODATA|NOPTR, $64
-
-DATA vector27<>+0(SB)/8, $0x0000000000000000
-DATA vector27<>+8(SB)/8, $0x0000000000000001
-DATA vector27<>+16(SB)/8, $0x0000000000000002
-DATA vector27<>+24(SB)/8, $0x0000000000000003
-DATA vector27<>+32(SB)/8, $0x0000000000000008
-DATA vector27<>+40(SB)/8, $0x0000000000000009
-DATA vector27<>+48(SB)/8, $0x000000000000000a
-DATA vector27<>+56(SB)/8, $0x000000000000000b
-GLOBL vector27<>(SB), RODATA|NOPTR, $64
-
-DATA vector28<>+0(SB)/8, $0x0000000000000004
-DATA vector28<>+8(SB)/8, $0x0000000000000005
-DATA vector28<>+16(SB)/8, $0x0000000000000006
-DATA vector28<>+24(SB)/8, $0x0000000000000007
-DATA vector28<>+32(SB)/8, $0x000000000000000c
-DATA vector28<>+40(SB)/8, $0x000000000000000d
-DATA vector28<>+48(SB)/8, $0x000000000000000e
-DATA vector28<>+56(SB)/8, $0x000000000000000f
-GLOBL vector28<>(SB), RODATA|NOPTR, $64
+DATA vector30<>+0(SB)/8, $0x0001020304050607
+DATA vector30<>+8(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector30<>+16(SB)/8, $0x0001020304050607
+DATA vector30<>+24(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector30<>+32(SB)/8, $0x0001020304050607
+DATA vector30<>+40(SB)/8, $0x08090a0b0c0d0e0f
+DATA vector30<>+48(SB)/8, $0x0001020304050607
+DATA vector30<>+56(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL vector30<>(SB), RODATA|NOPTR, $64

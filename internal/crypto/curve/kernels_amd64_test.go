@@ -211,6 +211,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"addWideAffine", func() { addWideAffine(point, addend) }},
 		{"varTimeLookUpWide", func() { varTimeLookUpWide(addend, &w.wide.tables[0][0], digits) }},
 		{"lookUpBase", func() { lookUpBase(addend, &getBaseTable().windows[0], digits, 0xff) }},
+		{"lookUpLanes", func() { lookUpLanes(addend, &w.wide.tables[0][0], digits) }},
 		{"doubleNarrow1x5", func() { doubleNarrow1(&point[0], 5) }},
 		{"doubleNarrow2x5", func() { doubleNarrow2(&point[0], 5) }},
 		{"addNarrow1", func() { addNarrow1(&point[0], addends) }},

@@ -21,12 +21,25 @@ var (
 	narrowUnitDigits     = digitVector{1, 1, 1, 1}
 )
 
+// loadNarrow sets the lower (0) or upper (1) half of v to point.
+func loadNarrow(v *fieldVector, half int, point *Point) {
+	coordinates := viewLimbs(point)
+	for i := range coordinates {
+		setLane(v, 4*half+i, &coordinates[i])
+	}
+}
+
+// addPoint adds point to the first sum. It overwrites the second stream and the tables.
+func (a *narrowAccumulator) addPoint(point *Point) {
+	addend, negatedAddend := &a.tables[0][0][0], &a.tables[0][0][1]
+	loadNarrow(&a.sums[1], 0, point)
+	convertNarrow(addend, negatedAddend, &a.sums[1], &narrowAddendFactors)
+	addNarrow1(&a.sums[0], &[maxNarrowCount]*fieldVector{addend, addend})
+}
+
 func (a *narrowAccumulator) buildTable(term int, points []Point, stride int) {
 	for slot := 0; slot*stride < len(points); slot++ {
-		coordinates := viewLimbs(&points[slot*stride])
-		for i := range coordinates {
-			setLane(&a.sums[slot/2], slot%2*4+i, &coordinates[i])
-		}
+		loadNarrow(&a.sums[slot/2], slot%2, &points[slot*stride])
 	}
 	for multiple := 1; multiple <= maxDigit; multiple++ {
 		if multiple > 1 {

@@ -44,7 +44,7 @@ func (portableBackend) multiplyBase(products []Point, scalars []Scalar) {
 	}
 }
 
-func (portableBackend) varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point) {
+func (b portableBackend) varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point) {
 	termCount := len(points) / len(results)
 	if termCount == 1 && baseScalars != nil {
 		for i := range results {
@@ -52,16 +52,20 @@ func (portableBackend) varTimeCombine(results []Point, baseScalars, scalars []Sc
 		}
 		return
 	}
-	termScalars, termPoints := make([]*Scalar, termCount), make([]*Point, termCount)
 	for i := range results {
-		for term := range termCount {
-			termScalars[term], termPoints[term] = &scalars[i*termCount+term], &points[i*termCount+term]
-		}
-		results[i].VarTimeMultiScalarMult(termScalars, termPoints)
+		b.varTimeSum(&results[i], scalars[i*termCount:][:termCount], points[i*termCount:][:termCount])
 		if baseScalars != nil {
 			results[i].Add(&results[i], new(Point).ScalarBaseMult(&baseScalars[i]))
 		}
 	}
+}
+
+func (portableBackend) varTimeSum(result *Point, scalars []Scalar, points []Point) {
+	termScalars, termPoints := make([]*Scalar, len(points)), make([]*Point, len(points))
+	for i := range points {
+		termScalars[i], termPoints[i] = &scalars[i], &points[i]
+	}
+	result.VarTimeMultiScalarMult(termScalars, termPoints)
 }
 
 func (portableBackend) hash(digests [][64]byte, messages []paddedMessage) {

@@ -28,6 +28,7 @@ type workspace struct {
 	encoding encodingState
 	power    powerState
 	sha512   [8][laneCount]uint64
+	rounds   [2][groupWindowCount]pointVector // of varTimeSum, for the lower and the upper half
 	narrow   narrowAccumulator
 
 	digits      [maxTermCount][windowCount]digitVector

@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -95,10 +96,15 @@ func VerifyShare(task *Task, publicShare [32]byte) error {
 	return w.verifyShare(s, publicShare)
 }
 
-// VerifySignatures sets valid[i] to what crypto/ed25519.Verify returns for items[i], which is the
-// cofactorless check that a chain applies.
+// VerifySignatures sets valid[i] to whether items[i] satisfies the cofactored equation (RFC 9591,
+// section 6.1) with a canonical R that is not of small order. Chains omit the cofactor. For a key in
+// the prime-order subgroup, the two differ only if R is outside it. Sign never computes such an R,
+// so that signature would be a forgery.
 func VerifySignatures(items []zip215.Item, valid []bool) {
-	zip215.VerifyBatchCofactorless(items, valid)
+	zip215.VerifyBatch(items, valid)
+	for i := range items {
+		valid[i] = valid[i] && curve.VarTimeIsStrictEncoding((*[32]byte)(items[i].Signature[:32]))
+	}
 }
 
 // quorums holds the participants of each valid signer set, indexed by the set.

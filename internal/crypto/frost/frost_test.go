@@ -3,6 +3,7 @@ package frost
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 	"io"
@@ -91,6 +92,19 @@ func TestEveryQuorumSignsAtEveryBatchSize(t *testing.T) {
 		}
 		for signatureTasks := range slices.Chunk(tasks, cluster.Threshold) {
 			checkSignature(t, signatureTasks)
+		}
+	}
+}
+
+func TestVerifySignaturesRejectsSmallOrderR(t *testing.T) {
+	secret := curvetest.GenerateScalar(rand.NewChaCha8([32]byte{9}))
+	for _, torsion := range curvetest.ListTorsionPoints() {
+		item, valid := zip215.Item{PublicKey: computePublicKey(secret)}, []bool{true}
+		digest := sha512.Sum512(slices.Concat(torsion.Bytes(), item.PublicKey[:]))
+		challenge, _ := new(curve.Scalar).SetUniformBytes(digest[:])
+		item.Signature = [64]byte(slices.Concat(torsion.Bytes(), challenge.Multiply(challenge, secret).Bytes()))
+		if VerifySignatures([]zip215.Item{item}, valid); valid[0] || !zip215.Verify(item.PublicKey, nil, item.Signature) {
+			t.Errorf("R = %x: VerifySignatures returned %t, expected only ZIP 215 to accept", torsion.Bytes(), valid[0])
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // BenchmarkSizes lists the batch sizes that benchmarks report.
-var BenchmarkSizes = []int{1, 2, 3, 4, 6, 8, 16, 64}
+var BenchmarkSizes = []int{1, 2, 3, 4, 6, 8, 12, 24, 36, 64}
 
 // ReportTimePerItem reports the benchmark's time divided by the batch size.
 func ReportTimePerItem(b *testing.B, batchSize int) {

@@ -14,6 +14,8 @@ func generateWideKernels() {
 	generateWideAdd("addWideAffine", true)
 	generateWideLookup()
 	generateBaseLookup()
+	generateTableTransposition()
+	generateLaneLookup()
 }
 
 type widePoint struct{ x, y, z, t element }
@@ -86,6 +88,14 @@ func (q wideAddend) applySigns(isNegative operand.Op) wideAddend {
 	return q
 }
 
+func (q wideAddend) assignSigned(entry wideAddend, isNegative operand.Op) {
+	q.z2.assign(entry.z2)
+	entry = entry.applySigns(isNegative)
+	q.yMinusX.assign(entry.yMinusX)
+	q.yPlusX.assign(entry.yPlusX)
+	q.t2d.assign(entry.t2d)
+}
+
 // generateWideLookup merges one masked load for each lane, in place of a gather instruction.
 func generateWideLookup() {
 	beginFunction("varTimeLookUpWide", "addend, table "+pointType+", digits *[8]int8")
@@ -119,12 +129,7 @@ func generateWideLookup() {
 	signs, isNegative := build.ZMM(), build.K()
 	build.VPMOVSXBQ(digits, signs)
 	build.VPMOVQ2M(signs, isNegative)
-	q := addressWideAddend(loadPointer("addend"))
-	q.z2.assign(entry.z2)
-	entry = entry.applySigns(isNegative)
-	q.yMinusX.assign(entry.yMinusX)
-	q.yPlusX.assign(entry.yPlusX)
-	q.t2d.assign(entry.t2d)
+	addressWideAddend(loadPointer("addend")).assignSigned(entry, isNegative)
 	endFunction()
 }
 
@@ -153,5 +158,50 @@ func generateBaseLookup() {
 	q.yMinusX.assign(blend(lanes, entry.yMinusX, q.yMinusX))
 	q.yPlusX.assign(blend(lanes, entry.yPlusX, q.yPlusX))
 	q.t2d.assign(blend(lanes, entry.t2d, q.t2d))
+	endFunction()
+}
+
+func generateTableTransposition() {
+	beginFunction("transposeWide", "table *[8][4][5][8]uint64")
+	table, end := loadPointer("table"), build.GP64()
+	build.LEAQ(table.Offset(pointSize), end)
+	build.Label("loop")
+	rows := make([]operand.Op, laneCount)
+	for i := range rows {
+		rows[i] = copyVector(table.Offset(i * pointSize))
+	}
+	transpose(rows)
+	for i, row := range rows {
+		build.VMOVDQU64(row, table.Offset(i*pointSize))
+	}
+	build.ADDQ(operand.U8(vectorSize), table.Base)
+	build.CMPQ(table.Base, end)
+	build.JNE(operand.LabelRef("loop"))
+	endFunction()
+}
+
+// generateLaneLookup permutes the lanes of multiples into the identity addend (1, 1, 2, 0).
+func generateLaneLookup() {
+	beginFunction("lookUpLanes", "addend, multiples "+pointType+", digits *[8]int8")
+	multiples, digits, isNegative, isNonzero := loadPointer("multiples"), build.ZMM(), build.K(), build.K()
+	build.VPMOVSXBQ(loadPointer("digits"), digits)
+	build.VPMOVQ2M(digits, isNegative)
+	build.VPTESTMQ(digits, digits, isNonzero)
+	build.VPABSQ(digits, digits)
+	indexes := emitBinary(build.VPSUBQ, defineVector(1), digits)
+	selectElement := func(index int, identity uint64) element {
+		return newElement(maxCarriedLimb, func(i int) operand.Op {
+			var limb operand.Op
+			if i == 0 {
+				limb = copyVector(defineVector(identity))
+			} else {
+				limb = newZeroVector()
+			}
+			build.VPERMQ(addressElement(multiples, index).limbs[i], indexes, isNonzero, limb)
+			return limb
+		})
+	}
+	entry := wideAddend{selectElement(0, 1), selectElement(1, 1), selectElement(2, 2), selectElement(3, 0)}
+	addressWideAddend(loadPointer("addend")).assignSigned(entry, isNegative)
 	endFunction()
 }

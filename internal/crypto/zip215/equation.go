@@ -1,0 +1,110 @@
+package zip215
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"filippo.io/edwards25519"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve"
+)
+
+// weightDomain separates the hash from which a chunk's weights are derived.
+const weightDomain = "cuvane/zip215/weights/v1"
+
+// workspace holds the intermediate values of one chunk of n items. In encodings, isOnCurve, points
+// and factors, the n values of −A come first and the n values of −R follow. The last two end with B.
+type workspace struct {
+	hasher     curve.Hasher
+	transcript []byte
+	encodings  [2 * maxChunkSize][32]byte
+	isOnCurve  [2 * maxChunkSize]bool
+	points     [2*maxChunkSize + 1]curve.Point
+	factors    [2*maxChunkSize + 1]curve.Scalar
+	responses  [maxChunkSize]curve.Scalar
+	challenges [maxChunkSize]curve.Scalar
+	results    [maxChunkSize]curve.Point
+}
+
+var (
+	workspaces = sync.Pool{New: func() any { return new(workspace) }}
+	basePoint  = *edwards25519.NewGeneratorPoint()
+)
+
+// verify checks, for each item, that 8·(s·B − k·A − R) is the identity.
+func (w *workspace) verify(items []Item, valid []bool) {
+	w.decode(items, valid)
+	if len(items) == 1 || !w.checkWeightedSum(items, valid) {
+		w.checkEquations(valid)
+	}
+}
+
+// decode sets points, responses and challenges, and valid[i] to whether items[i] is well formed.
+func (w *workspace) decode(items []Item, valid []bool) {
+	n := len(items)
+	for i := range items {
+		item := &items[i]
+		w.hasher.Append(item.Signature[:32], item.PublicKey[:], item.Message)
+		key, r := &w.encodings[i], &w.encodings[n+i]
+		*key, *r = item.PublicKey, [32]byte(item.Signature[:32])
+		_, err := w.responses[i].SetCanonicalBytes(item.Signature[32:])
+		valid[i] = err == nil && curve.VarTimeIsStrictEncoding(key)
+		key[31] ^= 0x80
+		r[31] ^= 0x80
+	}
+	w.hasher.SumScalars(w.challenges[:n])
+	curve.VarTimeDecode(w.points[:2*n], w.isOnCurve[:2*n], w.encodings[:2*n])
+	for i := range valid {
+		valid[i] = valid[i] && w.isOnCurve[i] && w.isOnCurve[n+i]
+	}
+}
+
+// checkEquations clears valid[i] if the equation of item i does not hold.
+func (w *workspace) checkEquations(valid []bool) {
+	n := len(valid)
+	curve.VarTimeCombine(w.results[:n], w.responses[:n], w.challenges[:n], w.points[:n])
+	curve.Add(w.results[:n], w.points[n:2*n])
+	curve.MultiplyByCofactor(w.results[:n])
+	for i := range valid {
+		valid[i] = valid[i] && curve.VarTimeIsIdentity(&w.results[i])
+	}
+}
+
+// checkWeightedSum reports whether 8·Σ z·(s·B − k·A − R) over the well-formed items is the identity,
+// for pseudorandom weights z of 126 bits. It is if all their equations hold. Otherwise some term
+// has prime order, so at most one value of its weight cancels it.
+func (w *workspace) checkWeightedSum(items []Item, isWellFormed []bool) bool {
+	n := len(items)
+	weights, baseFactor := w.factors[n:2*n], &w.factors[2*n]
+	w.deriveWeights(weights, items)
+	w.points[2*n], *baseFactor = basePoint, curve.Scalar{}
+	for i := range weights {
+		if !isWellFormed[i] {
+			weights[i] = curve.Scalar{}
+		}
+		w.factors[i].Multiply(&weights[i], &w.challenges[i])
+		baseFactor.MultiplyAdd(&weights[i], &w.responses[i], baseFactor)
+	}
+	sum := &w.results[0]
+	curve.VarTimeSum(sum, w.factors[:2*n+1], w.points[:2*n+1])
+	return curve.VarTimeIsIdentity(sum.MultByCofactor(sum))
+}
+
+// deriveWeights hashes every s and every k, which is a hash of R, A and the message. No weight is
+// known before all items are fixed, so each attempt to cancel an invalid one has a probability of
+// 2^-126. That matches the security level of the curve, and needs no source of randomness.
+func (w *workspace) deriveWeights(weights []curve.Scalar, items []Item) {
+	w.transcript = append(w.transcript[:0], weightDomain...)
+	for i := range items {
+		w.transcript = append(append(w.transcript, w.challenges[i].Bytes()...), items[i].Signature[32:]...)
+	}
+	seed := sha256.Sum256(w.transcript)
+	for i := range weights {
+		const topByte = curve.ShortScalarBits / 8
+		weight := sha256.Sum256(binary.LittleEndian.AppendUint16(append(make([]byte, 0, 34), seed[:]...), uint16(i)))
+		weight[topByte] &= 1<<(curve.ShortScalarBits%8) - 1
+		clear(weight[topByte+1:])
+		_, _ = weights[i].SetCanonicalBytes(weight[:]) // a short scalar is below the group order
+	}
+}
