@@ -33,8 +33,9 @@ type Transfer struct {
 }
 
 // PlanTransfers returns the shards that self should stop leading. A stopping, congested or distant node
-// gives up all. Any other gives up at most one: that which best evens out the load between two nodes.
-// Only a stopping node gives up a shard for which isPinned is true.
+// gives up all, and any node those of which a peer reaches more voters. Otherwise it gives up at most one:
+// that which best evens out the load between two nodes. Only a stopping node gives up a shard for which
+// isPinned is true.
 func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) bool) []Transfer {
 	own := v.GetPeer(self)
 	if own == nil {
@@ -56,7 +57,8 @@ func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) b
 			continue
 		}
 		transfer, weight := Transfer{Shard: status.Shard, To: target.ID}, computeWeight(status.Load)
-		if own.Status.IsStopping || v.IsCongested || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isDistant(own, target) {
+		isTargetBetter := isDistant(own, target) || countReachableVoters(own, status) < countReachableVoters(target, status)
+		if own.Status.IsStopping || v.IsCongested || own.Status.Delay >= MaxDelay || !isOverloaded(own) && isTargetBetter {
 			required = append(required, transfer)
 			loads[target.ID] += weight
 			continue
@@ -99,26 +101,49 @@ func isDistant(peer, reference *Peer) bool {
 	return peer.Status.QuorumRoundTrip > reference.Status.QuorumRoundTrip*3/2+distanceMargin
 }
 
-// chooseTarget returns the least loaded peer that could lead a shard that own leads, or nil.
+// countReachableVoters returns the number of a shard's voters that peer hears. A voter that cannot reach
+// its leader falls behind.
+func countReachableVoters(peer *Peer, shard wire.ShardStatus) (count int) {
+	for i, number := range shard.VoterNumbers {
+		if number != 0 && slices.Contains(peer.Status.Responsive, cluster.NewNodeID(cluster.Operator(i+1), number)) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseTarget returns a peer that could lead a shard that own leads, or nil. It prefers those that reach
+// the most voters, then the nearest, then the least loaded.
 func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.NodeID]int64) *Peer {
 	if led.Leader != own.ID {
 		return nil
 	}
 	var best *Peer
 	weight := computeWeight(led.Load)
+	isBetter := func(peer *Peer) bool {
+		if difference := countReachableVoters(peer, led) - countReachableVoters(best, led); difference != 0 {
+			return difference > 0
+		}
+		return isDistant(best, peer) || !isDistant(peer, best) && measurePressure(peer, loads).add(weight) < measurePressure(best, loads).add(weight)
+	}
 	for i := range v.Peers {
-		peer := &v.Peers[i]
-		isSlow := isDistant(peer, own) && !v.IsCongested || peer.Status.MeanQuorumRoundTrip > v.congestionThreshold
-		isEligible := peer != own && peer.isConnectedTo(own.ID) && !peer.Status.IsStopping && v.HasCorrectClock(peer) &&
-			(own.Status.IsStopping || !isSlow && !isOverloaded(peer)) &&
-			slices.ContainsFunc(peer.Status.Shards, func(status wire.ShardStatus) bool {
-				// The followers of a congested leader keep forgetting it.
-				isFollowing := status.Leader == own.ID || v.IsCongested && status.Leader == 0
-				return status.Shard == led.Shard && status.IsCaughtUp && isFollowing
-			})
-		if isEligible && (best == nil || isDistant(best, peer) || !isDistant(peer, best) && measurePressure(peer, loads).add(weight) < measurePressure(best, loads).add(weight)) {
+		if peer := &v.Peers[i]; peer != own && v.canTakeOver(own, peer, led) && (best == nil || isBetter(peer)) {
 			best = peer
 		}
 	}
 	return best
+}
+
+// canTakeOver reports whether own may give peer a shard that it leads.
+func (v *View) canTakeOver(own, peer *Peer, led wire.ShardStatus) bool {
+	status := v.FindShardStatus(peer.ID, led.Shard)
+	if status == nil || !status.IsCaughtUp || !peer.isConnectedTo(own.ID) || peer.Status.IsStopping || !v.HasCorrectClock(peer) {
+		return false
+	}
+	// The followers of a congested leader keep forgetting it.
+	isFollowing := status.Leader == own.ID || v.IsCongested && status.Leader == 0
+	reachesFewer := countReachableVoters(peer, led) < countReachableVoters(own, led) && !isOverloaded(own)
+	isWorse := !v.IsCongested && (isDistant(peer, own) || reachesFewer)
+	isUnfit := isOverloaded(peer) || peer.Status.MeanQuorumRoundTrip > v.congestionThreshold
+	return isFollowing && (own.Status.IsStopping || !isWorse && !isUnfit)
 }

@@ -75,14 +75,34 @@ func (v *View) GetShard(shard cluster.Shard) *ShardView { return &v.shards[shard
 func (v *View) ListReplicaNodes(shard cluster.Shard) []cluster.NodeID {
 	var nodes []cluster.NodeID
 	for _, peer := range v.Peers {
-		for _, status := range peer.Status.Shards {
-			if status.Shard == shard && peer.IsResponsive {
-				nodes = append(nodes, peer.ID)
-				break
-			}
+		if v.FindShardStatus(peer.ID, shard) != nil {
+			nodes = append(nodes, peer.ID)
 		}
 	}
 	return nodes
+}
+
+// FindShardStatus returns what node reports about its replica of shard. It returns nil if node has no
+// such replica or is not responsive.
+func (v *View) FindShardStatus(node cluster.NodeID, shard cluster.Shard) *wire.ShardStatus {
+	if peer := v.GetPeer(node); peer != nil && peer.IsResponsive {
+		for i := range peer.Status.Shards {
+			if peer.Status.Shards[i].Shard == shard {
+				return &peer.Status.Shards[i]
+			}
+		}
+	}
+	return nil
+}
+
+// GetResponsiveOperators returns the operators that have a responsive node.
+func (v *View) GetResponsiveOperators() (operators cluster.OperatorSet) {
+	for _, peer := range v.Peers {
+		if peer.IsResponsive {
+			operators = operators.With(peer.ID.Operator())
+		}
+	}
+	return operators
 }
 
 // getQuorumRoundTrip returns the time in which self can hear from two other operators.

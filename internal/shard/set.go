@@ -211,6 +211,7 @@ func (s *Set) Tick() {
 	s.Peers.Refresh()
 	s.Pool.Tick(now)
 	s.signer.Tick(now)
+	s.updateFreshness(now)
 	s.reviewPlacement(now)
 	s.balanceLeaders(now)
 	for _, shard := range s.shards {

@@ -71,6 +71,7 @@ type Shard struct {
 	// pinnedUntil is the monotonic time at which Set.PinLeader expires.
 	pinnedUntil atomic.Int64
 	watchers    watchers
+	freshness   freshness
 
 	// mutex guards the fields up to status.
 	mutex sync.Mutex

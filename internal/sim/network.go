@@ -119,7 +119,13 @@ func (n *network) reviewLink(from, to *node, isReachable bool) (isOpen bool) {
 	return !l.isClosed
 }
 
+// openLink first closes a link to another node of the same ID, because the transport keeps one for each ID.
 func (p *process) openLink(to *node) *link {
+	for _, other := range p.world.nodes {
+		if replaced := p.links[other]; replaced != nil && other.id == to.id {
+			replaced.close()
+		}
+	}
 	p.lastEpoch++
 	l := &link{Link: peers.Link{Peer: to.id, Epoch: p.lastEpoch}, owner: p, aliveAt: p.world.now}
 	p.links[to] = l

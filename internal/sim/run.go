@@ -190,7 +190,7 @@ func (w *world) hasConverged() bool {
 		replicaCount := 0
 		for _, n := range w.listNodes(honest) {
 			if status := n.getStatus(committed.shard); status.IsHosted && !status.IsRemoved {
-				if replicaCount++; status.Applied != uint64(len(committed.entries)) {
+				if replicaCount++; status.Leader == 0 || status.Applied != uint64(len(committed.entries)) {
 					return false
 				}
 			}
