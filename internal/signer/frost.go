@@ -1,6 +1,9 @@
 package signer
 
-import "github.com/cuvane/cuvane/internal/crypto/frost"
+import (
+	"github.com/cuvane/cuvane/internal/crypto/frost"
+	"github.com/cuvane/cuvane/internal/prefetch"
+)
 
 // frostProtocol signs in one step, with a nonce whose commitment the coordinator already has.
 type frostProtocol struct{ signer *Signer }
@@ -18,6 +21,7 @@ func (p frostProtocol) sign(rounds []*Round) {
 			parameters = parameters[copy(task.Commitments[j][:], parameters):]
 		}
 		task.Nonce = p.signer.nonces.take(round.Link, round.Request.NonceID)
+		prefetch.Value(task.Nonce)
 	}
 	frost.Sign(tasks)
 	for i, round := range rounds {

@@ -32,7 +32,7 @@ type backend interface {
 	multiplyBase(products []Point, scalars []Scalar)
 	varTimeCombine(results []Point, baseScalars, scalars []Scalar, points []Point)
 	varTimeSum(result *Point, scalars []Scalar, points []Point)
-	hash(digests [][64]byte, messages []paddedMessage)
+	hash(digests [][64]byte, buffer []byte, messages []paddedMessage)
 }
 
 var activeBackend = selectBackend()

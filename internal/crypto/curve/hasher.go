@@ -6,16 +6,16 @@ import (
 	"slices"
 )
 
-// paddedMessage is a message followed by its SHA-512 padding.
+// paddedMessage locates a message, followed by its SHA-512 padding, in a buffer.
 type paddedMessage struct {
-	blocks []byte
-	length int // without the padding
+	start, end, paddingEnd int
 }
 
 // Hasher computes the SHA-512 digests of a batch of messages. It reuses its buffers, and erases
 // them after each batch because messages may be secret. The zero value is ready to use. A Hasher
 // is not safe for concurrent use.
 type Hasher struct {
+	buffer   []byte // zero beyond its length
 	messages []paddedMessage
 	digests  [][64]byte
 }
@@ -23,30 +23,30 @@ type Hasher struct {
 // Append adds one message, the concatenation of parts, to the batch.
 func (h *Hasher) Append(parts ...[]byte) {
 	const lengthFieldSize = 16
-	h.messages = Resize(h.messages, len(h.messages)+1)
-	message := &h.messages[len(h.messages)-1]
-	message.length = 0
+	start, end := len(h.buffer), len(h.buffer)
 	for _, part := range parts {
-		message.length += len(part)
+		end += len(part)
 	}
-	paddedLength := (message.length + lengthFieldSize + sha512.BlockSize) &^ (sha512.BlockSize - 1)
-	message.blocks = Resize(message.blocks, paddedLength) // all zero: new, or erased by Sum
-	offset := 0
+	paddingEnd := (end + lengthFieldSize + sha512.BlockSize) &^ (sha512.BlockSize - 1)
+	if previous := h.buffer; paddingEnd > cap(previous) {
+		h.buffer = append(make([]byte, 0, 2*paddingEnd), previous...)
+		clear(previous)
+	}
 	for _, part := range parts {
-		offset += copy(message.blocks[offset:], part)
+		h.buffer = append(h.buffer, part...)
 	}
-	message.blocks[offset] = 0x80
-	binary.BigEndian.PutUint64(message.blocks[paddedLength-8:], uint64(message.length)*8)
+	h.buffer = h.buffer[:paddingEnd]
+	h.buffer[end] = 0x80
+	binary.BigEndian.PutUint64(h.buffer[paddingEnd-8:], uint64(end-start)*8)
+	h.messages = append(h.messages, paddedMessage{start, end, paddingEnd})
 }
 
 // Sum sets digests[i] to the digest of the batch's message i, and starts a new batch.
 func (h *Hasher) Sum(digests [][64]byte) {
 	requireLength("digests", len(digests), len(h.messages))
-	activeBackend.hash(digests, h.messages)
-	for _, message := range h.messages {
-		clear(message.blocks)
-	}
-	h.messages = h.messages[:0]
+	activeBackend.hash(digests, h.buffer, h.messages)
+	clear(h.buffer)
+	h.buffer, h.messages = h.buffer[:0], h.messages[:0]
 }
 
 // SumScalars is like Sum, but reduces each digest, as a little-endian integer, to a scalar.
@@ -54,7 +54,7 @@ func (h *Hasher) SumScalars(scalars []Scalar) {
 	h.digests = Resize(h.digests, len(scalars))
 	h.Sum(h.digests)
 	for i := range scalars {
-		_, _ = scalars[i].SetUniformBytes(h.digests[i][:]) // fails only if the length is not 64
+		reduceDigest(&scalars[i], &h.digests[i])
 	}
 	clear(h.digests)
 }

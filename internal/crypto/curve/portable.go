@@ -68,8 +68,8 @@ func (portableBackend) varTimeSum(result *Point, scalars []Scalar, points []Poin
 	result.VarTimeMultiScalarMult(termScalars, termPoints)
 }
 
-func (portableBackend) hash(digests [][64]byte, messages []paddedMessage) {
+func (portableBackend) hash(digests [][64]byte, buffer []byte, messages []paddedMessage) {
 	for i, message := range messages {
-		digests[i] = sha512.Sum512(message.blocks[:message.length])
+		digests[i] = sha512.Sum512(buffer[message.start:message.end])
 	}
 }

@@ -20,27 +20,27 @@ var initialSHA512State = func() (state [8][laneCount]uint64) {
 	return state
 }()
 
-func (vectorBackend) hash(digests [][64]byte, messages []paddedMessage) {
+func (vectorBackend) hash(digests [][64]byte, buffer []byte, messages []paddedMessage) {
 	w := acquireWorkspace()
 	defer w.release()
 	for start := 0; start < len(messages); start += laneCount {
-		hashLanes(&w.sha512, digests[start:], getChunk(messages, start, laneCount))
+		hashLanes(&w.sha512, digests[start:], buffer, getChunk(messages, start, laneCount))
 	}
 	clear(w.sha512[:])
 }
 
 // hashLanes hashes up to eight messages, in the time that the longest takes.
-func hashLanes(state *[8][laneCount]uint64, digests [][64]byte, messages []paddedMessage) {
+func hashLanes(state *[8][laneCount]uint64, digests [][64]byte, buffer []byte, messages []paddedMessage) {
 	*state = initialSHA512State
 	var blocks [laneCount]*byte
 	for lane := range blocks {
-		blocks[lane] = &messages[0].blocks[0] // an inactive lane needs a readable block too
+		blocks[lane] = &buffer[0] // an inactive lane needs a readable block too
 	}
 	for offset := 0; ; offset += sha512.BlockSize {
 		var activeLanes uint8
-		for lane := range messages {
-			if offset < len(messages[lane].blocks) {
-				blocks[lane] = &messages[lane].blocks[offset]
+		for lane, message := range messages {
+			if message.start+offset < message.paddingEnd {
+				blocks[lane] = &buffer[message.start+offset]
 				activeLanes |= 1 << lane
 			}
 		}

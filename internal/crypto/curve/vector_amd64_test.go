@@ -109,10 +109,8 @@ func TestSecretsLeaveNoTraceInWorkspaces(t *testing.T) {
 				t.Fatalf("size %d: the workspace has a nonzero byte at offset %d", size, offset)
 			}
 		}
-		for i, message := range hasher.messages[:size] {
-			if slices.Max(message.blocks) != 0 || hasher.digests[i] != [64]byte{} {
-				t.Fatalf("size %d: the hasher keeps message %d or its digest", size, i)
-			}
+		if slices.Max(hasher.buffer[:cap(hasher.buffer)]) != 0 || slices.ContainsFunc(hasher.digests, func(digest [64]byte) bool { return digest != [64]byte{} }) {
+			t.Fatalf("size %d: the hasher keeps a message or a digest", size)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
+	"github.com/cuvane/cuvane/internal/prefetch"
 )
 
 var (
@@ -64,6 +65,7 @@ func Sign(tasks []Task) {
 		for i := range chunk {
 			task := &chunk[i]
 			task.R, task.Share = [32]byte{}, [32]byte{}
+			prefetch.Slice(task.Message)
 			sessions = sessions[:len(sessions)+1]
 			if task.Err = sessions[len(sessions)-1].prepareSigning(task); task.Err != nil {
 				sessions = sessions[:len(sessions)-1]

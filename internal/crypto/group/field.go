@@ -8,6 +8,8 @@ import (
 
 	"filippo.io/edwards25519"
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
+
+	"github.com/cuvane/cuvane/internal/crypto/curve"
 )
 
 // ErrNonCanonicalScalar reports an encoding whose value is not below the group order.
@@ -46,11 +48,6 @@ func (g ID) DecodeScalar(encoding Scalar) (x FieldElement, err error) {
 // MapToScalar maps 32 uniform bytes to a scalar. The group orders are within a factor of
 // 1 ± 2^-127 of 2^252 and 2^256, so the statistical distance from uniform is below 2^-127.
 func (g ID) MapToScalar(uniform [32]byte) (x FieldElement) {
-	x.setUniform(g, uniform)
-	return x
-}
-
-func (x *FieldElement) setUniform(g ID, uniform [32]byte) {
 	x.group = g
 	if g == Ed25519 {
 		uniform[31] &= 0x0f
@@ -58,18 +55,18 @@ func (x *FieldElement) setUniform(g ID, uniform [32]byte) {
 	} else {
 		x.koblitz.SetBytes(&uniform)
 	}
+	return x
 }
 
-// CombineUniform returns Σ weights[i]·MapToScalar(uniform[i]) without copying intermediate values.
-func (g ID) CombineUniform(weights []FieldElement, uniform [][32]byte) FieldElement {
-	sum, term := g.Zero(), g.Zero()
-	for i := range weights {
-		term.setUniform(g, uniform[i])
-		if g == Ed25519 {
-			sum.edwards.MultiplyAdd(&term.edwards, &weights[i].edwards, &sum.edwards)
-		} else {
-			sum.koblitz.Add(&sum.koblitz, term.koblitz.Multiply(&term.koblitz, &weights[i].koblitz))
-		}
+// CombineUniform returns Σ weights[i]·MapToScalar(uniform[i]). The weights are public.
+func (g ID) CombineUniform(weights []int8, uniform [][32]byte) FieldElement {
+	sum := g.Zero()
+	if g == Ed25519 {
+		curve.SumSmallMultiples(&sum.edwards, weights, uniform)
+		return sum
+	}
+	for i, weight := range weights {
+		sum = sum.Add(g.MapToScalar(uniform[i]).Multiply(g.ConvertInteger(int(weight))))
 	}
 	return sum
 }

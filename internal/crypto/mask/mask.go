@@ -35,8 +35,7 @@ const domain = "cuvane/mask/v1"
 type Seeds struct {
 	operator cluster.Operator
 	seeds    [seedCount]cipher.Block
-	// weights holds (a − i)(b − i) for each seed, indexed by group.
-	weights [group.Secp256k1 + 1][seedCount]group.FieldElement
+	weights  [seedCount]int8 // (a − i)(b − i) for each seed
 }
 
 // NewSeeds returns the seeds of operator. The key of each entry of seeds is the set of the three
@@ -63,9 +62,7 @@ func NewSeeds(operator cluster.Operator, seeds map[cluster.OperatorSet][32]byte)
 		for excluded := range (cluster.AllOperators &^ holders).All() {
 			weight *= int(excluded) - int(operator)
 		}
-		for _, g := range []group.ID{group.Ed25519, group.Secp256k1} {
-			s.weights[g][index] = g.ConvertInteger(weight)
-		}
+		s.weights[index] = int8(weight)
 		index++
 	}
 	return s, nil
@@ -134,5 +131,5 @@ func (s *Seeds) deriveShare(g group.ID, digest [32]byte, r []byte) group.FieldEl
 		seed.Encrypt(first, first)
 		seed.Encrypt(second, second)
 	}
-	return g.CombineUniform(s.weights[g][:], buffers.outputs[:])
+	return g.CombineUniform(s.weights[:], buffers.outputs[:])
 }
