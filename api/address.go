@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/mr-tron/base58"
 	"golang.org/x/crypto/sha3"
 )
 
@@ -88,8 +87,14 @@ func parseBaseAddress(text string) (Address, error) {
 
 // String returns base58 for Solana and EIP-55 hex for Base.
 func (a Address) String() string {
+	text, _ := a.AppendText(make([]byte, 0, 64))
+	return string(text)
+}
+
+// AppendText implements encoding.TextAppender. It appends what String returns.
+func (a Address) AppendText(text []byte) ([]byte, error) {
 	if a.Chain != ChainBase {
-		return base58.Encode(a.Bytes[:])
+		return appendBase58Key(text, &a.Bytes), nil
 	}
 	digits := hex.AppendEncode(nil, a.Bytes[:ChainBase.AddressSize()])
 	hash := sha3.NewLegacyKeccak256()
@@ -99,11 +104,11 @@ func (a Address) String() string {
 			digits[i] -= 'a' - 'A'
 		}
 	}
-	return "0x" + string(digits)
+	return append(append(text, "0x"...), digits...), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+func (a Address) MarshalText() ([]byte, error) { return a.AppendText(nil) }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Address) UnmarshalText(text []byte) (err error) {

@@ -22,7 +22,7 @@ const MaxClockSkew = 5 * time.Minute
 
 // AppendSigningText appends the text that a caller signs. target is the path and query as sent, and
 // timestamp is Unix time in milliseconds.
-func AppendSigningText(text []byte, clusterID Hash, method, target string, timestamp int64, body []byte) []byte {
+func AppendSigningText[Target string | []byte](text []byte, clusterID Hash, method string, target Target, timestamp int64, body []byte) []byte {
 	bodyHash := sha256.Sum256(body)
 	text = append(text, "cuvane-v1\n"...)
 	text = append(hex.AppendEncode(text, clusterID[:]), '\n')

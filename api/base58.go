@@ -1,13 +1,20 @@
 package api
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 )
 
+const (
+	base58Alphabet = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"
+	// digitsPerWord is the number of base58 digits that fit 64 bits.
+	digitsPerWord = 10
+)
+
 // base58Digits holds one more than the value of each character of the alphabet, and zero for any other.
 var base58Digits = func() (digits [256]uint8) {
-	for value, character := range "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz" {
+	for value, character := range base58Alphabet {
 		digits[character] = uint8(value + 1)
 	}
 	return digits
@@ -16,7 +23,7 @@ var base58Digits = func() (digits [256]uint8) {
 // decodeBase58Key decodes text that stands for exactly 32 bytes. Unlike the base58 library it does not
 // allocate, which matters because a shard waits while its replicas decode a list of payees.
 func decodeBase58Key[Text string | []byte](text Text) (key [32]byte, isValid bool) {
-	const maxLength, digitsPerWord = 44, 10
+	const maxLength = 44
 	if len(text) > maxLength {
 		return key, false
 	}
@@ -51,4 +58,25 @@ func decodeBase58Key[Text string | []byte](text Text) (key [32]byte, isValid boo
 		oneCount++
 	}
 	return key, zeroCount == oneCount
+}
+
+// appendBase58Key inverts decodeBase58Key, and does not allocate either.
+func appendBase58Key(text []byte, key *[32]byte) []byte {
+	const wordBase = 430804206899405824 // 58^digitsPerWord
+	var words [4]uint64                 // most significant first
+	for i := range words {
+		words[i] = binary.BigEndian.Uint64(key[8*i:])
+	}
+	var digits [5 * digitsPerWord]byte
+	for end := len(digits); end > 0; end -= digitsPerWord {
+		var remainder uint64
+		for i, word := range words {
+			words[i], remainder = bits.Div64(remainder, word, wordBase)
+		}
+		for i := end - 1; i >= end-digitsPerWord; i-- {
+			digits[i], remainder = base58Alphabet[remainder%58], remainder/58
+		}
+	}
+	zeroCount := len(key) - len(bytes.TrimLeft(key[:], "\x00"))
+	return append(text, digits[len(digits)-len(bytes.TrimLeft(digits[:], "1"))-zeroCount:]...)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/mr-tron/base58"
 )
 
-// FuzzDecodeBase58Key compares decodeBase58Key with the base58 library.
+// FuzzDecodeBase58Key compares decodeBase58Key and appendBase58Key with the base58 library.
 func FuzzDecodeBase58Key(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
 	for size := 31; size <= 33; size++ {
@@ -28,6 +28,9 @@ func FuzzDecodeBase58Key(f *testing.F) {
 		actual, isValid := decodeBase58Key(text)
 		if isValid != (err == nil && len(expected) == len(actual)) || isValid && !bytes.Equal(actual[:], expected) {
 			t.Fatalf("decodeBase58Key(%q) = %x, %t; the library returns %x, %v", text, actual, isValid, expected, err)
+		}
+		if encoded := appendBase58Key([]byte("="), &actual); string(encoded) != "="+base58.Encode(actual[:]) {
+			t.Fatalf("appendBase58Key(%x) appends %q, expected %q", actual, encoded[1:], base58.Encode(actual[:]))
 		}
 	})
 }

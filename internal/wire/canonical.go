@@ -76,7 +76,7 @@ func (r *Request) hasCanonicalIntent() bool {
 }
 
 func (r *Request) appendCanonicalBody(body []byte) []byte {
-	body = append(append(body, beforePayee...), r.Intent.Payee.String()...)
+	body, _ = r.Intent.Payee.AppendText(append(body, beforePayee...))
 	body, _ = r.Intent.Amount.AppendText(append(body, beforeAmount...))
 	body = body[:len(body)-api.AmountDecimals+int(r.amountDecimals)]
 	if r.amountDecimals == 0 {

@@ -174,16 +174,18 @@ func (r *Request) IsCanonical() bool { return r.target == "" }
 
 // AppendSigningText appends the text that r.Key must have signed.
 func (r *Request) AppendSigningText(text []byte, clusterID cluster.ID) []byte {
-	target, body := r.target, r.body
-	if r.IsCanonical() {
-		var bodyBuffer [1024]byte
-		target, body = r.formatPaymentTarget(), r.appendCanonicalBody(bodyBuffer[:0])
+	method := routes[r.Kind].method
+	if !r.IsCanonical() {
+		return api.AppendSigningText(text, api.Hash(clusterID), method, r.target, r.Timestamp, r.body)
 	}
-	return api.AppendSigningText(text, api.Hash(clusterID), routes[r.Kind].method, target, r.Timestamp, body)
+	target, body := r.appendPaymentTarget(make([]byte, 0, 256)), r.appendCanonicalBody(make([]byte, 0, 1024))
+	return api.AppendSigningText(text, api.Hash(clusterID), method, target, r.Timestamp, body)
 }
 
-func (r *Request) formatPaymentTarget() string {
-	return "/v1/businesses/" + r.Business + "/wallets/" + r.Wallet + "/payments/" + r.RequestID
+func (r *Request) appendPaymentTarget(target []byte) []byte {
+	target = append(append(target, "/v1/businesses/"...), r.Business...)
+	target = append(append(target, "/wallets/"...), r.Wallet...)
+	return append(append(target, "/payments/"...), r.RequestID...)
 }
 
 // SignedCall is a request as its caller sent it. The history keeps admins' and approvers' requests
@@ -201,7 +203,7 @@ type SignedCall struct {
 func (r *Request) GetSignedCall() SignedCall {
 	call := SignedCall{r.Kind, r.target, r.Key, r.Timestamp, r.Signature, r.body}
 	if r.IsCanonical() {
-		call.Target, call.Body = r.formatPaymentTarget(), r.appendCanonicalBody(nil)
+		call.Target, call.Body = string(r.appendPaymentTarget(nil)), r.appendCanonicalBody(nil)
 	}
 	return call
 }
