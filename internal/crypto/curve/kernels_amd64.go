@@ -76,13 +76,13 @@ func varTimeLookUpWide(addend, table *pointVector, digits *digitVector)
 //go:noescape
 func lookUpBase(addend *pointVector, table *baseWindow, digits *digitVector, lanes uint8)
 
-// transposeWide exchanges lane i of table[j] with lane j of table[i].
+// transposeWide exchanges lane i of table[j] with lane j of table[i], in the first count limbs.
 //
 //go:noescape
-func transposeWide(table *[laneCount]pointVector)
+func transposeWide(table *[laneCount]pointVector, count int)
 
-// lookUpLanes sets each lane of addend to lane |digit| − 1 of multiples, negated if the digit is
-// negative, or to the identity if it is zero. The multiples must be results of field kernels.
+// lookUpLanes sets each lane of addend to lane |digit| − 1 of multiples, negated if the
+// digit is negative, or to the identity if it is zero. The multiples must be results of field kernels.
 //
 //go:noescape
 func lookUpLanes(addend, multiples *pointVector, digits *digitVector)

@@ -47,6 +47,7 @@ func computeEveryOperation(b backend, seed byte, size int) [][32]byte {
 	b.multiplyBase(results[:size], scalars[:size])
 	b.varTimeCombine(results[size:2*size], scalars[:size], scalars[size:2*size], points[:size])
 	b.varTimeCombine(results[2*size:], nil, scalars, points)
+	b.varTimeSum(&results[0], scalars[:size], slices.Clone(results[:size]))
 	b.encode(encodings, results)
 	b.varTimeDecode(results, make([]bool, 3*size), encodings)
 	b.add(results, points)
@@ -158,7 +159,7 @@ func TestResultsSurviveCollectionsAndStackGrowth(t *testing.T) {
 var knownInstructions = strings.Fields(strings.Join([]string{
 	/* x86-64 */ "ADDQ ANDQ DECQ JNZ LEAQ MOVBLZX MOVL MOVQ RET",
 	/* AVX */ "VZEROUPPER",
-	/* AVX512F */ "VMOVDQU64 VPADDQ VPADDQ.BCST VPANDQ VPBROADCASTQ VPERMI2Q VPERMQ VPERMT2Q VPMOVQB VPMOVSXBQ VPORQ",
+	/* AVX512F */ "VMOVDQU64 VPABSQ VPADDQ VPADDQ.BCST VPANDQ VPBROADCASTQ VPERMI2Q VPERMQ VPERMT2Q VPMOVQB VPMOVSXBQ VPORQ",
 	/* AVX512F */ "VPRORQ VPSLLVQ VPSRAQ VPSRLQ VPSRLVQ VPSUBQ VPTERNLOGQ VPTESTMQ VPXORQ",
 	/* AVX512DQ */ "KMOVB VPMOVQ2M VPMULLQ",
 	/* AVX512BW */ "VPSHUFB",

@@ -162,21 +162,19 @@ func generateBaseLookup() {
 }
 
 func generateTableTransposition() {
-	beginFunction("transposeWide", "table *[8][4][5][8]uint64")
-	table, end := loadPointer("table"), build.GP64()
-	build.LEAQ(table.Offset(pointSize), end)
-	build.Label("loop")
-	rows := make([]operand.Op, laneCount)
-	for i := range rows {
-		rows[i] = copyVector(table.Offset(i * pointSize))
-	}
-	transpose(rows)
-	for i, row := range rows {
-		build.VMOVDQU64(row, table.Offset(i*pointSize))
-	}
-	build.ADDQ(operand.U8(vectorSize), table.Base)
-	build.CMPQ(table.Base, end)
-	build.JNE(operand.LabelRef("loop"))
+	beginFunction("transposeWide", "table *[8][4][5][8]uint64, count int")
+	table := loadPointer("table")
+	repeat(func() {
+		rows := make([]operand.Op, laneCount)
+		for i := range rows {
+			rows[i] = copyVector(table.Offset(i * pointSize))
+		}
+		transpose(rows)
+		for i, row := range rows {
+			build.VMOVDQU64(row, table.Offset(i*pointSize))
+		}
+		build.ADDQ(operand.U8(vectorSize), table.Base)
+	})
 	endFunction()
 }
 
@@ -197,7 +195,7 @@ func generateLaneLookup() {
 			} else {
 				limb = newZeroVector()
 			}
-			build.VPERMQ(addressElement(multiples, index).limbs[i], indexes, isNonzero, limb)
+			build.VPERMQ(copyVector(addressElement(multiples, index).limbs[i]), indexes, isNonzero, limb)
 			return limb
 		})
 	}
