@@ -147,7 +147,7 @@ func (h *policyHistory) deriveChange(request *wire.Request) *api.Change {
 // change is empty if that does not exist.
 func (h *policyHistory) deriveFreeze(walletID string) *api.Change {
 	if wallet := h.wallets[walletID]; wallet != nil {
-		frozen := *wallet.versions.getCurrent().WalletPolicy
+		frozen := wallet.versions.getCurrent().WalletPolicy
 		frozen.Version, frozen.Frozen = frozen.Version+1, true
 		return &api.Change{Kind: api.ChangeWalletPolicy, Wallet: walletID, WalletPolicy: &frozen}
 	}

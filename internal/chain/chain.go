@@ -12,7 +12,13 @@ import (
 type Transfer struct {
 	Wallet, Payee api.Address
 	Amount        api.Amount
+	// Source and Destination are the results of Chain.DeriveAccount for Wallet and Payee. A caller
+	// that has not kept them leaves them zero, and they are derived on each use.
+	Source, Destination Account
 }
+
+// Account is where an address holds its USDC.
+type Account [32]byte
 
 // Limits bounds what a transaction may cost its wallet besides the amount.
 type Limits struct {
@@ -30,6 +36,8 @@ type Chain interface {
 	Group() group.ID
 	// DeriveAddress returns the address of a public key in its standard encoding.
 	DeriveAddress(publicKey []byte) (api.Address, error)
+	// DeriveAccount returns the account of owner, or zero if the chain keeps balances by address.
+	DeriveAccount(owner api.Address) Account
 	// Check accepts a transaction that makes transfer, does nothing else and stays within limits.
 	// It returns what the key signs, which may alias transaction, or a reason with the code
 	// transaction_invalid, transaction_mismatch or fee_limit_exceeded.

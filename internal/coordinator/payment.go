@@ -40,7 +40,7 @@ type payment struct {
 	// deadline is when to start another round or to ask for mask shares.
 	deadline  time.Duration
 	isChanged bool
-	// holdsGate says that the payment is counted in gates.unsealed.
+	// holdsGate says that the payment counts in gate.unsealedCount.
 	holdsGate bool
 
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.

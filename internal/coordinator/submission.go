@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/ledger"
+	"github.com/cuvane/cuvane/internal/prefetch"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -88,7 +89,10 @@ func (c *Coordinator) expireSubmissions() {
 
 // screenSubmissions answers what needs no log entry, and sends the rest toward the log.
 func (c *Coordinator) screenSubmissions() error {
-	for _, submission := range c.intake.unscreened {
+	for i, submission := range c.intake.unscreened {
+		if i%ledger.PrefetchWindow == 0 {
+			c.prefetchRequests(c.intake.unscreened[i:])
+		}
 		if submission.isFinished.Load() {
 			continue
 		}
@@ -112,6 +116,16 @@ func (c *Coordinator) screenSubmissions() error {
 	clear(c.intake.unscreened)
 	c.intake.unscreened = c.intake.unscreened[:0]
 	return nil
+}
+
+// prefetchRequests prepares the ledger for the first ledger.PrefetchWindow of submissions.
+func (c *Coordinator) prefetchRequests(submissions []*Submission) {
+	requests := make([]*wire.Request, 0, ledger.PrefetchWindow)
+	for _, submission := range submissions[:min(len(submissions), ledger.PrefetchWindow)] {
+		prefetch.Value(submission.Request)
+		requests = append(requests, submission.Request)
+	}
+	c.config.Ledger.PrefetchRequests(requests)
 }
 
 // screenAfterBarrier repeats the screening once the ledger is known to be current.

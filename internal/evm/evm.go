@@ -75,6 +75,9 @@ func decodeDocument(transaction []byte) (document, error) {
 // Group returns group.Secp256k1.
 func (*Chain) Group() group.ID { return group.Secp256k1 }
 
+// DeriveAccount returns zero, because the USDC contract keeps balances by address.
+func (*Chain) DeriveAccount(api.Address) chain.Account { return chain.Account{} }
+
 // DeriveAddress returns the address of a public key in SEC 1 form.
 func (*Chain) DeriveAddress(publicKey []byte) (api.Address, error) {
 	key, err := secec.NewPublicKey(publicKey)

@@ -86,7 +86,7 @@ func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
 	if problem != nil {
 		return changeCheck{problem: problem}
 	}
-	if document.Version == w.policy.Version && policy.HashWallet(document) == policy.HashWallet(w.policy.WalletPolicy) {
+	if document.Version == w.policy.Version && policy.HashWallet(document) == policy.HashWallet(&w.policy.WalletPolicy) {
 		return changeCheck{business: b, isInEffect: true}
 	}
 	if problem = checkVersion(document.Version, w.policy.Version); problem == nil {
@@ -161,7 +161,7 @@ func (l *Ledger) newFreezeChange(b *business, walletID string) *ChangeRecord {
 		document.Version, document.Frozen = document.Version+1, true
 		return newBusinessChange(b.id, &document)
 	}
-	document := *l.loadWallet(b, walletID).policy.WalletPolicy
+	document := l.loadWallet(b, walletID).policy.WalletPolicy
 	document.Version, document.Frozen = document.Version+1, true
 	return newWalletChange(b.id, walletID, &document)
 }
@@ -177,7 +177,7 @@ func (l *Ledger) createBusiness(request *wire.Request) *business {
 	return b
 }
 
-func (l applier) HandleFreezeAll(freeze wire.FreezeAll) {
+func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 	if !freeze.Operator.IsValid() || freeze.Nonce <= l.freezeNonces[freeze.Operator-1] ||
 		!l.manifest.VerifyStatement(freeze.Operator, freeze.AppendStatement(nil, l.clusterID, l.shard), freeze.Signature) {
 		return
@@ -200,6 +200,6 @@ func (l *Ledger) describeChangeInEffect(b *business, request *wire.Request) Outc
 	case wire.CreateWallets:
 		return l.describeCreation(b, request)
 	default:
-		return Outcome{WalletPolicy: l.loadWallet(b, request.Wallet).policy.WalletPolicy}
+		return Outcome{WalletPolicy: &l.loadWallet(b, request.Wallet).policy.WalletPolicy}
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -30,8 +31,43 @@ const (
 	maxAbortMessageSize = 256
 )
 
-// applier keeps the methods of wire.CommandHandler out of the Ledger's exported ones.
-type applier struct{ *Ledger }
+// applyCommands executes the commands of entry, up to the first malformed one.
+func (l *Ledger) applyCommands(entry []byte) {
+	commands, err := wire.DecodeCommands(l.commands, entry)
+	for window := range slices.Chunk(commands, PrefetchWindow) {
+		l.prefetchCommands(window)
+		for _, command := range window {
+			l.applyCommand(command)
+		}
+	}
+	if err != nil {
+		l.verdicts = append(l.verdicts, verdictMalformed)
+	}
+	l.commands = truncate(commands)
+}
+
+func (l *Ledger) applyCommand(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.CompactPayment:
+		l.applyCompactPayment(command)
+	case *wire.Seal:
+		l.applySeal(command)
+	case *wire.Record:
+		l.applyRecord(command)
+	case *wire.SignedCall:
+		l.applySignedCall(command)
+	case *wire.Abort:
+		l.applyAbort(command)
+	case *wire.KeyMessage:
+		l.applyKeyMessage(*command)
+	case *wire.FreezeAll:
+		l.applyFreezeAll(*command)
+	case *wire.Checkpoint:
+		if l.err == nil {
+			l.observer.HandleCheckpoint()
+		}
+	}
+}
 
 // An answer becomes an Outcome only on the one node whose caller waits for it.
 type answer struct {
@@ -99,7 +135,7 @@ func (l *Ledger) AppendRequest(commands []byte, request *wire.Request) []byte {
 	if request.IsCanonical() {
 		if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
 			l.compactBuffer = w.chain.Compact(l.compactBuffer[:0], request.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
-			return wire.AppendCompactPayment(commands, wire.CompactPayment{Request: request, Transaction: l.compactBuffer})
+			return wire.AppendCompactPayment(commands, request, l.compactBuffer)
 		}
 	}
 	return wire.AppendRequest(commands, request)
@@ -120,7 +156,7 @@ func (l *Ledger) getRequestTime(request *wire.Request) int64 {
 	return max(l.head.Time, request.Timestamp-api.MaxClockSkew.Milliseconds())
 }
 
-func (l applier) HandleRequest(call wire.SignedCall) {
+func (l *Ledger) applySignedCall(call *wire.SignedCall) {
 	switch call.Kind {
 	case wire.PutPayment, wire.DecidePayment, wire.CancelPayment:
 		// These may be kept for days, and must not keep the whole entry in memory.
@@ -152,10 +188,11 @@ func (l *Ledger) applyRequest(request *wire.Request) answer {
 	return l.applyChange(request, makeIndexKey(prefixAdminRequest, append(signingText, request.Key[:]...)))
 }
 
-func (l applier) HandleCompactPayment(command wire.CompactPayment) {
-	request := command.Request
+func (l *Ledger) applyCompactPayment(command *wire.CompactPayment) {
+	request, compactTransaction := &command.Request, command.Transaction
+	command.Transaction = nil // The request may be kept for days, and must not keep the whole entry in memory.
 	if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
-		transaction, err := w.chain.Expand(command.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
+		transaction, err := w.chain.Expand(compactTransaction, w.makeTransfer(&request.Intent), request.RequestID)
 		if request.Transaction = transaction; err != nil || !request.IsParsable() {
 			l.verdicts = append(l.verdicts, verdictMalformed)
 			return
@@ -165,19 +202,19 @@ func (l applier) HandleCompactPayment(command wire.CompactPayment) {
 		l.reportAnswer(request, answer{problem: problem})
 		return
 	}
-	l.reportAnswer(request, l.applyPayment(request, command.Transaction))
+	l.reportAnswer(request, l.applyPayment(request, compactTransaction))
 }
 
 // findSigningPayment returns the payment that a seal or an abort may decide, or nil.
 func (l *Ledger) findSigningPayment(id wire.PaymentID, digest [32]byte) *Payment {
-	p := l.open[id]
+	p := l.index.getByID(id)
 	if l.expireIfOverdue(p); p == nil || p.Phase != PhaseSigning || p.Evaluation.Digest != digest {
 		return nil
 	}
 	return p
 }
 
-func (l applier) HandleSeal(seal wire.Seal) {
+func (l *Ledger) applySeal(seal *wire.Seal) {
 	p := l.findSigningPayment(seal.Payment, seal.Digest)
 	if p == nil {
 		return
@@ -192,7 +229,7 @@ func (l applier) HandleSeal(seal wire.Seal) {
 	}
 	l.releasePayment(p)
 	seal.R = bytes.Clone(seal.R)
-	p.Seal, p.record.Signers, p.record.ExpiresAt, p.record.DecidedAt = &seal, seal.Signers, 0, l.head.Time
+	p.Seal, p.record.Signers, p.record.ExpiresAt, p.record.DecidedAt = seal, seal.Signers, 0, l.head.Time
 	l.chargePayment(p)
 	l.enterPhase(p, PhaseSealed)
 }
@@ -210,7 +247,7 @@ func (l *Ledger) chargePayment(p *Payment) {
 	l.markBusinessDirty(b)
 }
 
-func (l applier) HandleAbort(abort wire.Abort) {
+func (l *Ledger) applyAbort(abort *wire.Abort) {
 	p := l.findSigningPayment(abort.Payment, abort.Digest)
 	if p == nil {
 		return
@@ -222,8 +259,8 @@ func (l applier) HandleAbort(abort wire.Abort) {
 	})
 }
 
-func (l applier) HandleRecord(record wire.Record) {
-	p := l.open[record.Payment]
+func (l *Ledger) applyRecord(record *wire.Record) {
+	p := l.index.getByID(record.Payment)
 	if p == nil || p.Phase != PhaseSealed || len(record.Signature) > maxSignatureSize {
 		return
 	}
@@ -239,10 +276,4 @@ func (l applier) HandleRecord(record wire.Record) {
 		r.Status, r.Signature = api.StatusSigned, bytes.Clone(record.Signature)
 	}
 	l.finishPayment(p)
-}
-
-func (l applier) HandleCheckpoint(wire.Checkpoint) {
-	if l.err == nil {
-		l.observer.HandleCheckpoint()
-	}
 }

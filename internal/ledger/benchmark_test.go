@@ -52,7 +52,7 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount int) (f *fixture, 
 	}
 	setupEntryCount = len(f.entries)
 	zipf := rand.NewZipf(f.random, 1.01, 4, uint64(walletCount-1))
-	for number := 0; number < paymentCount || len(f.open) > 0; {
+	for number := 0; number < paymentCount || f.index.byID.Len() > 0; {
 		var commands []byte
 		for _, p := range f.ListOpenPayments() {
 			if p.Phase == PhaseSealed {

@@ -48,6 +48,8 @@ func newBusiness(id string, number uint32) *business {
 	}}
 }
 
+func (b *business) getCacheKey() string { return b.id }
+
 func (b *business) isPinned() bool { return b.isDirty || b.openCount > 0 }
 
 // loadBusiness returns nil if the business does not exist.
@@ -63,7 +65,7 @@ func (s *store) loadBusiness(id string) *business {
 		!s.decodeRequired(s.makeBusinessKey(prefixAdminState, b.number), b.readAdminState) {
 		return nil
 	}
-	s.businesses.put(id, b, policySize)
+	s.businesses.put(b, policySize)
 	return b
 }
 

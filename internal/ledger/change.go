@@ -131,7 +131,7 @@ func (l *Ledger) commitChange(b *business, c *ChangeRecord) {
 	case api.ChangeBusinessPolicy:
 		b.policy, b.senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
 		l.set(l.makeBusinessKey(prefixBusinessPolicy, b.number), c.content)
-		l.businesses.put(b.id, b, len(c.content))
+		l.businesses.put(b, len(c.content))
 	case api.ChangeWalletPolicy:
 		w := l.loadWallet(b, c.Wallet)
 		b.countDependencies(w.policy, -1)
@@ -140,7 +140,7 @@ func (l *Ledger) commitChange(b *business, c *ChangeRecord) {
 		links.inWallet, w.lastChange = w.lastChange, sequence
 		l.set(l.makeWalletKey(prefixWalletPolicy, w.walletKey), c.content)
 		l.saveWalletRecord(w.walletKey, w.walletRecord)
-		l.wallets.put(w.walletKey, w, len(c.content))
+		l.wallets.put(w, len(c.content))
 	}
 	l.appendEvent(b, Event{Change: c, links: links})
 	if c.Kind == api.ChangeCreateWallets {

@@ -83,13 +83,15 @@ func (l *Ledger) createWallets(b *business, wallets []api.NewWallet) {
 			batch = &KeyBatch{ID: l.lastKeyBatch, Business: b.id, Chain: w.Chain}
 			batches, fillingBatches[w.Chain] = append(batches, batch), batch
 		}
-		l.saveWalletRecord(key, walletRecord{
-			chainID: w.Chain, key: KeyRef{batch.ID, len(batch.Wallets)},
+		created := &wallet{walletKey: key, policy: policy.NewWallet(&w.Policy), walletRecord: walletRecord{
+			chainID: w.Chain, chain: l.chains[w.Chain], key: KeyRef{batch.ID, len(batch.Wallets)},
 			firstPolicyHash: policy.HashWallet(&w.Policy), lastChange: b.eventCount,
-		})
+		}}
+		l.saveWalletRecord(key, created.walletRecord)
 		l.buffer = policy.AppendWallet(l.buffer[:0], &w.Policy)
 		l.set(l.makeWalletKey(prefixWalletPolicy, key), l.buffer)
-		b.countDependencies(policy.NewWallet(&w.Policy), 1)
+		l.wallets.put(created, len(l.buffer))
+		b.countDependencies(created.policy, 1)
 		batch.Wallets = append(batch.Wallets, w.ID)
 	}
 	for _, batch := range batches {

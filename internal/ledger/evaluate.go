@@ -81,14 +81,8 @@ func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 		return verdict{refusal: &policy.Refusal{Code: reason.Code, ChainLimits: limits}}
 	}
 	key := makeWalletIndexKey(prefixPayload, w.walletKey, payload)
-	var duplicate *PaymentRecord
-	if other := l.openByPayload[key]; other != nil {
-		duplicate = &other.record
-	} else {
-		duplicate = l.loadIndexedPayment(c.business, key)
-	}
-	if duplicate != nil {
-		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.RequestID}}
+	if duplicate := l.findPayment(c.business, w, key); duplicate != nil {
+		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.record.RequestID}}
 	}
 	return verdict{payload: payload, payloadKey: key}
 }
@@ -102,7 +96,9 @@ func (l *Ledger) hasAwaitingQuota(b *business, w *wallet) bool {
 		l.awaitingCount < MaxAwaitingPerShard
 }
 
-func (l *Ledger) hasSigningQuota() bool { return len(l.open)-l.awaitingCount < MaxSigningPerShard }
+func (l *Ledger) hasSigningQuota() bool {
+	return l.index.byID.Len()-l.awaitingCount < MaxSigningPerShard
+}
 
 // checkQuotas returns a problem if the ledger may not record a new payment that has verdict v.
 func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api.Problem {
@@ -202,17 +198,16 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 func (l *Ledger) finishPayment(p *Payment) {
 	b, w := p.business, p.wallet
 	p.Phase = PhaseFinal
-	links, sequence := eventLinks{inWallet: w.lastPayment}, b.eventCount+1
-	w.lastPayment = sequence
+	links := eventLinks{inWallet: w.lastPayment}
+	p.sequence = b.eventCount + 1
+	w.lastPayment = p.sequence
 	if p.record.Status != api.StatusSigned {
 		links.inBusiness, links.inSubset = b.lastUnsigned, w.lastUnsigned
-		b.lastUnsigned, w.lastUnsigned = sequence, sequence
+		b.lastUnsigned, w.lastUnsigned = p.sequence, p.sequence
 	}
 	l.markWalletDirty(w)
-	l.sequenceWrites[p.requestKey] = sequence
-	if p.Seal != nil {
-		l.sequenceWrites[p.payloadKey] = sequence
-	}
+	l.markPaymentDirty(p)
+	l.writeCost += 2 // for flushIndexKeys
 	l.appendEvent(b, Event{Payment: &p.record, links: links})
 	if p.ID != 0 {
 		l.reportPayment(p)

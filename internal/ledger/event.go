@@ -139,17 +139,3 @@ func (s *store) loadEvent(b *business, sequence uint64) (event *Event, size int)
 	}
 	return event, size
 }
-
-// loadIndexedPayment returns the final payment that key leads to, or nil.
-func (s *store) loadIndexedPayment(b *business, key indexKey) *PaymentRecord {
-	sequence, found := s.sequenceWrites[key]
-	if !found && !s.decode(s.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
-		return nil
-	}
-	event, _ := s.loadEvent(b, sequence)
-	if event == nil || event.Payment == nil {
-		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
-		return nil
-	}
-	return event.Payment
-}

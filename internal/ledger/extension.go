@@ -38,7 +38,7 @@ func (l *Ledger) NewExtensionCheck() (*ExtensionCheck, error) {
 	c := &ExtensionCheck{
 		store: newStore(l.state, l.environment, 1), businessCount: l.businessCount, missingSeals: make(map[[sha256.Size]byte]bool),
 	}
-	for _, p := range l.open {
+	for p := range l.index.byID.All() {
 		if p.Phase == PhaseSealed {
 			c.missingSeals[hashSeal(p.business.number, p.record)] = true
 		}

@@ -148,7 +148,7 @@ func FuzzApply(f *testing.F) {
 		must(0, errors.Join(l.Apply(1000, wire.EncodeEntry(now, commands)), l.Flush()))
 		reopened := openLedger(state, &recorder{}, 1)
 		expectEqual(t, "wallet", must(reopened.GetWallet(admin1.key, "acme", "w", now)), must(l.GetWallet(admin1.key, "acme", "w", now)))
-		expectEqual(t, "open payment count", len(reopened.open), len(l.open))
+		expectEqual(t, "open payment count", reopened.index.byID.Len(), l.index.byID.Len())
 		for _, p := range l.ListOpenPayments() {
 			expectEqual(t, "digest", reopened.GetOpenPayment(p.ID).Evaluation.Digest, p.Evaluation.Digest)
 		}

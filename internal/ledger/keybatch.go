@@ -132,6 +132,8 @@ func (k *KeyBatch) makeProof(keyIndex int) api.AddressProof {
 	return proof
 }
 
+func (k *KeyBatch) getCacheKey() wire.KeyBatchID { return k.ID }
+
 func (k *KeyBatch) isPinned() bool { return false }
 
 func (e *environment) makeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
@@ -218,7 +220,7 @@ func (s *store) loadKeyBatch(id wire.KeyBatchID) *KeyBatch {
 
 func (s *store) cacheKeyBatch(k *KeyBatch) {
 	const sizePerWallet = 256
-	s.keyBatches.put(k.ID, k, len(k.Wallets)*sizePerWallet)
+	s.keyBatches.put(k, len(k.Wallets)*sizePerWallet)
 }
 
 // loadDealings returns a copy of k that has the Data of its dealings.

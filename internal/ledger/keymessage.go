@@ -13,7 +13,7 @@ import (
 // maxContributionSize bounds a repair contribution, which holds one scalar for each key.
 const maxContributionSize = 256 + 64*dkg.MaxKeys
 
-func (l applier) HandleKeyMessage(message wire.KeyMessage) {
+func (l *Ledger) applyKeyMessage(message wire.KeyMessage) {
 	if message.Batch == 0 || message.Batch > l.lastKeyBatch || !message.Operator.IsValid() {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/hashtable"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -51,6 +52,8 @@ func makeIndexKey(prefix byte, data []byte) (key indexKey) {
 	copy(key[1:], digest[:])
 	return key
 }
+
+func (k indexKey) hash() hashtable.Hash { return hashtable.HashKey(k) }
 
 // walletKey identifies a wallet within a shard.
 type walletKey struct {

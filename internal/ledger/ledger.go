@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"maps"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -106,9 +105,7 @@ type Ledger struct {
 	state    disk.State
 	observer Observer
 
-	open          map[wire.PaymentID]*Payment
-	openByRequest map[indexKey]*Payment
-	openByPayload map[indexKey]*Payment
+	index         paymentIndex
 	deadlines     deadlineHeap
 	awaitingCount int // the open payments that are pending approval or approved
 
@@ -124,7 +121,9 @@ type Ledger struct {
 	verdicts   []byte // those of the entry being applied
 	buffer     []byte
 	// compactBuffer is apart from buffer, so that an Observer may call AppendRequest.
-	compactBuffer []byte
+	compactBuffer   []byte
+	commands        []wire.Command
+	prefetchTargets []prefetchTarget
 }
 
 // Open loads a ledger from config.State, which may be empty.
@@ -132,12 +131,9 @@ func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		store: newStore(config.State, environment{config.Manifest, config.Manifest.ID(), config.Shard, config.Chains},
 			cmp.Or(config.CacheSize, DefaultCacheSize)),
-		state:         config.State,
-		observer:      config.Observer,
-		open:          make(map[wire.PaymentID]*Payment),
-		openByRequest: make(map[indexKey]*Payment),
-		openByPayload: make(map[indexKey]*Payment),
-		hasher:        sha256.New(),
+		state:    config.State,
+		observer: config.Observer,
+		hasher:   sha256.New(),
 	}
 	l.head.Hash = sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
@@ -166,9 +162,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	if stamp, ok := wire.ReadStamp(entry); ok {
 		l.head.Time = max(l.head.Time, stamp)
 		l.expireOverduePayments()
-		if wire.DecodeCommands(entry, applier{l}) != nil {
-			l.verdicts = append(l.verdicts, verdictMalformed)
-		}
+		l.applyCommands(entry)
 	}
 	l.isApplying = false
 
@@ -195,13 +189,11 @@ func (l *Ledger) Flush() error {
 		return l.err
 	}
 	batch := l.state.NewBatch()
-	for _, p := range l.dirtyPayments {
-		l.flushPayment(batch, p)
-	}
-	for _, w := range l.dirtyWallets {
+	forEachPrefetched(l.dirtyPayments, func(p *Payment) { l.flushPayment(batch, p) })
+	forEachPrefetched(l.dirtyWallets, func(w *wallet) {
 		l.buffer, w.isDirty = w.appendCounters(l.buffer[:0]), false
 		batch.Set(l.makeWalletKey(prefixWalletCounters, w.walletKey), l.buffer)
-	}
+	})
 	for _, b := range l.dirtyBusinesses {
 		l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
 		batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
@@ -233,7 +225,7 @@ func (l *Ledger) GetDirtyCount() int {
 	if l.head.Index == l.flushedIndex {
 		return 0
 	}
-	return 1 + l.writeCost + len(l.sequenceWrites) + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
+	return 1 + l.writeCost + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
 }
 
 // GetHead returns the state after the last applied entry.
@@ -244,7 +236,7 @@ func (l *Ledger) GetOpenPayment(id wire.PaymentID) *Payment {
 	if l.err != nil {
 		return nil
 	}
-	return l.open[id]
+	return l.index.getByID(id)
 }
 
 // ListOpenPayments returns the payments that are not final, by ID.
@@ -252,7 +244,7 @@ func (l *Ledger) ListOpenPayments() []*Payment {
 	if l.err != nil {
 		return nil
 	}
-	return slices.SortedFunc(maps.Values(l.open), func(a, b *Payment) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.SortedFunc(l.index.byID.All(), func(a, b *Payment) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // IsCurrent reports whether the policies that p was evaluated under are still in force.

@@ -59,7 +59,9 @@ type Payment struct {
 	business    *business
 	wallet      *wallet
 	// approvalDeadline is set when the payment first needs approval, and never extended.
-	approvalDeadline             int64
+	approvalDeadline int64
+	// sequence is that of the event that holds the payment, once it has become final in memory.
+	sequence                     uint64
 	requestKey, payloadKey       indexKey
 	heapIndex                    int
 	isDirty, isStored, isIndexed bool
@@ -128,17 +130,6 @@ func (s *store) restorePayment(b *business, w *wallet, record *PaymentRecord) *P
 	return p
 }
 
-// findPayment returns the open or final payment of w that has key, or nil.
-func (l *Ledger) findPayment(b *business, w *wallet, key indexKey) *Payment {
-	if p := l.openByRequest[key]; p != nil {
-		return p
-	}
-	if record := l.loadIndexedPayment(b, key); record != nil {
-		return l.restorePayment(b, w, record)
-	}
-	return nil
-}
-
 // openPaymentRecord is the stored form of a payment that was open at a Flush.
 type openPaymentRecord struct {
 	PaymentRecord
@@ -152,6 +143,7 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	p.isDirty = false
 	key := l.makeSerialKey(prefixOpenPayment, p.business.number, uint64(p.ID))
 	if p.Phase == PhaseFinal {
+		l.flushIndexKeys(batch, p)
 		if p.isStored {
 			batch.Delete(key)
 		}
@@ -224,6 +216,7 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 		}
 	}
 	p.payloadKey = makeWalletIndexKey(prefixPayload, w.walletKey, payload)
+	l.index.addRequest(p)
 	l.attachPayment(p, stored.phase)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/policy"
+	"github.com/cuvane/cuvane/internal/wire"
 )
 
 // maxExpiriesPerEntry bounds the time that one entry spends on overdue payments after an outage.
@@ -17,7 +18,8 @@ const maxExpiriesPerEntry = 1000
 func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 	p.Phase = phase
 	if !p.isIndexed {
-		l.open[p.ID], l.openByRequest[p.requestKey], l.openByPayload[p.payloadKey], p.isIndexed = p, p, p, true
+		l.index.addOpen(p)
+		p.isIndexed = true
 	}
 	l.countPayment(p, 1)
 	if phase.isReserved() {
@@ -29,9 +31,7 @@ func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 
 // detachPayment undoes attachPayment. The caller then attaches p again or finishes it.
 func (l *Ledger) detachPayment(p *Payment) {
-	delete(l.open, p.ID)
-	delete(l.openByRequest, p.requestKey)
-	delete(l.openByPayload, p.payloadKey)
+	l.index.removeOpen(p)
 	p.isIndexed = false
 	l.releasePayment(p)
 }
@@ -65,7 +65,7 @@ func (l *Ledger) GetNextExpiry() int64 {
 	if len(l.deadlines) == 0 {
 		return 0
 	}
-	return l.deadlines[0].record.ExpiresAt
+	return l.deadlines[0].expiresAt
 }
 
 func (l *Ledger) isOverdue(p *Payment) bool {
@@ -73,8 +73,8 @@ func (l *Ledger) isOverdue(p *Payment) bool {
 }
 
 func (l *Ledger) expireOverduePayments() {
-	for i := 0; i < maxExpiriesPerEntry && len(l.deadlines) > 0 && l.isOverdue(l.deadlines[0]); i++ {
-		l.expireIfOverdue(l.deadlines[0])
+	for i := 0; i < maxExpiriesPerEntry && len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.head.Time; i++ {
+		l.expireIfOverdue(l.deadlines[0].payment)
 	}
 }
 
@@ -88,27 +88,34 @@ func (l *Ledger) expireIfOverdue(p *Payment) {
 
 // deadlineHeap orders reserved payments by expiry and then by ID, so that a replica that rebuilt it
 // after a restart expires them in the same order.
-type deadlineHeap []*Payment
+type deadlineHeap []deadline
+
+// A deadline repeats the payment's sort key, so that a comparison reads no payment.
+type deadline struct {
+	expiresAt int64
+	id        wire.PaymentID
+	payment   *Payment
+}
 
 func (h deadlineHeap) Len() int { return len(h) }
 
 func (h deadlineHeap) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].record.ExpiresAt, h[j].record.ExpiresAt), cmp.Compare(h[i].ID, h[j].ID)) < 0
+	return cmp.Or(cmp.Compare(h[i].expiresAt, h[j].expiresAt), cmp.Compare(h[i].id, h[j].id)) < 0
 }
 
 func (h deadlineHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].payment.heapIndex, h[j].payment.heapIndex = i, j
 }
 
 func (h *deadlineHeap) Push(item any) {
 	p := item.(*Payment)
-	p.heapIndex, *h = len(*h), append(*h, p)
+	p.heapIndex, *h = len(*h), append(*h, deadline{p.record.ExpiresAt, p.ID, p})
 }
 
 func (h *deadlineHeap) Pop() any {
 	last := len(*h) - 1
-	p := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	p := (*h)[last].payment
+	(*h)[last], *h = deadline{}, (*h)[:last]
 	return p
 }

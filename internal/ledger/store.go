@@ -41,9 +41,8 @@ type store struct {
 	writes    map[string][]byte // a nil value deletes the key
 	writeCost int
 	keyBuffer []byte
-	// The three writes of each payment bypass writes, to avoid its allocations.
-	sequenceWrites map[indexKey]uint64
-	eventArena     []byte
+	// eventArena holds the unflushed events, which bypass writes to avoid its allocations.
+	eventArena []byte
 
 	businesses cache[string, *business]
 	wallets    cache[walletKey, *wallet]
@@ -52,14 +51,13 @@ type store struct {
 
 func newStore(reader disk.Reader, environment environment, cacheSize int) store {
 	return store{
-		environment:    environment,
-		reader:         reader,
-		writes:         make(map[string][]byte),
-		sequenceWrites: make(map[indexKey]uint64),
-		keyBuffer:      make([]byte, 0, 2*api.MaxIDLength),
-		businesses:     newCache[string, *business](cacheSize),
-		wallets:        newCache[walletKey, *wallet](cacheSize),
-		keyBatches:     newCache[wire.KeyBatchID, *KeyBatch](cacheSize / 4),
+		environment: environment,
+		reader:      reader,
+		writes:      make(map[string][]byte),
+		keyBuffer:   make([]byte, 0, 2*api.MaxIDLength),
+		businesses:  newCache[string, *business](cacheSize),
+		wallets:     newCache[walletKey, *wallet](cacheSize),
+		keyBatches:  newCache[wire.KeyBatchID, *KeyBatch](cacheSize / 4),
 	}
 }
 
@@ -146,11 +144,6 @@ func (s *store) drainWrites(batch disk.Batch) {
 			batch.Set(key, value)
 		}
 	}
-	value := make([]byte, 0, binary.MaxVarintLen64)
-	for key, sequence := range s.sequenceWrites {
-		batch.Set(s.copyIndexKey(key), binary.AppendUvarint(value, sequence))
-	}
 	clear(s.writes)
-	clear(s.sequenceWrites)
 	s.writeCost = 0
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/chain"
@@ -29,7 +30,8 @@ type walletRecord struct {
 type wallet struct {
 	walletKey
 	walletRecord
-	policy *policy.Wallet
+	policy   *policy.Wallet
+	accounts accountCache
 
 	spending     policy.Spending
 	refusalCount policy.DayTotal[uint64]
@@ -42,13 +44,11 @@ type wallet struct {
 	isDirty                  bool
 }
 
+func (w *wallet) getCacheKey() walletKey { return w.walletKey }
+
 func (w *wallet) isPinned() bool { return w.isDirty || w.openCount > 0 }
 
 func (r *walletRecord) isReady() bool { return r.address.Chain != 0 }
-
-func (r *walletRecord) makeTransfer(intent *api.Intent) chain.Transfer {
-	return chain.Transfer{Wallet: r.address, Payee: intent.Payee, Amount: intent.Amount}
-}
 
 func getPolicyVersion(b *business, w *wallet) api.PolicyVersion {
 	return api.PolicyVersion{Business: b.policy.Version, Wallet: w.policy.Version}
@@ -59,10 +59,10 @@ func (s *store) loadWallet(b *business, id string) *wallet {
 	if b == nil {
 		return nil
 	}
-	key := walletKey{b.number, id}
-	if w, found := s.wallets.get(key); found {
+	if w, found := s.wallets.get(walletKey{b.number, id}); found {
 		return w
 	}
+	key := walletKey{b.number, strings.Clone(id)} // id may be part of a longer string
 	record, found := s.loadWalletRecord(key)
 	if !found {
 		return nil
@@ -74,12 +74,15 @@ func (s *store) loadWallet(b *business, id string) *wallet {
 	if !s.decodeRequired(s.makeWalletKey(prefixWalletPolicy, key), readPolicy) {
 		return nil
 	}
-	s.wallets.put(key, w, policySize)
+	s.wallets.put(w, policySize)
 	return w
 }
 
 // loadWalletRecord does not load the wallet's policy, which may be large.
 func (s *store) loadWalletRecord(key walletKey) (r walletRecord, found bool) {
+	if w, isCached := s.wallets.get(key); isCached {
+		return w.walletRecord, true
+	}
 	found = s.decode(s.makeWalletKey(prefixWallet, key), func(d *wire.Decoder) {
 		r.chainID, r.address = api.Chain(d.ReadUint8()), d.ReadAddress()
 		r.key, r.lastChange = KeyRef{wire.KeyBatchID(d.ReadUvarint()), int(d.ReadUvarint())}, d.ReadUvarint()
@@ -123,7 +126,7 @@ func (s *store) loadPayeeTotal(w *wallet, payee api.Address) (total policy.DayTo
 // describeWallet requires a wallet that is ready.
 func (s *store) describeWallet(w *wallet, now int64) api.Wallet {
 	description := api.Wallet{
-		ID: w.id, Chain: w.chainID, Address: w.address, Policy: *w.policy.WalletPolicy,
+		ID: w.id, Chain: w.chainID, Address: w.address, Policy: w.policy.WalletPolicy,
 		Budget: api.Budget{
 			Day: policy.FormatDay(now), DailyCap: &w.policy.DailyCap,
 			Signed: w.spending.GetDayTotal(now), Reserved: w.reservations.Total,

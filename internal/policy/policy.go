@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/chain"
+	"github.com/cuvane/cuvane/internal/prefetch"
 )
 
 // The values of the optional fields of a policy when they are absent.
@@ -47,13 +48,22 @@ func (b *Business) GetQuorum() int { return max(b.AdminQuorum, DefaultAdminQuoru
 
 // Wallet is a wallet policy that is ready for evaluation.
 type Wallet struct {
-	*api.WalletPolicy
+	api.WalletPolicy
 	payees addressSet
 }
 
 // NewWallet wraps a valid document, which must not change afterwards.
 func NewWallet(document *api.WalletPolicy) *Wallet {
-	return &Wallet{document, addressSet{addresses: document.Payees}}
+	return &Wallet{*document, addressSet{addresses: document.Payees}}
+}
+
+// Prefetch starts to load the lists that an evaluation searches.
+func (w *Wallet) Prefetch() {
+	prefetch.Slice(w.Agents[:min(len(w.Agents), maxLinearSearchLength)])
+	prefetch.Slice(w.Approvals)
+	if len(w.Payees) <= maxLinearSearchLength {
+		prefetch.Slice(w.Payees)
+	}
 }
 
 // IsAgent reports whether key is one of the agents and has not expired at now.
@@ -111,6 +121,9 @@ func getOrDefault[T any](value *T, defaultValue T) T {
 	return *value
 }
 
+// maxLinearSearchLength is the size up to which an addressSet has no index.
+const maxLinearSearchLength = 64
+
 // addressSet builds its index at the first lookup, so that loading or editing a policy is only a copy.
 type addressSet struct {
 	addresses []api.Address
@@ -118,7 +131,6 @@ type addressSet struct {
 }
 
 func (s *addressSet) contains(address api.Address) bool {
-	const maxLinearSearchLength = 64
 	if len(s.addresses) <= maxLinearSearchLength {
 		return slices.Contains(s.addresses, address)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/prefetch"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -130,6 +131,13 @@ func (s *Spending) NeedsPayeeTotal(policy *Wallet, payee *api.Address, now int64
 		len(s.payeeTotals) == payeeTableSize && findPayee(s.payeeTotals, payee) < 0
 }
 
+// Prefetch starts to load what Charge changes.
+func (s *Spending) Prefetch() {
+	prefetch.Slice(s.payeeTotals)
+	prefetch.Slice(s.amountWindow[max(0, len(s.amountWindow)-1):])
+	prefetch.Slice(s.countWindow[max(0, len(s.countWindow)-1):])
+}
+
 // Charge adds a payment sealed at now, which must not precede an earlier one.
 func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	if s.lastTime/day != now/day {
@@ -236,6 +244,9 @@ type Reservations struct {
 	// payeeTotals is searched linearly, since few payees have a payment open at one time.
 	payeeTotals []payeeTotal
 }
+
+// Prefetch starts to load the first entry that Add and Remove search.
+func (r *Reservations) Prefetch() { prefetch.Slice(r.payeeTotals[:min(cap(r.payeeTotals), 1)]) }
 
 // Add reserves the amount of an intent that CheckLimits allowed, so the sums cannot overflow.
 func (r *Reservations) Add(intent *api.Intent) {

@@ -17,6 +17,9 @@ func Value[T any](pointer *T) {
 	}
 }
 
+// String prefetches every cache line of text.
+func String(text string) { Slice(unsafe.Slice(unsafe.StringData(text), len(text))) }
+
 // Slice prefetches every cache line of the elements of values.
 func Slice[T any](values []T) {
 	if len(values) > 0 {

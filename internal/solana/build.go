@@ -33,9 +33,10 @@ func BuildTransfer(transfer chain.Transfer, options BuildOptions) ([]byte, error
 	if options.FeePayer != (api.Address{}) && feePayer.Chain != api.ChainSolana {
 		return nil, fmt.Errorf("fee payer %s is not a Solana address", feePayer)
 	}
+	New().completeTransfer(&transfer)
 	funder := account{feePayer.Bytes, accessSign | accessWrite}
-	source := account{findTokenAccount(transfer.Wallet.Bytes), accessWrite}
-	destination := account{findTokenAccount(transfer.Payee.Bytes), accessWrite}
+	source := account{key(transfer.Source), accessWrite}
+	destination := account{key(transfer.Destination), accessWrite}
 
 	calls := make([]call, 0, 5)
 	if options.ComputeUnitLimit != 0 {

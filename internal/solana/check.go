@@ -13,7 +13,8 @@ import (
 // transfer.Amount between the associated USDC accounts of the wallet and the payee. Besides that it
 // may only create the payee's account, set a compute budget and carry memos. The fee and the rent
 // that the wallet pays must not exceed limits.MaxFeeLamports.
-func (*Chain) Check(transaction []byte, transfer chain.Transfer, limits chain.Limits) ([]byte, *api.Reason) {
+func (s *Chain) Check(transaction []byte, transfer chain.Transfer, limits chain.Limits) ([]byte, *api.Reason) {
+	s.completeTransfer(&transfer)
 	c := checker{transfer: transfer}
 	if reason := c.checkMessage(transaction); reason != nil {
 		return nil, reason
@@ -111,8 +112,8 @@ func (c *checker) checkTransfer(instruction *instruction) *api.Reason {
 	}
 	c.hasTransfer = true
 
-	source := expectedAccount{"source", "the wallet's USDC account", findTokenAccount(c.transfer.Wallet.Bytes)}
-	destination := expectedAccount{"destination", "the payee's USDC account", findTokenAccount(c.transfer.Payee.Bytes)}
+	source := expectedAccount{"source", "the wallet's USDC account", key(c.transfer.Source)}
+	destination := expectedAccount{"destination", "the payee's USDC account", key(c.transfer.Destination)}
 	authority := expectedAccount{"authority", "the wallet", c.transfer.Wallet.Bytes}
 	expected, dataSize := []expectedAccount{source, destination, authority}, 9
 	if data[0] == tagTransferChecked {
@@ -152,7 +153,7 @@ func (c *checker) checkCreate(instruction *instruction) *api.Reason {
 	}
 	c.hasCreate, c.isRentPaidByWallet = true, c.getKey(indexes[0]) == c.transfer.Wallet.Bytes
 	return c.checkAccounts(indexes[1:], []expectedAccount{
-		{"created account", "the payee's USDC account", findTokenAccount(c.transfer.Payee.Bytes)},
+		{"created account", "the payee's USDC account", key(c.transfer.Destination)},
 		{"owner", "the payee", c.transfer.Payee.Bytes},
 		{"mint", "USDC", usdcMint},
 		{"account 4", "the System program", systemProgram},

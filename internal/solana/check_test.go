@@ -95,7 +95,7 @@ func TestCorpus(t *testing.T) {
 // TestRulesOutsideCorpus covers the rules that no case of the corpus isolates.
 func TestRulesOutsideCorpus(t *testing.T) {
 	wallet := account{testTransfer.Wallet.Bytes, accessSign | accessWrite}
-	source, destination := findTokenAccount(wallet.key), findTokenAccount(testTransfer.Payee.Bytes)
+	source, destination := deriveTokenAccount(wallet.key), deriveTokenAccount(testTransfer.Payee.Bytes)
 	transferData := []byte{tagTransfer, 0x20, 0x4b, 0xbc, 0, 0, 0, 0, 0}
 	newTransfer := func(sourceAccess, destinationAccess uint8) call {
 		return call{tokenProgram, []account{{source, sourceAccess}, {destination, destinationAccess}, wallet}, transferData}
@@ -133,15 +133,6 @@ func TestRulesOutsideCorpus(t *testing.T) {
 		if reason == nil || !strings.Contains(reason.Message, c.expectedMessage) {
 			t.Errorf("reason is %v, expected one that contains %q", reason, c.expectedMessage)
 		}
-	}
-}
-
-func TestCacheIsBounded(t *testing.T) {
-	for i := range maxStripeEntries + 10 {
-		findTokenAccount(key{7, byte(i), byte(i >> 8)})
-	}
-	if count := len(tokenAccountCache[7].accounts); count != maxStripeEntries {
-		t.Errorf("stripe has %d entries, expected %d", count, maxStripeEntries)
 	}
 }
 

@@ -32,7 +32,8 @@ const (
 
 // Compact appends a lossless short form of transaction to destination. A message from BuildTransfer
 // with only a blockhash and requestID as the memo takes 33 bytes. No input grows by more than 1 byte.
-func (*Chain) Compact(destination, transaction []byte, transfer chain.Transfer, requestID string) []byte {
+func (s *Chain) Compact(destination, transaction []byte, transfer chain.Transfer, requestID string) []byte {
+	s.completeTransfer(&transfer)
 	if len(transaction) >= standardBlockhashOffset+blockhashSize {
 		blockhash := transaction[standardBlockhashOffset:][:blockhashSize]
 		var buffer [512]byte
@@ -51,10 +52,11 @@ func (*Chain) Compact(destination, transaction []byte, transfer chain.Transfer, 
 
 // Expand inverts Compact. The result does not alias compact, and is at most 4,096 bytes long unless
 // compact or requestID is longer than a valid transaction.
-func (*Chain) Expand(compact []byte, transfer chain.Transfer, requestID string) ([]byte, error) {
+func (s *Chain) Expand(compact []byte, transfer chain.Transfer, requestID string) ([]byte, error) {
 	if len(compact) == 0 {
 		return nil, errors.New("compact transaction is empty, expected a format byte")
 	}
+	s.completeTransfer(&transfer)
 	switch format, body := compact[0], compact[1:]; format {
 	case formatVerbatim:
 		return bytes.Clone(body), nil
@@ -74,7 +76,7 @@ func (*Chain) Expand(compact []byte, transfer chain.Transfer, requestID string) 
 // does not call BuildTransfer, so that a change to the builder cannot change stored transactions.
 func appendStandardMessage(encoding, blockhash []byte, transfer chain.Transfer, requestID string) []byte {
 	keys := [...]key{
-		transfer.Wallet.Bytes, findTokenAccount(transfer.Wallet.Bytes), findTokenAccount(transfer.Payee.Bytes),
+		transfer.Wallet.Bytes, key(transfer.Source), key(transfer.Destination),
 		usdcMint, tokenProgram, memoProgram,
 	}
 	const wallet, source, destination, mint, token, memo = 0, 1, 2, 3, 4, 5
@@ -90,9 +92,8 @@ func appendStandardMessage(encoding, blockhash []byte, transfer chain.Transfer, 
 }
 
 func newDictionary(transfer chain.Transfer, requestID string) [][]byte {
-	source, destination := findTokenAccount(transfer.Wallet.Bytes), findTokenAccount(transfer.Payee.Bytes)
 	return [][]byte{
-		transfer.Wallet.Bytes[:], source[:], transfer.Payee.Bytes[:], destination[:],
+		transfer.Wallet.Bytes[:], transfer.Source[:], transfer.Payee.Bytes[:], transfer.Destination[:],
 		usdcMint[:], tokenProgram[:], associatedTokenProgram[:], systemProgram[:], rentSysvar[:],
 		computeBudgetProgram[:], memoProgram[:], memoProgramV4[:], memoProgramV1[:],
 		binary.LittleEndian.AppendUint64(nil, uint64(transfer.Amount)), []byte(requestID),

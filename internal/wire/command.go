@@ -94,7 +94,7 @@ type Checkpoint struct{}
 // CompactPayment is the log form of a canonical payment request.
 type CompactPayment struct {
 	// Request lacks its Transaction until the ledger, which knows the wallet's address, expands it.
-	Request *Request
+	Request Request
 	// Transaction is in the form of chain.Chain.Compact.
 	Transaction []byte
 }
@@ -126,18 +126,22 @@ func AppendRequest(commands []byte, request *Request) []byte {
 	return AppendSignedCall(append(commands, tagRequest), &call)
 }
 
-// AppendCompactPayment appends the command for a payment whose request is canonical.
-func AppendCompactPayment(commands []byte, payment CompactPayment) []byte {
-	r := payment.Request
+// AppendCompactPayment appends the command for a payment whose request r is canonical. transaction is
+// as in CompactPayment.
+func AppendCompactPayment(commands []byte, r *Request, transaction []byte) []byte {
 	commands = append(commands, tagCompactPayment)
 	commands = AppendBytes(AppendBytes(AppendBytes(commands, r.Business), r.Wallet), r.RequestID)
 	commands = binary.AppendVarint(append(commands, r.Key[:]...), r.Timestamp)
 	commands = AppendIntent(append(commands, r.Signature[:]...), &r.Intent)
-	return AppendBytes(append(commands, r.amountDecimals), payment.Transaction)
+	return AppendBytes(append(commands, r.amountDecimals), transaction)
 }
 
-func (d *Decoder) readCompactPayment() CompactPayment {
-	r := &Request{Kind: PutPayment, Business: d.ReadString(), Wallet: d.ReadString(), RequestID: d.ReadString()}
+func (d *Decoder) readCompactPayment() *CompactPayment {
+	payment := new(CompactPayment)
+	r := &payment.Request
+	business, wallet, requestID := d.ReadBytes(), d.ReadBytes(), d.ReadBytes()
+	ids := string(business) + string(wallet) + string(requestID) // one allocation, and usually one cache line
+	r.Kind, r.Business, r.Wallet, r.RequestID = PutPayment, ids[:len(business)], ids[len(business):][:len(wallet)], ids[len(business)+len(wallet):]
 	d.ReadFixed(r.Key[:])
 	r.Timestamp = d.ReadVarint()
 	d.ReadFixed(r.Signature[:])
@@ -151,7 +155,8 @@ func (d *Decoder) readCompactPayment() CompactPayment {
 	if !r.hasCanonicalIntent() {
 		d.Fail("payment has an intent that is not canonical")
 	}
-	return CompactPayment{Request: r, Transaction: d.ReadBytes()}
+	payment.Transaction = d.ReadBytes()
+	return payment
 }
 
 // AppendSeal appends the command for seal.

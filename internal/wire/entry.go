@@ -52,52 +52,45 @@ func CheckVersion(entry []byte) error {
 	return nil
 }
 
-// CommandHandler receives the commands of an entry. Byte slices in its arguments alias the entry.
-type CommandHandler interface {
-	HandleRequest(SignedCall)
-	HandleCompactPayment(CompactPayment)
-	HandleSeal(Seal)
-	HandleAbort(Abort)
-	HandleRecord(Record)
-	HandleKeyMessage(KeyMessage)
-	HandleFreezeAll(FreezeAll)
-	HandleCheckpoint(Checkpoint)
-}
+// Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, KeyMessage, FreezeAll or
+// Checkpoint.
+type Command any
 
-// DecodeCommands passes the commands of entry to handler in order. It stops at the first malformed
-// one and returns ErrMalformed.
-func DecodeCommands(entry []byte, handler CommandHandler) error {
+// DecodeCommands appends the commands of entry to commands, up to the first malformed one, for which it
+// returns ErrMalformed. Byte slices in the commands alias entry.
+func DecodeCommands(commands []Command, entry []byte) ([]Command, error) {
 	if _, ok := ReadStamp(entry); !ok {
-		return fmt.Errorf("%w: invalid entry header", ErrMalformed)
+		return commands, fmt.Errorf("%w: invalid entry header", ErrMalformed)
 	}
-	d := NewDecoder(entry[entryHeaderSize:])
-	for d.Len() > 0 {
-		switch d.ReadUint8() {
-		case tagRequest:
-			dispatchCommand(&d, d.ReadSignedCall(), handler.HandleRequest)
-		case tagCompactPayment:
-			dispatchCommand(&d, d.readCompactPayment(), handler.HandleCompactPayment)
-		case tagSeal:
-			dispatchCommand(&d, d.readSeal(), handler.HandleSeal)
-		case tagAbort:
-			dispatchCommand(&d, d.readAbort(), handler.HandleAbort)
-		case tagRecord:
-			dispatchCommand(&d, d.readRecord(), handler.HandleRecord)
-		case tagKeyMessage:
-			dispatchCommand(&d, d.readKeyMessage(), handler.HandleKeyMessage)
-		case tagFreezeAll:
-			dispatchCommand(&d, d.ReadFreezeAll(), handler.HandleFreezeAll)
-		case tagCheckpoint:
-			handler.HandleCheckpoint(Checkpoint{})
-		default:
-			d.Fail("unknown command tag")
+	for d := NewDecoder(entry[entryHeaderSize:]); d.Len() > 0; {
+		command := d.readCommand()
+		if err := d.Err(); err != nil {
+			return commands, err
 		}
+		commands = append(commands, command)
 	}
-	return d.Err()
+	return commands, nil
 }
 
-func dispatchCommand[T any](d *Decoder, command T, handle func(T)) {
-	if d.Err() == nil {
-		handle(command)
+func (d *Decoder) readCommand() Command {
+	switch d.ReadUint8() {
+	case tagRequest:
+		return new(d.ReadSignedCall())
+	case tagCompactPayment:
+		return d.readCompactPayment()
+	case tagSeal:
+		return new(d.readSeal())
+	case tagAbort:
+		return new(d.readAbort())
+	case tagRecord:
+		return new(d.readRecord())
+	case tagKeyMessage:
+		return new(d.readKeyMessage())
+	case tagFreezeAll:
+		return new(d.ReadFreezeAll())
+	case tagCheckpoint:
+		return new(Checkpoint)
 	}
+	d.Fail("unknown command tag")
+	return nil
 }

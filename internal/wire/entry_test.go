@@ -8,22 +8,28 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
-// reencoder encodes each command that it receives.
-type reencoder struct{ commands []byte }
-
-func (r *reencoder) HandleSeal(c Seal)             { r.commands = AppendSeal(r.commands, c) }
-func (r *reencoder) HandleAbort(c Abort)           { r.commands = AppendAbort(r.commands, c) }
-func (r *reencoder) HandleRecord(c Record)         { r.commands = AppendRecord(r.commands, c) }
-func (r *reencoder) HandleKeyMessage(c KeyMessage) { r.commands = AppendKeyMessage(r.commands, c) }
-func (r *reencoder) HandleFreezeAll(c FreezeAll)   { r.commands = AppendFreezeAll(r.commands, c) }
-func (r *reencoder) HandleCheckpoint(Checkpoint)   { r.commands = AppendCheckpoint(r.commands) }
-
-func (r *reencoder) HandleRequest(c SignedCall) {
-	r.commands = AppendSignedCall(append(r.commands, tagRequest), &c)
-}
-
-func (r *reencoder) HandleCompactPayment(c CompactPayment) {
-	r.commands = AppendCompactPayment(r.commands, c)
+func encodeCommands(commands []Command) (encoded []byte) {
+	for _, command := range commands {
+		switch c := command.(type) {
+		case *SignedCall:
+			encoded = AppendSignedCall(append(encoded, tagRequest), c)
+		case *CompactPayment:
+			encoded = AppendCompactPayment(encoded, &c.Request, c.Transaction)
+		case *Seal:
+			encoded = AppendSeal(encoded, *c)
+		case *Abort:
+			encoded = AppendAbort(encoded, *c)
+		case *Record:
+			encoded = AppendRecord(encoded, *c)
+		case *KeyMessage:
+			encoded = AppendKeyMessage(encoded, *c)
+		case *FreezeAll:
+			encoded = AppendFreezeAll(encoded, *c)
+		case *Checkpoint:
+			encoded = AppendCheckpoint(encoded)
+		}
+	}
+	return encoded
 }
 
 func newTestPayment(t testing.TB) *Request {
@@ -39,13 +45,13 @@ func FuzzDecodeCommands(f *testing.F) {
 	seal := Seal{Payment: 300, Digest: [32]byte{1}, Signers: 7, R: []byte("R"), Masked: [32]byte{2}}
 	for _, commands := range [][]byte{
 		AppendRequest(nil, newTestPayment(f)),
-		AppendCompactPayment(nil, CompactPayment{newTestPayment(f), []byte{1}}),
+		AppendCompactPayment(nil, newTestPayment(f), []byte{1}),
 		AppendRecord(AppendSeal(nil, seal), NewRecord(&seal, []byte("RS"))),
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no"}),
 		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),
 		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40})),
 	} {
-		if err := DecodeCommands(EncodeEntry(0, commands), new(reencoder)); err != nil {
+		if _, err := DecodeCommands(nil, EncodeEntry(0, commands)); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(commands, int64(1_800_000_000_000))
@@ -57,10 +63,10 @@ func FuzzDecodeCommands(f *testing.F) {
 		if actual, ok := ReadStamp(entry); !ok || actual != stamp {
 			t.Fatalf("ReadStamp returned %d, %t: expected %d", actual, ok, stamp)
 		}
-		var r reencoder
-		err := DecodeCommands(entry, &r)
-		if !bytes.HasPrefix(commands, r.commands) || (err == nil) != (len(r.commands) == len(commands)) {
-			t.Fatalf("%x encodes again to %x, with error %v", commands, r.commands, err)
+		decoded, err := DecodeCommands(nil, entry)
+		encoded := encodeCommands(decoded)
+		if !bytes.HasPrefix(commands, encoded) || (err == nil) != (len(encoded) == len(commands)) {
+			t.Fatalf("%x encodes again to %x, with error %v", commands, encoded, err)
 		}
 	})
 }
@@ -76,8 +82,8 @@ func TestCompactPaymentCannotReinterpretASignedBody(t *testing.T) {
 	} {
 		request := newTestPayment(t)
 		edit(request)
-		entry := EncodeEntry(0, AppendCompactPayment(nil, CompactPayment{request, []byte{1}}))
-		if err := DecodeCommands(entry, new(reencoder)); !errors.Is(err, ErrMalformed) {
+		entry := EncodeEntry(0, AppendCompactPayment(nil, request, []byte{1}))
+		if _, err := DecodeCommands(nil, entry); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
 		}
 	}

@@ -126,9 +126,9 @@ func FuzzPaymentBody(f *testing.F) {
 		}
 		checkSigningText(t, r, "PUT", paymentTarget, body)
 		if r.IsCanonical() {
-			d := NewDecoder(AppendCompactPayment(nil, CompactPayment{r, r.Transaction})[1:])
+			d := NewDecoder(AppendCompactPayment(nil, r, r.Transaction)[1:])
 			decoded := d.readCompactPayment()
-			if decoded.Request.Transaction = decoded.Transaction; d.Finish() != nil || !reflect.DeepEqual(decoded.Request, r) {
+			if decoded.Request.Transaction = decoded.Transaction; d.Finish() != nil || !reflect.DeepEqual(&decoded.Request, r) {
 				t.Fatalf("log form decodes to %+v with error %v, expected %+v", decoded.Request, d.Err(), r)
 			}
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/bench/loadclient"
-	"github.com/cuvane/cuvane/internal/chain"
 	"github.com/cuvane/cuvane/internal/history"
 )
 
@@ -21,9 +20,7 @@ const (
 	// maxWalletsPerCall and maxPayeesPerCall keep a creation short and its body far below the limit.
 	maxWalletsPerCall = 256
 	maxPayeesPerCall  = 40_000
-	// maxCachedAccountCount is the size of package solana's cache.
-	maxCachedAccountCount = 2_000_000
-	sharedListName        = "shared"
+	sharedListName    = "shared"
 )
 
 // SetUp creates the population's businesses and wallets.
@@ -123,23 +120,6 @@ func (g *Generator) createWallets(ctx context.Context, start, end int) error {
 			return fmt.Errorf("POST %s: wallets[%d] of the response is not wallet %q on %s", call.Target, i, w.name, g.workload.Chain)
 		}
 		w.address = response.Wallets[i].Address
-		if err := g.warmChainCache(w); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// warmChainCache builds one transfer to each of a wallet's payees, so that the phases do not pay for
-// deriving their token accounts. The nodes' caches stay cold.
-func (g *Generator) warmChainCache(w *wallet) error {
-	if g.workload.Chain != api.ChainSolana || len(g.wallets)*(1+g.workload.PayeesPerWallet) > maxCachedAccountCount {
-		return nil
-	}
-	for _, payee := range w.firstPolicy.Payees {
-		if _, err := g.chain(chain.Transfer{Wallet: w.address, Payee: payee, Amount: 1}, "", 0, 0); err != nil {
-			return err
-		}
 	}
 	return nil
 }
