@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxGroupSize is the size at which a group takes no further record.
@@ -39,11 +37,10 @@ type committer struct {
 	isClosing  bool
 	hasStopped bool
 
-	segment      vfs.File
-	segmentStart uint64
-	buffer       []byte
-	saveSignal   chan struct{}
-	goroutines   sync.WaitGroup
+	segment    *segmentWriter
+	buffer     []byte
+	saveSignal chan struct{}
+	goroutines sync.WaitGroup
 }
 
 func startCommitter(logs *logStore, anchor *anchorFile) (*committer, error) {
@@ -56,7 +53,6 @@ func startCommitter(logs *logStore, anchor *anchorFile) (*committer, error) {
 	c.goroutines.Go(func() {
 		for range c.saveSignal {
 			_ = logs.saveCatalog() // an error fails the store
-			logs.evictOldSegment()
 		}
 	})
 	return c, nil
@@ -109,7 +105,7 @@ func (c *committer) close() error {
 	c.mutex.Unlock()
 	c.hasWork.Signal()
 	c.goroutines.Wait()
-	return errors.Join(c.segment.Close(), c.anchor.file.Close())
+	return errors.Join(c.segment.file.Close(), c.anchor.file.Close())
 }
 
 func (c *committer) commitQueue() {
@@ -173,18 +169,15 @@ func (c *committer) encodeGroup(requests []request) int {
 
 func (c *committer) writeGroup(group []request) error {
 	// A deletion starts a segment, so that it is not part of the files that SetAsideShard has linked.
-	size := c.logs.catalog.EndPosition - c.segmentStart
-	if size >= c.logs.segmentSize || size > 0 && group[0].record.kind == recordDelete {
+	size := uint64(c.segment.recordsSize)
+	if size >= c.logs.sizes.segment || size > 0 && group[0].record.kind == recordDelete {
 		if err := c.startSegment(); err != nil {
 			return err
 		}
 	}
 	endPosition := c.logs.catalog.EndPosition + uint64(len(c.buffer))
-	if _, err := c.segment.Write(c.buffer); err != nil {
-		return fmt.Errorf("write the log: %w", err)
-	}
-	if err := c.segment.SyncData(); err != nil {
-		return fmt.Errorf("sync the log: %w", err)
+	if err := c.segment.appendRecords(c.buffer); err != nil {
+		return err
 	}
 	if err := c.anchor.setSequence(endPosition); err != nil {
 		return fmt.Errorf("write the anchor: %w", err)
@@ -207,9 +200,9 @@ func (c *committer) startSegment() error {
 		return fmt.Errorf("create a log segment: %w", err)
 	}
 	if c.segment != nil {
-		err = c.segment.Close()
+		err = c.segment.file.Close()
 	}
-	c.segment, c.segmentStart = segment, c.logs.catalog.EndPosition
+	c.segment = newSegmentWriter(segment, c.logs.sizes.padding)
 	select {
 	case c.saveSignal <- struct{}{}:
 	default:

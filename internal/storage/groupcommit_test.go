@@ -22,9 +22,11 @@ func TestAppendOrder(t *testing.T) {
 	store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isRecording.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
 			(operation.Path == testOptions.AnchorFile || strings.HasSuffix(operation.Path, segmentSuffix)) {
-			events = append(events, map[errorfs.OpKind]string{
-				errorfs.OpFileWrite: "write", errorfs.OpFileSyncData: "sync", errorfs.OpFileWriteAt: "anchor",
-			}[operation.Kind])
+			event := map[errorfs.OpKind]string{errorfs.OpFileWriteAt: "write", errorfs.OpFileSyncData: "sync"}[operation.Kind]
+			if event == "write" && operation.Path == testOptions.AnchorFile {
+				event = "anchor"
+			}
+			events = append(events, event)
 			if len(events) == 1 {
 				close(entered)
 				<-release

@@ -19,7 +19,7 @@ import (
 
 var (
 	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor"}
-	testSizes   = sizes{segment: 8 << 10, memtable: 64 << 10, blockCache: 1 << 20, filters: 1 << 20}
+	testSizes   = sizes{segment: 8 << 10, memtable: 64 << 10, blockCache: 1 << 20, filters: 1 << 20, padding: 4 << 10}
 )
 
 func mustSucceed(t testing.TB, err error) {

@@ -10,8 +10,12 @@ import (
 	"github.com/cuvane/cuvane/internal/disk"
 )
 
-// positionsPerRead bounds the part of the index that is read at once.
-const positionsPerRead = 1024
+const (
+	// positionsPerRead bounds the part of the index that is read at once.
+	positionsPerRead = 1024
+	// maxReadAhead bounds the bytes of a segment that one read requests before it needs them.
+	maxReadAhead = 2 << 20
+)
 
 // shardLog implements disk.Log.
 type shardLog struct {
@@ -137,9 +141,16 @@ func (l *logStore) readEntries(g generation, low uint64, positions []uint64, max
 
 	var entries []disk.Entry
 	var current record
+	var readAheadEnd uint64
 	for i, position := range positions {
 		if i > 0 && (maxBytes < 0 || findSegment(starts, position) != segment) {
 			break
+		}
+		if lastPosition := positions[len(positions)-1]; position >= readAheadEnd && position < lastPosition {
+			// Appends bypass the page cache, so each record would take a disk read of its own. An error
+			// of this hint does not matter.
+			readAheadEnd = min(lastPosition, position+maxReadAhead)
+			_ = reader.file.Prefetch(int64(position-reader.start), int64(readAheadEnd-position))
 		}
 		if i == 0 || position != positions[i-1] {
 			if current, _, err = reader.readRecord(position); err != nil {

@@ -135,20 +135,3 @@ func (l *logStore) linkFiles(directory string) error {
 	}
 	return syncDirectory(l.fileSystem, directory)
 }
-
-// cachedSegmentCount is the number of segments that stay in the page cache, for replicas that lag.
-const cachedSegmentCount = 16
-
-// evictOldSegment drops the newest segment beyond cachedSegmentCount from the page cache. The log
-// then reuses its pages instead of displacing the state's, or touching new ones, which is slow on a
-// virtual machine. It is only advice to the kernel, so errors are ignored.
-func (l *logStore) evictOldSegment() {
-	starts := l.getSegmentStarts()
-	if len(starts) <= cachedSegmentCount {
-		return
-	}
-	if file, err := l.fileSystem.Open(l.formatPath(starts[len(starts)-1-cachedSegmentCount], segmentSuffix)); err == nil {
-		evictFromPageCache(file)
-		_ = file.Close()
-	}
-}

@@ -22,20 +22,20 @@ const (
 	// catalogFileName holds a checksum and a catalog in JSON.
 	catalogFileName = "catalog"
 	// A segment holds records of all shards. It is named after its first position and ends where the
-	// next one starts; any bytes after that are the remains of an interrupted write.
+	// next one starts; any bytes after that are zeros or the remains of an interrupted write.
 	segmentSuffix = ".segment"
 	// An index file is named after its generation and holds one record position for each entry.
 	indexSuffix  = ".index"
 	positionSize = 8
 )
 
-// A logStore holds the logs of all shards in append-only segments. Each log byte is written once,
+// A logStore holds the logs of all shards in append-only segments. No record is ever moved,
 // and nothing that the state database does can stall an append.
 type logStore struct {
-	fileSystem  vfs.FS
-	directory   string
-	segmentSize uint64
-	failure     *failureLatch
+	fileSystem vfs.FS
+	directory  string
+	sizes      sizes
+	failure    *failureLatch
 
 	// mutex guards catalog and segmentStarts. It is never held during I/O.
 	mutex         sync.Mutex

@@ -86,7 +86,7 @@ func openStore(options Options, environment environment) (*Store, error) {
 	store.failure = newFailureLatch(store.reportFailure)
 	store.logs = &logStore{
 		fileSystem: environment.fileSystem, directory: filepath.Join(store.directory, logDirectoryName),
-		segmentSize: environment.sizes.segment, failure: store.failure,
+		sizes: environment.sizes, failure: store.failure,
 	}
 	if err := store.recover(); err != nil {
 		if err = errors.Join(err, store.closeStates()); store.failure.get() == nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
 	"strings"
@@ -101,7 +102,9 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 			restore()
 		},
 		"truncated segment": func(t *testing.T, fileSystem vfs.FS) {
-			editFile(t, fileSystem, findLast(t, fileSystem, testLogDirectory, segmentSuffix), func(data []byte) []byte { return data[:len(data)-1] })
+			editFile(t, fileSystem, findLast(t, fileSystem, testLogDirectory, segmentSuffix), func(data []byte) []byte {
+				return data[:len(bytes.TrimRight(data, "\x00"))-1]
+			})
 		},
 		"missing segment": func(t *testing.T, fileSystem vfs.FS) {
 			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testLogDirectory, segmentSuffix)))

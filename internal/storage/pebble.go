@@ -13,9 +13,11 @@ import (
 type sizes struct {
 	segment, memtable, blockCache uint64
 	filters                       int64
+	// padding is how far a small append extends a segment beyond its records.
+	padding int
 }
 
-var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 128 << 20, filters: 384 << 20}
+var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 128 << 20, filters: 384 << 20, padding: 256 << 10}
 
 // newPebbleOptions returns the options of the state database. journal/storage.md has the
 // measurements behind them.

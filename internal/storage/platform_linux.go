@@ -14,4 +14,6 @@ func readBootID() (string, error) {
 	return string(bytes.TrimSpace(text)), err
 }
 
-func evictFromPageCache(file vfs.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+// bypassPageCache turns on O_DIRECT. A file system that refuses it takes the same writes through the
+// page cache, so the error does not matter.
+func bypassPageCache(file vfs.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }

@@ -11,4 +11,4 @@ import (
 // readBootID returns a new value on each call, so outside Linux every start counts as a reboot.
 func readBootID() (string, error) { return rand.Text(), nil }
 
-func evictFromPageCache(vfs.File) {}
+func bypassPageCache(vfs.File) {}
