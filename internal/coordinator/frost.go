@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
@@ -39,8 +38,6 @@ func (s frostScheme) prepare(round *round) cluster.OperatorSet {
 }
 
 func (frostScheme) isInteractive() bool { return false }
-
-func (frostScheme) reserveHedge(time.Duration) bool { return true }
 
 func (frostScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte {
 	r := replies[0].R

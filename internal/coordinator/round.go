@@ -50,9 +50,10 @@ func (c *Coordinator) computeTimeout(p *payment) time.Duration {
 
 // startRound starts a payment's first round, or hedges its latest one.
 func (c *Coordinator) startRound(p *payment) {
+	budget, needsBudget := &c.service.hedgeBudgets[signer.GetGroup(p.evaluation.Chain)], false
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
-		if c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !c.getScheme(p).reserveHedge(c.now) {
+		if needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]); needsBudget && !budget.hasHedge(c.now) {
 			return // the next tick tries again
 		}
 		for i, node := range latest.signers {
@@ -69,6 +70,9 @@ func (c *Coordinator) startRound(p *payment) {
 	signers, isReady := c.prepareRound(&criteria, next)
 	if !isReady {
 		return // the deadline has passed, so the next tick tries again
+	}
+	if needsBudget {
+		budget.spendHedge(c.now)
 	}
 	c.addRound(p, next)
 	c.sendRound(next, wire.SignRequest{
@@ -184,6 +188,7 @@ func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
 	} else {
 		*average += (c.now - finished.startedAt - *average) / 8
 	}
+	c.service.hedgeBudgets[id].recordFinishedRound()
 	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
 	c.setPhase(p, phaseProposed)
 	p.rounds = append(p.rounds[:0], finished)

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/ledger"
@@ -16,8 +14,6 @@ type scheme interface {
 	prepare(round *round) (unready cluster.OperatorSet)
 	// isInteractive reports whether the signers of a round send messages to each other.
 	isInteractive() bool
-	// reserveHedge reports whether a slow round whose signers are all connected may be hedged now.
-	reserveHedge(now time.Duration) bool
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
 	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte
 	// assemble sets the signature of each candidate that verifies as the chain would verify it.

@@ -33,13 +33,16 @@ type Service struct {
 	// Counters count since the node started.
 	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
 
-	config  ServiceConfig
-	schemes map[group.ID]scheme
+	config       ServiceConfig
+	schemes      map[group.ID]scheme
+	hedgeBudgets [group.Secp256k1 + 1]hedgeBudget
 }
 
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
-	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}, group.Secp256k1: new(ecdsaScheme)}}
+	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}, group.Secp256k1: ecdsaScheme{}}}
+	service.hedgeBudgets[group.Ed25519] = hedgeBudget{interval: frostHedgeInterval, maxSaved: maxSavedFROSTHedges}
+	service.hedgeBudgets[group.Secp256k1] = hedgeBudget{interval: ecdsaHedgeInterval, maxSaved: maxSavedECDSAHedges}
 	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	service.ECDSAOpenings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	return service

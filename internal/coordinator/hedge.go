@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A node earns one hedge for each roundsPerHedge finished rounds and one each interval, and saves
+	// up to maxSaved. An ECDSA round costs about twenty times the CPU of a FROST round.
+	roundsPerHedge      = 10
+	ecdsaHedgeInterval  = 500 * time.Millisecond
+	maxSavedECDSAHedges = 64
+	frostHedgeInterval  = 10 * time.Millisecond
+	maxSavedFROSTHedges = 1024
+)
+
+// hedgeBudget bounds a node's hedges of rounds whose signers are all connected. Such rounds are mostly
+// slow for lack of CPU, so hedging them all would deepen an overload; the budget adds about a tenth.
+//
+// It is safe for concurrent use. Shards that check it at once may each overdraw it by one hedge.
+type hedgeBudget struct {
+	interval time.Duration
+	maxSaved int
+	// repaidAt is the monotonic time at which the budget is full again.
+	repaidAt atomic.Int64
+}
+
+func (b *hedgeBudget) hasHedge(now time.Duration) bool {
+	return time.Duration(b.repaidAt.Load())-now <= time.Duration(b.maxSaved-1)*b.interval
+}
+
+func (b *hedgeBudget) spendHedge(now time.Duration) {
+	for {
+		if repaidAt := b.repaidAt.Load(); b.repaidAt.CompareAndSwap(repaidAt, max(repaidAt, int64(now))+int64(b.interval)) {
+			return
+		}
+	}
+}
+
+func (b *hedgeBudget) recordFinishedRound() { b.repaidAt.Add(-int64(b.interval / roundsPerHedge)) }
