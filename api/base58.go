@@ -12,6 +12,9 @@ const (
 	digitsPerWord = 10
 )
 
+// wordBase is 58 to the power of digitsPerWord.
+const wordBase = 430804206899405824
+
 // base58Digits holds one more than the value of each character of the alphabet, and zero for any other.
 var base58Digits = func() (digits [256]uint8) {
 	for value, character := range base58Alphabet {
@@ -23,28 +26,31 @@ var base58Digits = func() (digits [256]uint8) {
 // decodeBase58Key decodes text that stands for exactly 32 bytes. Unlike the base58 library it does not
 // allocate, which matters because a shard waits while its replicas decode a list of payees.
 func decodeBase58Key[Text string | []byte](text Text) (key [32]byte, isValid bool) {
-	const maxLength = 44
+	const maxLength, paddedLength = 44, 5 * digitsPerWord
 	if len(text) > maxLength {
 		return key, false
 	}
+	// Leading zero digits give every text the same length, so the loops below have no other branches.
+	var digits [paddedLength]uint8
+	var allDigits uint8
+	for i := range len(text) {
+		digit := base58Digits[text[i]] - 1
+		digits[paddedLength-len(text)+i], allDigits = digit, allDigits|digit
+	}
 	var words [4]uint64 // least significant first
-	for start := 0; start < len(text); start += digitsPerWord {
-		var carry, factor uint64 = 0, 1
-		for i := start; i < min(start+digitsPerWord, len(text)); i++ {
-			digit := base58Digits[text[i]]
-			if digit == 0 {
-				return key, false
-			}
-			carry, factor = carry*58+uint64(digit-1), factor*58
-		}
-		for i, word := range words {
-			high, low := bits.Mul64(word, factor)
+	var carry uint64
+	for start := 0; start < paddedLength; start += digitsPerWord {
+		d := digits[start : start+digitsPerWord]
+		carry = combineDigits(d[:5])*(58*58*58*58*58) + combineDigits(d[5:])
+		for i := range words {
+			high, low := bits.Mul64(words[i], wordBase)
 			words[i], carry = bits.Add64(low, carry, 0)
 			carry += high
 		}
-		if carry != 0 {
-			return key, false
-		}
+	}
+	// Only the last word of digits can overflow 256 bits.
+	if allDigits == 0xff || carry != 0 {
+		return key, false
 	}
 	for i, word := range words {
 		binary.BigEndian.PutUint64(key[len(key)-8*(i+1):], word)
@@ -60,10 +66,14 @@ func decodeBase58Key[Text string | []byte](text Text) (key [32]byte, isValid boo
 	return key, zeroCount == oneCount
 }
 
+// combineDigits returns the value of five digits. Its products do not depend on each other.
+func combineDigits(d []uint8) uint64 {
+	return uint64(d[0])*(58*58*58*58) + uint64(d[1])*(58*58*58) + uint64(d[2])*(58*58) + uint64(d[3])*58 + uint64(d[4])
+}
+
 // appendBase58Key inverts decodeBase58Key, and does not allocate either.
 func appendBase58Key(text []byte, key *[32]byte) []byte {
-	const wordBase = 430804206899405824 // 58^digitsPerWord
-	var words [4]uint64                 // most significant first
+	var words [4]uint64 // most significant first
 	for i := range words {
 		words[i] = binary.BigEndian.Uint64(key[8*i:])
 	}

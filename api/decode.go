@@ -35,7 +35,7 @@ func Decode(data []byte, value any) error {
 	}
 	destination := reflect.ValueOf(value).Elem()
 	result := reflect.New(destination.Type()).Elem()
-	d := decoder{jsontext.NewDecoder(bytes.NewBuffer(data))}
+	d := &decoder{data, jsontext.NewDecoder(bytes.NewBuffer(data))}
 	if err := d.decodeValue(result); err != nil {
 		return err
 	}
@@ -48,7 +48,10 @@ func Decode(data []byte, value any) error {
 
 // A decoder follows the destination's type, so it stops at the first token that does not belong
 // there and never descends into an unknown value.
-type decoder struct{ tokens *jsontext.Decoder }
+type decoder struct {
+	data   []byte
+	tokens *jsontext.Decoder
+}
 
 // fieldError is an error at a path such as wallets[3].policy.daily_cap.
 type fieldError struct {
@@ -65,7 +68,7 @@ func prependPath(segment string, err error) error {
 	return &fieldError{segment, err}
 }
 
-func (d decoder) readToken() (jsontext.Token, error) {
+func (d *decoder) readToken() (jsontext.Token, error) {
 	token, err := d.tokens.ReadToken()
 	return token, describeReadError(err)
 }
@@ -84,7 +87,7 @@ func describeReadError(err error) error {
 }
 
 // readText reads a string. The result is valid until the next read.
-func (d decoder) readText() ([]byte, error) {
+func (d *decoder) readText() ([]byte, error) {
 	if d.tokens.PeekKind() != '"' {
 		_, err := d.expectToken("", "a string")
 		return nil, err
@@ -100,7 +103,7 @@ func (d decoder) readText() ([]byte, error) {
 }
 
 // expectToken reads a token whose kind is one of the characters of kinds.
-func (d decoder) expectToken(kinds, description string) (jsontext.Token, error) {
+func (d *decoder) expectToken(kinds, description string) (jsontext.Token, error) {
 	token, err := d.readToken()
 	switch {
 	case err != nil || strings.IndexByte(kinds, byte(token.Kind())) >= 0:
@@ -111,7 +114,7 @@ func (d decoder) expectToken(kinds, description string) (jsontext.Token, error) 
 	return token, fmt.Errorf("expected %s, got %.80s", description, token.String())
 }
 
-func (d decoder) decodeValue(value reflect.Value) error {
+func (d *decoder) decodeValue(value reflect.Value) error {
 	if value.Kind() == reflect.Pointer {
 		value.Set(reflect.New(value.Type().Elem()))
 		value = value.Elem()
@@ -127,6 +130,9 @@ func (d decoder) decodeValue(value reflect.Value) error {
 	case reflect.Struct:
 		return d.decodeStruct(value)
 	case reflect.Slice:
+		if addresses, ok := value.Addr().Interface().(*[]Address); ok {
+			return d.decodeAddresses(addresses)
+		}
 		return d.decodeSlice(value)
 	case reflect.Map:
 		return d.decodeMap(value)
@@ -167,7 +173,7 @@ func setText(value reflect.Value, text []byte) error {
 	return nil
 }
 
-func (d decoder) decodeInteger(value reflect.Value) error {
+func (d *decoder) decodeInteger(value reflect.Value) error {
 	token, err := d.expectToken("0", "an integer")
 	if err != nil {
 		return err
@@ -189,7 +195,7 @@ func (d decoder) decodeInteger(value reflect.Value) error {
 }
 
 // decodeMembers reads an object or an array, and calls decodeMember until its end.
-func (d decoder) decodeMembers(delimiters, description string, decodeMember func() error) error {
+func (d *decoder) decodeMembers(delimiters, description string, decodeMember func() error) error {
 	if _, err := d.expectToken(delimiters[:1], description); err != nil {
 		return err
 	}
@@ -205,13 +211,11 @@ func (d decoder) decodeMembers(delimiters, description string, decodeMember func
 	return err
 }
 
-func (d decoder) decodeSlice(slice reflect.Value) error {
+func (d *decoder) decodeSlice(slice reflect.Value) error {
 	slice.Set(reflect.MakeSlice(slice.Type(), 0, 0))
 	return d.decodeMembers("[]", "an array", func() error {
 		index := slice.Len()
-		if index == slice.Cap() { // Doubling copies a long list of payees less often than append would.
-			slice.Grow(max(1, index))
-		}
+		slice.Grow(1)
 		slice.SetLen(index + 1)
 		if err := d.decodeValue(slice.Index(index)); err != nil {
 			return prependPath(fmt.Sprintf("[%d]", index), err)
@@ -220,7 +224,27 @@ func (d decoder) decodeSlice(slice reflect.Value) error {
 	})
 }
 
-func (d decoder) decodeMap(entries reflect.Value) error {
+// decodeAddresses is decodeSlice without reflection and with one allocation, because a shard waits while
+// its replicas decode a list of payees.
+func (d *decoder) decodeAddresses(addresses *[]Address) error {
+	const minElementSize = len(`"11111111111111111111111111111111",`)
+	array, _, _ := bytes.Cut(d.data[d.tokens.InputOffset():], []byte("]"))
+	*addresses = make([]Address, 0, min(bytes.Count(array, []byte(`"`))/2, len(array)/minElementSize))
+	return d.decodeMembers("[]", "an array", func() error {
+		var address Address
+		text, err := d.readText()
+		if err == nil {
+			err = address.UnmarshalText(text)
+		}
+		if err != nil {
+			return prependPath(fmt.Sprintf("[%d]", len(*addresses)), err)
+		}
+		*addresses = append(*addresses, address)
+		return nil
+	})
+}
+
+func (d *decoder) decodeMap(entries reflect.Value) error {
 	entries.Set(reflect.MakeMap(entries.Type()))
 	return d.decodeMembers("{}", "an object", func() error {
 		key, element := reflect.New(entries.Type().Key()).Elem(), reflect.New(entries.Type().Elem()).Elem()
@@ -239,7 +263,7 @@ func (d decoder) decodeMap(entries reflect.Value) error {
 	})
 }
 
-func (d decoder) decodeStruct(value reflect.Value) error {
+func (d *decoder) decodeStruct(value reflect.Value) error {
 	fields := listFields(value.Type())
 	isPresent := make([]bool, len(fields))
 	err := d.decodeMembers("{}", "an object", func() error {
@@ -272,7 +296,7 @@ func (d decoder) decodeStruct(value reflect.Value) error {
 	return nil
 }
 
-func (d decoder) decodeField(f field, value reflect.Value) error {
+func (d *decoder) decodeField(f field, value reflect.Value) error {
 	if f.isNullable && d.tokens.PeekKind() == 'n' {
 		_, err := d.readToken()
 		return err

@@ -54,6 +54,8 @@ var invalidBodies = []struct{ target, body, expectedError string }{
 	{"business", `{` + businessKeys + `,"admin_quorum":null}`, `admin_quorum: expected an integer, got null`},
 	{"business", `{` + businessKeys + `,"frozen":"no"}`, `frozen: expected true or false, got "no"`},
 	{"business", `{` + businessKeys + `,"payee_lists":{"a":null}}`, `payee_lists["a"]: expected an array, got null`},
+	{"business", `{` + businessKeys + `,"payee_lists":{"a":[` + payee + `,"]"]}}`, `payee_lists["a"][1]: address "]"`},
+	{"business", `{` + businessKeys + `,"payee_lists":{"a":[[]]}}`, `payee_lists["a"][0]: expected a string, got [`},
 	{"business", `{"version":1}`, `required key "admins" is missing`},
 	{"business", `{"version":1,"admins":null}`, `admins: expected an array, got null`},
 	{"business", `{"version":1,"admins":[null]}`, `admins[0]: expected a string, got null`},

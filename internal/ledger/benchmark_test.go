@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/policy"
 	"github.com/cuvane/cuvane/internal/storage"
 	"github.com/cuvane/cuvane/internal/wire"
 )
@@ -134,6 +135,9 @@ func BenchmarkPayments(b *testing.B) {
 func BenchmarkLargeEntries(b *testing.B) {
 	edit := newBenchmarkPolicy(10_000)
 	edit.Version = 2
+	lists := newBusinessPolicy()
+	lists.Version = 2
+	lists.PayeeLists = map[string][]api.Address{"all": newBenchmarkPolicy(policy.MaxListedPayees).Payees}
 	for _, c := range []struct {
 		name, method, path string
 		body               any
@@ -141,6 +145,7 @@ func BenchmarkLargeEntries(b *testing.B) {
 		{"create=1000/payees=8", "POST", "/wallets", newCreation(newBenchmarkPolicy(8), listIDs("x", 1000)...)},
 		{"create=1000/payees=59", "POST", "/wallets", newCreation(newBenchmarkPolicy(59), listIDs("x", 1000)...)},
 		{"edit/payees=10000", "PUT", "/wallets/w/policy", edit},
+		{"edit/listed=50000", "PUT", "", lists},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {

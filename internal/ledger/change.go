@@ -24,6 +24,15 @@ type ChangeRecord struct {
 	FreezeAll *wire.FreezeAll
 	// content is the encoded policy, or list of wallets, that Kind calls for.
 	content []byte
+	// created is set by newCreationChange, so that committing need not encode or hash the policies again.
+	created []createdWallet
+}
+
+// createdWallet is one wallet of a creation, with its policy's stored form and hash.
+type createdWallet struct {
+	*api.NewWallet
+	content []byte
+	hash    api.Hash
 }
 
 // changeKinds gives each kind its stored number.
@@ -35,33 +44,38 @@ func computeChangeID(kind api.ChangeKind, businessID, walletID string, contentHa
 }
 
 func newBusinessChange(businessID string, document *api.BusinessPolicy) *ChangeRecord {
-	hash := policy.HashBusiness(document)
+	content, hash := policy.EncodeBusiness(document)
 	return &ChangeRecord{
 		ID:   computeChangeID(api.ChangeBusinessPolicy, businessID, "", hash[:]),
-		Kind: api.ChangeBusinessPolicy, content: policy.AppendBusiness(nil, document),
+		Kind: api.ChangeBusinessPolicy, content: content,
 	}
 }
 
 func newWalletChange(businessID, walletID string, document *api.WalletPolicy) *ChangeRecord {
-	hash := policy.HashWallet(document)
+	content, hash := policy.AppendAndHashWallet(nil, document)
 	return &ChangeRecord{
 		ID:   computeChangeID(api.ChangeWalletPolicy, businessID, walletID, hash[:]),
-		Kind: api.ChangeWalletPolicy, Wallet: walletID, content: policy.AppendWallet(nil, document),
+		Kind: api.ChangeWalletPolicy, Wallet: walletID, content: content,
 	}
 }
 
 func newCreationChange(businessID string, wallets []api.NewWallet) *ChangeRecord {
-	var hashes []byte
+	created, hashes := make([]createdWallet, len(wallets)), []byte(nil)
 	const typicalWalletSize, maxItemSize = 64, 40
 	content := make([]byte, 0, len(wallets)*typicalWalletSize+countItems(wallets)*maxItemSize)
 	content = appendUvarints(content, uint64(len(wallets)))
 	for i := range wallets {
-		w, hash := &wallets[i], policy.HashWallet(&wallets[i].Policy)
-		hashes = append(append(wire.AppendBytes(hashes, w.ID), byte(w.Chain)), hash[:]...)
-		content = policy.AppendWallet(append(wire.AppendBytes(content, w.ID), byte(w.Chain)), &w.Policy)
+		w := &created[i]
+		w.NewWallet = &wallets[i]
+		content = append(wire.AppendBytes(content, w.ID), byte(w.Chain))
+		start := len(content)
+		content, w.hash = policy.AppendAndHashWallet(content, &w.Policy)
+		w.content = content[start:]
+		hashes = append(append(wire.AppendBytes(hashes, w.ID), byte(w.Chain)), w.hash[:]...)
 	}
 	return &ChangeRecord{
-		ID: computeChangeID(api.ChangeCreateWallets, businessID, "", hashes), Kind: api.ChangeCreateWallets, content: content,
+		ID: computeChangeID(api.ChangeCreateWallets, businessID, "", hashes), Kind: api.ChangeCreateWallets,
+		content: content, created: created,
 	}
 }
 
@@ -122,29 +136,29 @@ func (c *ChangeRecord) read(d *wire.Decoder) {
 
 // commitChange puts a change into effect and appends its event.
 func (l *Ledger) commitChange(b *business, c *ChangeRecord) {
-	// Decoding the stored form makes the state in memory equal to what a restart would load.
-	change := l.describeChange(c, l.head.Time)
 	lastOfKind := &b.lastChangeByKind[slices.Index(changeKinds[:], c.Kind)]
 	links, sequence := eventLinks{inBusiness: b.lastChange, inSubset: *lastOfKind}, b.eventCount+1
 	b.lastChange, *lastOfKind = sequence, sequence
+	// Decoding the stored form makes the state in memory equal to what a restart would load.
 	switch c.Kind {
 	case api.ChangeBusinessPolicy:
+		change := l.describeChange(c, l.head.Time)
 		b.policy, b.senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
-		l.set(l.makeBusinessKey(prefixBusinessPolicy, b.number), c.content)
+		l.setShared(l.makeBusinessKey(prefixBusinessPolicy, b.number), c.content)
 		l.businesses.put(b, len(c.content))
 	case api.ChangeWalletPolicy:
 		w := l.loadWallet(b, c.Wallet)
 		b.countDependencies(w.policy, -1)
-		w.policy = policy.NewWallet(change.WalletPolicy)
+		w.policy = policy.NewWallet(l.describeChange(c, l.head.Time).WalletPolicy)
 		b.countDependencies(w.policy, 1)
 		links.inWallet, w.lastChange = w.lastChange, sequence
-		l.set(l.makeWalletKey(prefixWalletPolicy, w.walletKey), c.content)
+		l.setShared(l.makeWalletKey(prefixWalletPolicy, w.walletKey), c.content)
 		l.saveWalletRecord(w.walletKey, w.walletRecord)
 		l.wallets.put(w, len(c.content))
 	}
 	l.appendEvent(b, Event{Change: c, links: links})
 	if c.Kind == api.ChangeCreateWallets {
-		l.createWallets(b, change.Wallets)
+		l.createWallets(b, c.created)
 	}
 	// Proposals for the same policy were for the version that this change took.
 	l.removeProposals(b, func(p *proposal) bool {

@@ -69,7 +69,7 @@ func (l *Ledger) checkNewWallet(b *business, w *api.NewWallet) (exists bool, pro
 
 // createWallets stores those of wallets that do not exist yet, and starts their key batches. The
 // creation must be b's last event.
-func (l *Ledger) createWallets(b *business, wallets []api.NewWallet) {
+func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 	var batches []*KeyBatch
 	fillingBatches := make(map[api.Chain]*KeyBatch)
 	for i := range wallets {
@@ -83,14 +83,14 @@ func (l *Ledger) createWallets(b *business, wallets []api.NewWallet) {
 			batch = &KeyBatch{ID: l.lastKeyBatch, Business: b.id, Chain: w.Chain}
 			batches, fillingBatches[w.Chain] = append(batches, batch), batch
 		}
-		created := &wallet{walletKey: key, policy: policy.NewWallet(&w.Policy), walletRecord: walletRecord{
+		stored := wire.NewDecoder(w.content) // The cached policy must equal what a restart would load.
+		created := &wallet{walletKey: key, policy: policy.NewWallet(policy.ReadWallet(&stored)), walletRecord: walletRecord{
 			chainID: w.Chain, chain: l.chains[w.Chain], key: KeyRef{batch.ID, len(batch.Wallets)},
-			firstPolicyHash: policy.HashWallet(&w.Policy), lastChange: b.eventCount,
+			firstPolicyHash: w.hash, lastChange: b.eventCount,
 		}}
 		l.saveWalletRecord(key, created.walletRecord)
-		l.buffer = policy.AppendWallet(l.buffer[:0], &w.Policy)
-		l.set(l.makeWalletKey(prefixWalletPolicy, key), l.buffer)
-		l.wallets.put(created, len(l.buffer))
+		l.setShared(l.makeWalletKey(prefixWalletPolicy, key), w.content)
+		l.wallets.put(created, len(w.content))
 		b.countDependencies(created.policy, 1)
 		batch.Wallets = append(batch.Wallets, w.ID)
 	}

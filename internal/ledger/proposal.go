@@ -96,7 +96,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 		b.proposals = append(b.proposals, summary)
 		l.saveAdminState(b)
 	}
-	l.set(l.makeProposalKey(b.number, c.ID), data)
+	l.setShared(l.makeProposalKey(b.number, c.ID), data)
 	l.verdicts = append(append(append(l.verdicts, verdictProposal), c.ID[:]...), byte(len(c.Calls)))
 	return answer{pending: l.describeChange(c, summary.createdAt)}
 }

@@ -125,8 +125,11 @@ func (s *store) scan(prefix, start []byte, descending bool, visit func(key, valu
 }
 
 // set buffers a write. It copies key and value.
-func (s *store) set(key, value []byte) {
-	s.writes[string(key)] = append([]byte{}, value...)
+func (s *store) set(key, value []byte) { s.setShared(key, append([]byte{}, value...)) }
+
+// setShared is set without a copy of value, which must be neither nil nor modified afterwards.
+func (s *store) setShared(key, value []byte) {
+	s.writes[string(key)] = value
 	s.writeCost += 1 + len(value)>>10
 }
 

@@ -14,6 +14,12 @@ import (
 // formatVersion is the first byte of an encoded policy.
 const formatVersion = 1
 
+// These bound encoded sizes, so that a large policy needs one allocation.
+const (
+	maxAddressSize = 1 + len(api.Address{}.Bytes)
+	maxFixedSize   = 256
+)
+
 // AppendBusiness appends the stored form of a valid document. Lists keep their order.
 func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
 	data = binary.AppendUvarint(append(data, formatVersion), document.Version)
@@ -50,6 +56,7 @@ func ReadBusiness(d *wire.Decoder) *api.BusinessPolicy {
 // AppendWallet appends the stored form of a valid document. Lists keep their order, and expiry
 // times are rounded down to milliseconds.
 func AppendWallet(data []byte, document *api.WalletPolicy) []byte {
+	data = slices.Grow(data, maxFixedSize+len(document.Agents)*len(api.Key{})+len(document.Payees)*maxAddressSize)
 	data = binary.AppendUvarint(append(data, formatVersion), document.Version)
 	data = appendAddresses(wire.AppendKeys(data, document.Agents), document.Payees)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(document.PerPaymentLimit)), uint64(document.DailyCap))
@@ -112,19 +119,40 @@ func ReadWallet(d *wire.Decoder) *api.WalletPolicy {
 
 // HashBusiness identifies a policy by value: an absent field equals its default.
 func HashBusiness(document *api.BusinessPolicy) api.Hash {
+	_, hash := EncodeBusiness(document)
+	return hash
+}
+
+// EncodeBusiness returns the results of AppendBusiness and HashBusiness, with one buffer for both.
+func EncodeBusiness(document *api.BusinessPolicy) ([]byte, api.Hash) {
 	explicit := *document
 	explicit.AdminQuorum = max(explicit.AdminQuorum, DefaultAdminQuorum)
-	return sha256.Sum256(AppendBusiness(nil, &explicit))
+	size := maxFixedSize + (len(document.Admins)+len(document.Approvers))*len(api.Key{})
+	for name, addresses := range document.PayeeLists {
+		size += len(name) + 2*binary.MaxVarintLen32 + len(addresses)*maxAddressSize
+	}
+	data := AppendBusiness(make([]byte, 0, size), &explicit)
+	hash := sha256.Sum256(data)
+	return AppendBusiness(data[:0], document), hash
 }
 
 // HashWallet identifies a policy by value: an absent field equals its default.
 func HashWallet(document *api.WalletPolicy) api.Hash {
+	_, hash := AppendAndHashWallet(nil, document)
+	return hash
+}
+
+// AppendAndHashWallet returns the results of AppendWallet and HashWallet, with one buffer for both.
+func AppendAndHashWallet(data []byte, document *api.WalletPolicy) ([]byte, api.Hash) {
 	explicit := *document
 	explicit.ApprovalTimeoutSeconds = new(getOrDefault(document.ApprovalTimeoutSeconds, DefaultApprovalTimeoutSeconds))
 	explicit.MaxFeeLamports = new(getOrDefault(document.MaxFeeLamports, DefaultMaxFeeLamports))
 	explicit.MaxFeeWei = new(getOrDefault(document.MaxFeeWei, DefaultMaxFeeWei))
 	explicit.MaxAuthorizationSeconds = new(getOrDefault(document.MaxAuthorizationSeconds, DefaultMaxAuthorizationSeconds))
-	return sha256.Sum256(AppendWallet(make([]byte, 0, 512), &explicit))
+	start := len(data)
+	data = AppendWallet(data, &explicit)
+	hash := sha256.Sum256(data[start:])
+	return AppendWallet(data[:start], document), hash
 }
 
 func appendOptional[T ~uint32 | ~uint64](data []byte, value *T) []byte {
@@ -143,7 +171,6 @@ func readOptional[T ~uint32 | ~uint64](d *wire.Decoder) *T {
 
 func appendAddresses(data []byte, addresses []api.Address) []byte {
 	data = binary.AppendUvarint(data, uint64(len(addresses)))
-	data = slices.Grow(data, len(addresses)*(1+len(api.Address{}.Bytes)))
 	for _, address := range addresses {
 		data = wire.AppendAddress(data, address)
 	}
