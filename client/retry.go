@@ -47,6 +47,8 @@ type execution struct {
 	// retryAt is the latest Retry-After. It holds back the next round, and after a 429 every attempt.
 	retryAt      time.Time
 	isOverloaded bool
+	// nextRoundAt is the end of the backoff, which the failure of an earlier attempt does not shorten.
+	nextRoundAt time.Time
 
 	mayHaveApplied bool
 	rejection      *api.Problem
@@ -124,7 +126,9 @@ func (e *execution) scheduleRound() {
 	for _, running := range e.running {
 		e.tried = append(e.tried, running.node)
 	}
-	e.timer.Reset(max(time.Until(e.retryAt), 0) + e.backoff/2 + rand.N(e.backoff/2))
+	delay := max(time.Until(e.retryAt), 0) + e.backoff/2 + rand.N(e.backoff/2)
+	e.nextRoundAt = time.Now().Add(delay)
+	e.timer.Reset(delay)
 	e.backoff = min(2*e.backoff, maxBackoff)
 }
 
@@ -164,7 +168,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 	e.mayHaveApplied = e.mayHaveApplied || dialError == nil || dialError.Op != "dial"
 	e.lastErr = err
 	if e.rejection == nil {
-		e.timer.Reset(0)
+		e.timer.Reset(time.Until(e.nextRoundAt))
 	}
 	return false
 }

@@ -103,6 +103,37 @@ func TestHonorsRetryAfter(t *testing.T) {
 	must(f.wallet.Pay(t.Context(), "order", newIntent(1), transfer))
 }
 
+// The first node hangs until a hedge has been shed, and then fails.
+func TestFailureDoesNotShortenRetryAfter(t *testing.T) {
+	f := newFixture(t)
+	f.config.HedgeDelay = 100 * time.Millisecond
+	wallet := must(must(client.Connect(t.Context(), f.config)).WithKey(f.agentKey).OpenWallet(t.Context(), "acme", "travel"))
+	var requestCount atomic.Int32
+	var retryAt atomic.Pointer[time.Time]
+	shed := make(chan struct{})
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if request.Method != http.MethodPut {
+			return forward()
+		}
+		switch requestCount.Add(1) {
+		case 1:
+			<-shed
+			time.Sleep(2 * f.config.HedgeDelay)
+			return reply{status: http.StatusBadGateway}
+		case 2:
+			retryAt.Store(new(time.Now().Add(time.Second)))
+			close(shed)
+			return newProblemReply(api.ProblemOverloaded)
+		}
+		<-shed
+		if early := time.Until(*retryAt.Load()); early > 0 {
+			t.Errorf("the retry came %v before Retry-After", early)
+		}
+		return forward()
+	})
+	must(wallet.Pay(t.Context(), "order", newIntent(1), transfer))
+}
+
 func TestUnknownOutcomeIsNoFailure(t *testing.T) {
 	for name, laterProblem := range map[string]api.ProblemCode{"outage": api.ProblemUnavailable, "revoked key": api.ProblemForbidden} {
 		t.Run(name, func(t *testing.T) {

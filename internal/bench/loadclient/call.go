@@ -89,10 +89,12 @@ type execution struct {
 	// nextOperator is where the search for an operator without a running attempt starts.
 	nextOperator int
 	lastNode     *node
+	// nodes holds the node of each operator's latest attempt.
+	nodes [cluster.OperatorCount]*node
 }
 
-// Do sends call until a node answers with a status below 500. A 429 is returned only if no other
-// attempt gets an answer. After an error, the call's outcome is unknown.
+// Do sends call until a node answers with a status below 500. After a 429 it waits only for
+// attempts on nodes that still answer other calls. After an error, the call's outcome is unknown.
 func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
 	now := time.Now()
 	e := &execution{
@@ -126,7 +128,7 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 	if e.call.IsSlow {
 		canceled = ctx.Done()
 	}
-	for failureCount := 0; overloaded.Status == 0 || e.running != 0; {
+	for failureCount := 0; overloaded.Status == 0 || e.awaitsResponsiveNode(); {
 		select {
 		case <-canceled:
 			return Response{}, ctx.Err()
@@ -135,13 +137,14 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 				return Response{}, err
 			}
 			if overloaded.Status != 0 {
-				return overloaded, nil
+				timer.Reset(e.client.config.HedgeDelay / 2)
+				continue
 			}
 			if !time.Now().Before(e.deadline) {
 				return Response{}, fmt.Errorf("%s %s: no answer in %s: %w",
 					e.call.Method, e.call.Target, e.call.Timeout, cmp.Or(lastError, context.DeadlineExceeded))
 			}
-			if isHedge := e.running != 0; (!isHedge || e.mayHedge(hedgeDelay)) && e.startNextAttempt() && isHedge {
+			if isHedge := e.running != 0; (!isHedge || e.mayHedge()) && e.startNextAttempt() && isHedge {
 				e.client.hedgeCount.Add(1)
 			}
 			timer.Reset(min(hedgeDelay, time.Until(e.deadline)))
@@ -155,7 +158,6 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 				timer.Reset(min(computeBackoff(failureCount), time.Until(e.deadline)))
 			case result.response.Status == http.StatusTooManyRequests:
 				overloaded = result.response
-				timer.Reset(attemptTimeout)
 			default:
 				return result.response, nil
 			}
@@ -166,12 +168,22 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 
 // mayHedge keeps hedges from multiplying an overload: a node that answers other calls is only slow,
 // and it gets one hedge for each callsPerHedge answers.
-func (e *execution) mayHedge(hedgeDelay time.Duration) bool {
+func (e *execution) mayHedge() bool {
 	n := e.lastNode
-	if time.Since(time.Unix(0, n.lastAnswerTime.Load())) >= hedgeDelay/2 {
-		return true
+	return e.isSilent(n) || n.hedgeCredit.Load() >= callsPerHedge && n.hedgeCredit.Add(-callsPerHedge) >= 0
+}
+
+func (e *execution) isSilent(n *node) bool {
+	return time.Since(time.Unix(0, n.lastAnswerTime.Load())) >= e.client.config.HedgeDelay/2
+}
+
+func (e *execution) awaitsResponsiveNode() bool {
+	for operator := range e.running.All() {
+		if !e.isSilent(e.nodes[operator-1]) {
+			return true
+		}
 	}
-	return n.hedgeCredit.Load() >= callsPerHedge && n.hedgeCredit.Add(-callsPerHedge) >= 0
+	return false
 }
 
 // computeBackoff returns no delay until a call can have failed on each operator.
@@ -205,7 +217,7 @@ func (e *execution) startAttempt(nodeIndex int) {
 	if e.call.IsIsolated {
 		n = c.isolatedNodes[nodeIndex]
 	}
-	e.running, e.lastNode = e.running.With(operator), n
+	e.running, e.lastNode, e.nodes[operator-1] = e.running.With(operator), n, n
 	timeout := e.call.Timeout
 	if !e.call.IsSlow {
 		timeout = min(timeout, attemptTimeout)

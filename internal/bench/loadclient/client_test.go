@@ -142,6 +142,21 @@ func TestRetriesUnavailableButNotOverloaded(t *testing.T) {
 	}
 }
 
+func TestOverloadedDoesNotWaitForHangingNode(t *testing.T) {
+	release := make(chan struct{})
+	defer close(release)
+	client := startCluster(t, time.Millisecond, func(writer http.ResponseWriter, index int, _ []string) {
+		if index == 0 {
+			<-release
+		}
+		writer.WriteHeader(http.StatusTooManyRequests)
+	})
+	requireStatus(t, client, newCall(), http.StatusTooManyRequests)
+	if count := client.GetStatistics().FailureCount; count != 0 {
+		t.Errorf("the 429 came after %d attempts had timed out, expected none", count)
+	}
+}
+
 func TestTimeoutNamesTheCall(t *testing.T) {
 	client := startCluster(t, time.Minute, func(writer http.ResponseWriter, _ int, _ []string) { writer.WriteHeader(http.StatusServiceUnavailable) })
 	call := newCall()

@@ -48,6 +48,8 @@ class Execution<T> {
   /** The latest Retry-After. It delays the next round, and after a 429 every attempt. */
   #retryAt = 0;
   #isOverloaded = false;
+  /** The end of the backoff, which the failure of an earlier attempt does not shorten. */
+  #nextRoundAt = 0;
   #isSettled = false;
   #mayHaveApplied = false;
   #rejection?: ProblemError;
@@ -114,7 +116,9 @@ class Execution<T> {
   #scheduleRound(): void {
     this.#tried = new Set(this.#running.keys());
     this.#isOverloaded = false;
-    this.#scheduleAttempt(Math.max(this.#retryAt - performance.now(), 0) + (this.#backoffMs * (1 + Math.random())) / 2);
+    const now = performance.now();
+    this.#nextRoundAt = Math.max(this.#retryAt, now) + (this.#backoffMs * (1 + Math.random())) / 2;
+    this.#scheduleAttempt(this.#nextRoundAt - now);
     this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
   }
 
@@ -157,7 +161,7 @@ class Execution<T> {
       this.#rejection = problem;
     }
     if (this.#rejection === undefined) {
-      this.#scheduleAttempt(0);
+      this.#scheduleAttempt(Math.max(this.#nextRoundAt - performance.now(), 0));
     } else {
       this.#handleRejection(this.#rejection);
     }
