@@ -78,11 +78,11 @@ type attemptResult struct {
 
 // execution is the state of one call.
 type execution struct {
-	client     *Client
-	call       Call
-	head, rest []byte
-	deadline   time.Time
-	results    chan attemptResult
+	client              *Client
+	call                Call
+	request             request
+	startedAt, deadline time.Time
+	results             chan attemptResult
 	// finished is closed when Do returns, which ends the attempts that still wait for a connection.
 	finished chan struct{}
 	running  cluster.OperatorSet
@@ -97,15 +97,31 @@ type execution struct {
 // attempts on nodes that still answer other calls. After an error, the call's outcome is unknown.
 func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
 	now := time.Now()
-	e := &execution{
-		client: c, call: call, deadline: now.Add(call.Timeout), finished: make(chan struct{}),
-		results: make(chan attemptResult, maxConcurrentAttempts), nextOperator: rand.IntN(cluster.OperatorCount),
+	e := &execution{client: c, call: call, startedAt: now, deadline: now.Add(call.Timeout), nextOperator: rand.IntN(cluster.OperatorCount)}
+	e.request.head, e.request.rest = c.encodeRequest(&e.call, now)
+	if e.request.timeout = call.Timeout; !call.IsSlow {
+		e.request.timeout = min(call.Timeout, attemptTimeout)
 	}
+	leader := int(c.leaders[call.Shard].Load())
+	var conn *connection
+	var first attemptResult
+	// Most calls end within the hedge delay, and so need no second goroutine, no channel and no timer.
+	if call.Route == RouteLeader && !call.IsSlow && len(call.Body) <= api.MaxPaymentBodySize {
+		var hasResponse bool
+		if conn, hasResponse = e.getNode(leader).sendOnIdle(&e.request, min(c.config.HedgeDelay, e.request.timeout)); hasResponse {
+			if first = e.runAttempt(leader, conn); first.err == nil {
+				return first.response, nil
+			}
+		}
+	}
+	e.results, e.finished = make(chan attemptResult, maxConcurrentAttempts), make(chan struct{})
 	defer close(e.finished)
-	e.head, e.rest = c.encodeRequest(&e.call, now)
-	if call.Route == RouteLeader {
-		e.startAttempt(int(c.leaders[call.Shard].Load()))
-	} else {
+	switch {
+	case first.err != nil:
+		e.results <- first
+	case call.Route == RouteLeader:
+		e.startAttempt(leader, conn)
+	default:
 		e.startNextAttempt()
 	}
 	if call.Route == RouteTwoNodes {
@@ -119,7 +135,7 @@ func (e *execution) awaitAnswer(ctx context.Context) (Response, error) {
 	if e.call.IsSlow {
 		hedgeDelay = e.call.Timeout
 	}
-	timer := time.NewTimer(min(hedgeDelay, e.call.Timeout))
+	timer := time.NewTimer(min(hedgeDelay, e.call.Timeout) - time.Since(e.startedAt))
 	defer timer.Stop()
 	var overloaded Response
 	var lastError error
@@ -201,41 +217,43 @@ func (e *execution) startNextAttempt() bool {
 		operator, nodes := cluster.Operator(e.nextOperator+1), e.client.byOperator[e.nextOperator]
 		e.nextOperator = (e.nextOperator + 1) % cluster.OperatorCount
 		if len(nodes) > 0 && !e.running.Contains(operator) {
-			e.startAttempt(nodes[rand.IntN(len(nodes))])
+			e.startAttempt(nodes[rand.IntN(len(nodes))], nil)
 			return true
 		}
 	}
 	return false
 }
 
-// startAttempt sends the call to one node. An attempt that loses a race after it was sent runs to its
-// end, so that the caller sees its answer and the connection survives.
-func (e *execution) startAttempt(nodeIndex int) {
-	c := e.client
-	operator := cluster.Operator(c.config.Nodes[nodeIndex].Operator)
-	n := c.nodes[nodeIndex]
+func (e *execution) getNode(nodeIndex int) *node {
 	if e.call.IsIsolated {
-		n = c.isolatedNodes[nodeIndex]
+		return e.client.isolatedNodes[nodeIndex]
 	}
+	return e.client.nodes[nodeIndex]
+}
+
+// startAttempt is runAttempt on another goroutine. An attempt that loses a race after it was sent runs
+// to its end, so that the caller sees its answer and the connection survives.
+func (e *execution) startAttempt(nodeIndex int, conn *connection) {
+	operator, n := cluster.Operator(e.client.config.Nodes[nodeIndex].Operator), e.getNode(nodeIndex)
 	e.running, e.lastNode, e.nodes[operator-1] = e.running.With(operator), n, n
-	timeout := e.call.Timeout
-	if !e.call.IsSlow {
-		timeout = min(timeout, attemptTimeout)
+	e.client.attempts.Go(func() { e.results <- e.runAttempt(nodeIndex, conn) })
+}
+
+// runAttempt sends the call to one node, unless conn already carries it, and reads the response.
+func (e *execution) runAttempt(nodeIndex int, conn *connection) attemptResult {
+	n := e.getNode(nodeIndex)
+	response, leaderURL, err := n.exchange(&e.request, conn, e.finished)
+	if err == nil && e.call.Observe != nil {
+		e.call.Observe(response)
 	}
-	c.attempts.Go(func() {
-		response, leaderURL, err := n.exchange(e.head, e.rest, e.finished, timeout)
-		if err == nil && e.call.Observe != nil {
-			e.call.Observe(response)
-		}
-		switch {
-		case err != nil:
-		case response.Status >= http.StatusInternalServerError:
-			err = fmt.Errorf("%s: %w", n.url, response.ParseProblem())
-		case leaderURL != "" || response.Status < http.StatusBadRequest:
-			c.recordLeader(e.call.Shard, cmp.Or(leaderURL, n.url))
-		}
-		e.results <- attemptResult{operator, response, err}
-	})
+	switch {
+	case err != nil:
+	case response.Status >= http.StatusInternalServerError:
+		err = fmt.Errorf("%s: %w", n.url, response.ParseProblem())
+	case leaderURL != "" || response.Status < http.StatusBadRequest:
+		e.client.recordLeader(e.call.Shard, cmp.Or(leaderURL, n.url))
+	}
+	return attemptResult{cluster.Operator(e.client.config.Nodes[nodeIndex].Operator), response, err}
 }
 
 // encodeRequest returns the request line, and the rest of the request apart from the Host header.

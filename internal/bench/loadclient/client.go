@@ -110,7 +110,7 @@ func (c *Client) GetPublic(nodeIndex int, path string, timeout time.Duration, bo
 	n := c.nodes[nodeIndex]
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	response, _, err := n.exchange([]byte("GET "+path+" HTTP/1.1\r\n"), []byte("\r\n"), ctx.Done(), timeout)
+	response, _, err := n.exchange(&request{[]byte("GET " + path + " HTTP/1.1\r\n"), []byte("\r\n"), timeout}, nil, ctx.Done())
 	switch {
 	case err != nil:
 		return err

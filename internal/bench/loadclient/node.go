@@ -70,41 +70,68 @@ type dialFailure struct {
 type connection struct {
 	net.Conn
 	reader   *bufio.Reader
-	request  []byte
+	buffer   []byte
+	sentAt   time.Time
 	response fasthttp.Response
 	isReused bool
 }
 
-// exchange sends one request. head is the request line, and rest the headers after Host and the body.
-// It waits for a connection until abandoned is closed. Only then does timeout begin: a request that
-// timed out in the queue would close a good connection, and the handshakes would prolong the overload.
-func (n *node) exchange(head, rest []byte, abandoned <-chan struct{}, timeout time.Duration) (response Response, leaderURL string, err error) {
-	for {
-		var conn *connection
-		if conn, err = n.acquire(abandoned); err != nil {
-			return Response{}, "", err
-		}
-		conn.request = append(append(append(append(conn.request[:0], head...), "Host: "...), n.host...), "\r\n"...)
-		conn.request = append(conn.request, rest...)
-		response = Response{Sent: time.Now()}
-		if err = conn.roundTrip(response.Sent.Add(timeout)); err != nil {
-			n.discard(conn)
-			if conn.isReused && !errors.Is(err, os.ErrDeadlineExceeded) {
-				continue // The node may have closed the connection while it was idle.
+// request is an encoded call. head is the request line, and rest the headers after Host and the body.
+type request struct {
+	head, rest []byte
+	// timeout begins when a connection is available. A request that timed out in the queue would close
+	// a good connection, and the handshakes would prolong the overload.
+	timeout time.Duration
+}
+
+// exchange sends r, unless conn already carries it, and reads the response. It waits for a connection
+// until abandoned is closed.
+func (n *node) exchange(r *request, conn *connection, abandoned <-chan struct{}) (response Response, leaderURL string, err error) {
+	for ; ; conn = nil {
+		if conn == nil {
+			if conn, err = n.acquire(abandoned); err != nil {
+				return Response{}, "", err
 			}
+			err = conn.send(r, n.host)
+		}
+		if err == nil {
+			err = conn.receive(r)
+		}
+		if err == nil {
+			break
+		}
+		n.discard(conn)
+		// The node may have closed a reused connection while it was idle.
+		if !conn.isReused || errors.Is(err, os.ErrDeadlineExceeded) {
 			return Response{}, "", fmt.Errorf("%s: %w", n.url, err)
 		}
-		response.Received, response.Status = time.Now(), conn.response.StatusCode()
-		n.recordAnswer(response)
-		response.Body = bytes.Clone(conn.response.Body())
-		leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
-		if conn.response.ConnectionClose() {
-			n.discard(conn)
-		} else {
-			n.release(conn)
-		}
-		return response, leaderURL, nil
 	}
+	response = Response{Status: conn.response.StatusCode(), Body: bytes.Clone(conn.response.Body()), Sent: conn.sentAt, Received: time.Now()}
+	n.recordAnswer(response)
+	leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
+	if conn.response.ConnectionClose() {
+		n.discard(conn)
+	} else {
+		n.release(conn)
+	}
+	return response, leaderURL, nil
+}
+
+// sendOnIdle sends r if a connection is idle, and waits up to wait for the response to begin. It
+// returns the connection for exchange, or nil if it has not sent r.
+func (n *node) sendOnIdle(r *request, wait time.Duration) (conn *connection, hasResponse bool) {
+	select {
+	case <-n.idleTokens:
+	default:
+		return nil, false
+	}
+	conn = n.popIdle()
+	if conn.send(r, n.host) != nil || conn.SetReadDeadline(conn.sentAt.Add(wait)) != nil {
+		n.discard(conn)
+		return nil, false
+	}
+	_, err := conn.reader.Peek(1) // A TLS connection survives the timeout of a read.
+	return conn, err == nil
 }
 
 // recordAnswer ignores a 503, which a node behind a partition keeps sending.
@@ -118,11 +145,18 @@ func (n *node) recordAnswer(response Response) {
 	}
 }
 
-func (c *connection) roundTrip(deadline time.Time) error {
-	if err := c.SetDeadline(deadline); err != nil {
+func (c *connection) send(r *request, host string) error {
+	c.buffer = append(append(append(append(c.buffer[:0], r.head...), "Host: "...), host...), "\r\n"...)
+	c.buffer, c.sentAt = append(c.buffer, r.rest...), time.Now()
+	if err := c.SetWriteDeadline(c.sentAt.Add(r.timeout)); err != nil {
 		return err
 	}
-	if _, err := c.Write(c.request); err != nil {
+	_, err := c.Write(c.buffer)
+	return err
+}
+
+func (c *connection) receive(r *request) error {
+	if err := c.SetReadDeadline(c.sentAt.Add(r.timeout)); err != nil {
 		return err
 	}
 	return c.response.ReadLimitBody(c.reader, maxResponseSize)

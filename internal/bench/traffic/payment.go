@@ -122,6 +122,9 @@ func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 		Shard:   w.business.shard,
 		Timeout: callTimeout,
 		Observe: func(response loadclient.Response) {
+			if response.Status == http.StatusTooManyRequests {
+				return // The outcome is unknown, so there is nothing to record.
+			}
 			answer := g.parseAnswer(response, w, requestID)
 			if payment := answer.Payment; payment != nil && putStatuses[payment.Status] != response.Status {
 				g.reportError(fmt.Errorf("the PUT of payment %d got HTTP status %d with status %q", id, response.Status, payment.Status))
