@@ -61,3 +61,18 @@ Each business already has a hash chain over its events, which hold every policy 
 - **The freeze is in the recovery write.** The first idea was that a new leader proposes the freeze when it sees a recovery index. That needs a gate on every path that seals, and a record of whether the freeze has happened. As the only voter's next entry it precedes all later ones by construction, and costs no code on the payment path.
 - **Archiving and recovery conflict.** With at most two survivors there is no checkpoint, and an archived log cannot be replayed. The way out is to copy a survivor's data directory, which holds no secret in the clear. That takes state on one operator's word, but so does the recovery itself.
 - **Wrong guess: three holders suffice.** With a copy on two more nodes, the last two waited 90 s for a checkpoint that never came. Three voters commit with two disks, so the replica accepts proposals only from four voters on, and a checkpoint is a proposal. The procedure now asks for four.
+
+### A lost request ID after the freeze
+
+A lost ID that is first resent after the freeze is lifted is signed again. I found no safe default.
+
+| Option | Why not |
+| --- | --- |
+| The duplicate-transaction rule | Its index is lost with the payment, and the SDKs build new bytes for each call anyway. |
+| Refuse requests signed before the recovery | The SDKs sign each attempt anew, and an ID carries no time. |
+| Void the agents' keys | The same software repeats the ID under its new key. |
+| Read the chain | Nodes have no access to it, and a signature that has not been submitted is not there. |
+
+So the admin is told: `unfreeze` and `change sign` print a warning while the business has been frozen since a recovery. Writing its test
+showed a gap. The recovery skipped a business that was already frozen, although the lost entries could hold its unfreeze and payments
+after that. Its history then showed no recovery, and a pending unfreeze stayed valid. Every business now gets a new version.

@@ -80,6 +80,9 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 			return err
 		}
 		s.printContext(text)
+		if err := s.warnOfRecovery(); err != nil {
+			return err
+		}
 		if err := s.confirm(isConfirmed, "Sign this change?"); err != nil {
 			return err
 		}

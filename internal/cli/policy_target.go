@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/cli/review"
 	"github.com/cuvane/cuvane/internal/policy"
 )
 
@@ -173,8 +174,18 @@ func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
 		return err
 	}
 	t.printContext(text)
+	if err := t.warnOfRecovery(); err != nil {
+		return err
+	}
 	if err := t.confirm(isConfirmed, "Let "+t.name+" pay again under this policy?"); err != nil {
 		return err
 	}
 	return t.putNextVersion(current)
+}
+
+// warnOfRecovery prints a warning if the business is frozen because its operators lost data.
+func (s *session) warnOfRecovery() error {
+	warning, err := review.FormatRecoveryWarning(s.ctx, s.client, s.business)
+	s.printContext(warning)
+	return err
 }

@@ -13,14 +13,20 @@ import (
 	"github.com/cuvane/cuvane/internal/devcluster"
 )
 
+// runAdminCommand runs a command that must succeed, as an admin of business.
+func (f *fixture) runAdminCommand(business, expectedText string, arguments ...string) string {
+	f.Helper()
+	keyFile := filepath.Join(f.TempDir(), "admin.pem")
+	f.check(f.adminKey.Save(keyFile))
+	f.runCommand(0, "", "profile", "set", "test", "--dev", f.getPath("dev.json"))
+	return f.runCommand(0, expectedText, append(arguments, "--profile", "test", "--key", keyFile, "--business", business)...)
+}
+
 // exportHistory returns the path of a new export of the business in shard.
 func (f *fixture) exportHistory(shard int) string {
 	f.Helper()
-	directory := f.TempDir()
-	keyFile, path := filepath.Join(directory, "admin.pem"), filepath.Join(directory, "history.jsonl")
-	f.check(f.adminKey.Save(keyFile))
-	f.runCommand(0, "", "profile", "set", "test", "--dev", f.getPath("dev.json"))
-	f.runCommand(0, "Wrote", "audit", "export", "--profile", "test", "--key", keyFile, "--business", f.businesses[shard], "--output", path)
+	path := filepath.Join(f.TempDir(), "history.jsonl")
+	f.runAdminCommand(f.businesses[shard], "Wrote", "audit", "export", "--output", path)
 	return path
 }
 

@@ -49,9 +49,11 @@ func (f *fixture) liftFreezes() {
 	}
 	f.checkPayments()
 	for _, business := range f.businesses {
-		policy := must(f.admin.GetBusiness(f.Context(), business))
-		policy.Version, policy.Frozen = policy.Version+1, false
-		must(f.admin.PutBusiness(f.Context(), business, *policy))
+		f.runAdminCommand(business, "can be paid AGAIN", "unfreeze", "--all", "--yes")
+	}
+	must(f.admin.FreezeBusiness(f.Context(), f.businesses[0]))
+	if output := f.runAdminCommand(f.businesses[0], "is in force", "unfreeze", "--all", "--yes"); strings.Contains(output, "WARNING") {
+		f.Fatalf("lifting an admin's own freeze printed a warning:\n%s", output)
 	}
 	f.runCommand(0, "of which 1 are freezes after a recovery", f.formatAuditArguments("verify", f.exportHistory(0))...)
 	f.checkWithOnly(1, 2, 3)
@@ -62,9 +64,11 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 	f.payMany(12)
 	f.checkPayments()
 	f.runRecoveryStep(1, "another process may be using", "inspect", 4, "--output", f.getPath("unused.json"))
-	// These payments reach the three disks that are lost, and no other.
+	// This business's unfreeze, and the payments after it, reach the three disks that are lost and no other.
+	must(f.admin.FreezeBusiness(f.Context(), f.businesses[0]))
 	f.waitUntilApplied()
 	f.check(errors.Join(f.Kill(4), f.Kill(5)))
+	f.runAdminCommand(f.businesses[0], "is in force", "unfreeze", "--all", "--yes")
 	for _, wallet := range f.wallets {
 		must(wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder))
 	}
@@ -84,12 +88,16 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 	}
 	f.startNodes(1, 2, 3, 4, 5)
 
-	// A payment that the survivors never saw must not be signed a second time.
-	for _, wallet := range f.wallets {
-		_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
-		f.expectRefusal(err, api.ReasonBusinessFrozen)
+	// A lost request ID that is sent during the freeze stays refused after it.
+	expectLostPaymentsRefused := func() {
+		for _, wallet := range f.wallets {
+			_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
+			f.expectRefusal(err, api.ReasonBusinessFrozen)
+		}
 	}
+	expectLostPaymentsRefused()
 	f.liftFreezes()
+	expectLostPaymentsRefused()
 }
 
 func TestRecoveryFromOneArchivedLog(t *testing.T) {

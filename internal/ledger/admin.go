@@ -184,7 +184,8 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 	}
 	l.freezeNonces[freeze.Operator-1] = freeze.Nonce
 	for number := range l.businessCount {
-		if b := l.loadBusinessByNumber(number + 1); b != nil && !b.policy.Frozen {
+		// A frozen business gets a new version too, which tells its admins and voids a pending unfreeze.
+		if b := l.loadBusinessByNumber(number + 1); b != nil {
 			c := l.newFreezeChange(b, "")
 			c.FreezeAll = &freeze
 			l.commitChange(b, c)

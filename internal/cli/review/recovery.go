@@ -1,0 +1,32 @@
+package review
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/cli/display"
+)
+
+const recoveryWarning = `WARNING: the operators froze this business after they lost data. Payments and policy changes
+since %s may be missing, and no node knows which.
+Once the freeze is lifted, a missing payment is signed and can be paid AGAIN if an agent repeats its request ID.
+Stop the agents, compare their records with the chain, and repeat the latest policy changes first.
+See "Recovery after three lost voters" in docs/operations.md.
+
+`
+
+// FormatRecoveryWarning returns a warning if the business has been frozen ever since a recovery, whose
+// freeze is the only change without a sender. Otherwise it returns the empty string.
+func FormatRecoveryWarning(ctx context.Context, c *client.Client, business string) (string, error) {
+	for change, err := range c.ListHistoryOfKind(business, api.ChangeBusinessPolicy).All(ctx) {
+		if err != nil || change.BusinessPolicy == nil || !change.BusinessPolicy.Frozen {
+			return "", err
+		}
+		if len(change.SentBy) == 0 {
+			return fmt.Sprintf(recoveryWarning, display.FormatTime(change.Time)), nil
+		}
+	}
+	return "", nil
+}
