@@ -129,12 +129,13 @@ func (e *exchange) HandleConnect(link transport.Link) { e.HandleMessages(link, n
 func (e *exchange) HandleDisconnect(transport.Link) {}
 
 // HandleMessages implements transport.Handler.
-func (e *exchange) HandleMessages(link transport.Link, messages [][]byte) {
+func (e *exchange) HandleMessages(link transport.Link, messages [][]byte) (isRetained bool) {
 	if link.Lane != transport.LaneConsensus || link.Peer.Number() != 1 || !e.agreement.peers.Contains(link.Peer.Operator()) {
-		return
+		return false
 	}
 	select {
 	case e.events <- event{link, messages}:
 	case <-e.finished:
 	}
+	return true
 }

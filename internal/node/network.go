@@ -68,10 +68,11 @@ func (h linkHandler) HandleDisconnect(link transport.Link) {
 	}
 }
 
-func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) {
+func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) (isRetained bool) {
 	for _, encoded := range messages {
 		if link.Lane == transport.LaneForward {
 			h.node.server.HandlePeerMessage(link.Peer, encoded)
+			isRetained = true
 			continue
 		}
 		shard, message, err := wire.DecodeMessage(encoded)
@@ -80,7 +81,11 @@ func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) {
 			continue
 		}
 		h.node.set.HandleMessage(convertLink(link), shard, message)
+		if _, isECDSA := message.(*wire.ECDSAMessage); !isECDSA {
+			isRetained = true
+		}
 	}
+	return isRetained
 }
 
 // reportMalformedMessage warns at most once for each connection, so that no peer can flood the log.

@@ -161,7 +161,8 @@ func (s *Set) HandleBulkConnect(link peers.Link) { s.signer.HandleBulkConnect(li
 // HandleBulkDisconnect takes the end of a bulk connection, before the next one to the same peer.
 func (s *Set) HandleBulkDisconnect(link peers.Link) { s.signer.HandleBulkDisconnect(link) }
 
-// HandleMessage takes a message from the authenticated peer of link, and may retain it.
+// HandleMessage takes a message from the authenticated peer of link. It may retain any message but a
+// wire.ECDSAMessage.
 func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.NodeStatus:

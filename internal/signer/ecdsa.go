@@ -76,7 +76,8 @@ func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 	})
 }
 
-// HandleECDSAMessage takes a message from another signer. The protocol recovers from a dropped one.
+// HandleECDSAMessage takes a message from another signer, and does not retain it. The protocol recovers
+// from a dropped one.
 func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMessage) {
 	p, size := s.ecdsa, int64(len(message.Data)+ecdsaMessageOverhead)
 	queuedBytes := &p.queuedBytes[from.Operator()-1]
@@ -84,10 +85,11 @@ func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMess
 		queuedBytes.Add(-size)
 		return
 	}
+	data := dkls.CloneMessage(message.Data)
 	p.mailbox.post(func() {
 		queuedBytes.Add(-size)
 		if p.useLink(from) {
-			_ = p.engine.HandleMessage(from, message.Data) // an error means that the message had no effect
+			_ = p.engine.HandleMessage(from, data) // an error means that the message had no effect
 		}
 	})
 }
@@ -193,6 +195,7 @@ func (p *ecdsaProtocol) handleOutput() {
 	}
 	for _, message := range output.Messages {
 		config.Network.Send(message.To, 0, &wire.ECDSAMessage{Data: message.Data, IsBulk: message.IsPrecomputation()})
+		dkls.ReleaseMessage(message.Data)
 	}
 	for _, result := range output.Results {
 		round := p.rounds[result.SessionID]

@@ -89,11 +89,12 @@ func (n *testNode) HandleDisconnect(link Link) {
 	delete(n.openLinks, n.checkOpen(link))
 }
 
-func (n *testNode) HandleMessages(link Link, messages [][]byte) {
+func (n *testNode) HandleMessages(link Link, messages [][]byte) (isRetained bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	key := n.checkOpen(link)
 	n.messages[key] = append(n.messages[key], messages...)
+	return true
 }
 
 func (n *testNode) checkOpen(link Link) Link {
@@ -200,6 +201,9 @@ func (w proxyWriter) Write(data []byte) (int, error) {
 // messageHandler is a Handler that has only HandleMessages.
 type messageHandler func([][]byte)
 
-func (messageHandler) HandleConnect(Link)                         {}
-func (messageHandler) HandleDisconnect(Link)                      {}
-func (h messageHandler) HandleMessages(_ Link, messages [][]byte) { h(messages) }
+func (messageHandler) HandleConnect(Link)    {}
+func (messageHandler) HandleDisconnect(Link) {}
+func (h messageHandler) HandleMessages(_ Link, messages [][]byte) (isRetained bool) {
+	h(messages)
+	return false
+}

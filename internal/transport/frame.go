@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 )
 
 // A frame is a kind (1 byte), a payload size (4 bytes, big-endian) and the payload.
@@ -66,6 +67,27 @@ func (b *frameBuffer) appendMessage(message []byte) {
 	b.data = append(b.data, message...)
 	b.messageCount++
 	binary.BigEndian.PutUint32(b.data[b.frameOffset+1:], uint32(len(b.data)-b.frameOffset-frameHeaderSize))
+}
+
+// largePayloads holds buffers above maxBatchSize that a handler did not retain. Nearly all come from
+// ECDSA precomputation and have one size, so a buffer of another size is simply not used.
+var largePayloads sync.Pool
+
+// allocatePayload returns size bytes with arbitrary contents.
+func allocatePayload(size int) []byte {
+	if size > maxBatchSize {
+		if payload, isPresent := largePayloads.Get().(*[]byte); isPresent && len(*payload) == size {
+			return *payload
+		}
+	}
+	return make([]byte, size)
+}
+
+func releasePayload(payload []byte) {
+	if len(payload) > maxBatchSize {
+		buffer := payload // so that only this branch allocates
+		largePayloads.Put(&buffer)
+	}
 }
 
 var errMalformedFrame = errors.New("malformed message frame")

@@ -214,15 +214,15 @@ func (t *Transport) readPayload(l *link, kind frameKind, size int) error {
 		}
 		defer l.memory.release(size)
 	}
-	payload := make([]byte, size)
+	payload := allocatePayload(size)
 	if _, err := io.ReadFull(l.tls, payload); err != nil {
 		return err
 	}
 	switch kind {
 	case frameMessages:
 		messages, err := splitMessages(payload)
-		if err == nil {
-			t.config.Handler.HandleMessages(l.id, messages)
+		if err == nil && !t.config.Handler.HandleMessages(l.id, messages) {
+			releasePayload(payload)
 		}
 		return err
 	case frameKeepalive:

@@ -52,9 +52,9 @@ type Handler interface {
 	HandleConnect(Link)
 	// HandleDisconnect is called once Send no longer reaches the link.
 	HandleDisconnect(Link)
-	// HandleMessages owns its argument. The messages of one call share one allocation, which is at
-	// most 64 KiB unless there is only one message.
-	HandleMessages(Link, [][]byte)
+	// HandleMessages owns its argument if it reports isRetained. Otherwise the memory may be reused.
+	// The messages of one call share one allocation, which is at most 64 KiB unless there is only one.
+	HandleMessages(Link, [][]byte) (isRetained bool)
 }
 
 // NodeInfo describes a node. APIURL is empty until the node's announcement has arrived.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -40,6 +41,23 @@ func TestMessagesArriveInOrderOnEachLane(t *testing.T) {
 		if !slices.EqualFunc(acceptor.waitForMessages(dialerID, Lane(lane), len(expected)), expected, bytes.Equal) {
 			t.Errorf("lane %d delivered other messages than were sent", lane)
 		}
+	}
+}
+
+// The retained messages have the size of released ones, so reusing their buffers would overwrite them.
+func TestRetainedLargeMessagesAreNotOverwritten(t *testing.T) {
+	t.Parallel()
+	acceptor, dialer := startPair(t, nil)
+	var expected [][]byte
+	for value := range byte(32) {
+		message := bytes.Repeat([]byte{value}, 2*maxBatchSize)
+		releasePayload(make([]byte, len(binary.AppendUvarint(nil, uint64(len(message))))+len(message)))
+		dialer.Send(acceptorID, LaneBulk, message)
+		expected = append(expected, message)
+	}
+	dialer.Flush()
+	if !slices.EqualFunc(acceptor.waitForMessages(dialerID, LaneBulk, len(expected)), expected, bytes.Equal) {
+		t.Error("other messages arrived than were sent")
 	}
 }
 

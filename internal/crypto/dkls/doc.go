@@ -22,6 +22,7 @@
 //
 //   - Faults: store each ban durably and raise an alarm.
 //   - Messages: send them in order, over a link that is authenticated and private to the two nodes.
+//     Then pass each to [ReleaseMessage].
 //   - Jobs: call [Job.Run] on any goroutine, in any order, and then [Engine.CompleteJob].
 //   - Results: send the [Share] or the error to the coordinator.
 //

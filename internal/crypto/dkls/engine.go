@@ -121,8 +121,8 @@ func (e *Engine) Ban(operator cluster.Operator) {
 	e.banOperator(operator, fmt.Errorf("dkls: operator %d: %w", operator, ErrBanned))
 }
 
-// HandleMessage takes the Data of a Message from node, and keeps the slice. An error means that the
-// message was dropped and nothing changed. A failed check appears later, in Output.Faults.
+// HandleMessage takes the Data of a Message from node, and may keep or overwrite it. An error means
+// that the message was dropped and nothing changed. A failed check appears later, in Output.Faults.
 func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
 	from, err := e.findPeer(node)
 	if err != nil {

@@ -336,7 +336,7 @@ func FuzzHandleMessage(f *testing.F) {
 			t.Fatal(err)
 		}
 		initialJobs := engine.TakeOutput().Jobs
-		err := engine.HandleMessage(getNode(2), data)
+		err := engine.HandleMessage(getNode(2), CloneMessage(data))
 		output := engine.TakeOutput()
 		if err != nil && len(output.Jobs)+len(output.Messages)+len(output.Results) > 0 {
 			t.Errorf("a rejected message produced output: %v", err)

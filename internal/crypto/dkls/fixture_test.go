@@ -162,7 +162,7 @@ func (n *network) runStep() bool {
 		}
 		if link := n.links[from][to]; len(link) > 0 {
 			n.links[from][to] = link[1:]
-			if err := n.engines[to].HandleMessage(getNode(from), link[0]); err != nil && !errors.Is(err, ErrBanned) {
+			if err := n.engines[to].HandleMessage(getNode(from), CloneMessage(link[0])); err != nil && !errors.Is(err, ErrBanned) {
 				n.Fatal(err)
 			}
 			return true

@@ -14,7 +14,8 @@ const (
 	formatVersion = 2
 	headerSize    = 2 + digestSize
 	// batchIndexSize is the length of the counter that starts the body of a batch message.
-	batchIndexSize = 8
+	batchIndexSize   = 8
+	multiplyBodySize = batchIndexSize + batchSize*voleMessageSize
 )
 
 type messageKind uint8
@@ -34,7 +35,7 @@ var bodySizes = map[messageKind]int{
 	kindBaseReply: baseReplySize,
 	kindTrees:     setupMessageSize,
 	kindExtension: batchIndexSize + extensionMessageSize,
-	kindMultiply:  batchIndexSize + batchSize*voleMessageSize,
+	kindMultiply:  multiplyBodySize,
 	kindCommit:    binary.Size(commitBody{}),
 	kindReveal:    binary.Size(revealBody{}),
 }
@@ -69,7 +70,7 @@ type packet []byte
 
 // newPacket returns a message whose body starts with prefix and is otherwise zero.
 func newPacket(kind messageKind, id digest, prefix []byte) packet {
-	p := make(packet, headerSize+bodySizes[kind])
+	p := allocateMessage(headerSize + bodySizes[kind])
 	copy(p, slices.Concat([]byte{formatVersion, byte(kind)}, id[:], prefix))
 	return p
 }

@@ -103,7 +103,10 @@ func (e *Engine) handleChannelPacket(from *peer, p packet) error {
 	if len(*queue) >= maxQueuedSteps {
 		return wrapPeerError(from.node, ErrOverloaded)
 	}
-	e.enqueueStep(from, queue, func() channelOutput { return handle(p) }, apply)
+	e.enqueueStep(from, queue, func() channelOutput {
+		defer ReleaseMessage(p)
+		return handle(p)
+	}, apply)
 	return nil
 }
 

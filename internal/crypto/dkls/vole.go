@@ -49,16 +49,6 @@ type voleWorkspace struct {
 	checkValues, choices, negatedEtas vector
 }
 
-var workspaces = sync.Pool{New: func() any { return new(voleWorkspace) }}
-
-func acquireWorkspace() *voleWorkspace { return workspaces.Get().(*voleWorkspace) }
-
-// release erases the workspace's secrets and returns it to the pool.
-func (w *voleWorkspace) release() {
-	*w = voleWorkspace{}
-	workspaces.Put(w)
-}
-
 // loadInstance transposes the rows of an instance. It returns the instance's ID, which is the
 // paper's sid and binds the whole OT transcript, and the key of its row hash.
 func (w *voleWorkspace) loadInstance(batch *otBatch, instance int) (id digest, key block) {
