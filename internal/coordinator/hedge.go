@@ -13,6 +13,9 @@ const (
 	maxSavedECDSAHedges = 64
 	frostHedgeInterval  = 10 * time.Millisecond
 	maxSavedFROSTHedges = 1024
+
+	// A round counts as lost once another has finished that started lossMargin or more after it.
+	lossMargin = 500 * time.Millisecond
 )
 
 // hedgeBudget bounds a node's hedges of rounds whose signers are all connected. Such rounds are mostly
@@ -24,6 +27,15 @@ type hedgeBudget struct {
 	maxSaved int
 	// repaidAt is the monotonic time at which the budget is full again.
 	repaidAt atomic.Int64
+	// finishedStart is the start of the round that finished last.
+	finishedStart atomic.Int64
+}
+
+// isRoundLost reports whether the round that started at startedAt is stuck rather than slow, so that its
+// hedge needs no budget. Signers work in order of arrival, so a lack of CPU delays later rounds as well.
+// A round is stuck if a message between two of its signers was lost, which the coordinator cannot see.
+func (b *hedgeBudget) isRoundLost(startedAt time.Duration) bool {
+	return time.Duration(b.finishedStart.Load())-startedAt >= lossMargin
 }
 
 func (b *hedgeBudget) hasHedge(now time.Duration) bool {
@@ -38,4 +50,7 @@ func (b *hedgeBudget) spendHedge(now time.Duration) {
 	}
 }
 
-func (b *hedgeBudget) recordFinishedRound() { b.repaidAt.Add(-int64(b.interval / roundsPerHedge)) }
+func (b *hedgeBudget) recordFinishedRound(startedAt time.Duration) {
+	b.repaidAt.Add(-int64(b.interval / roundsPerHedge))
+	b.finishedStart.Store(int64(startedAt))
+}

@@ -20,13 +20,24 @@ func TestHedgesHaveABudget(t *testing.T) {
 	}
 	expectHedges(time.Hour, maxSaved)
 	for range 3 * roundsPerHedge {
-		budget.recordFinishedRound()
+		budget.recordFinishedRound(time.Hour)
 	}
 	expectHedges(time.Hour, 3)
 	expectHedges(time.Hour+2*time.Second, 2)
 	for range 10 * maxSaved * roundsPerHedge {
-		budget.recordFinishedRound()
+		budget.recordFinishedRound(time.Hour)
 	}
 	expectHedges(time.Hour+2*time.Second, maxSaved)
 	expectHedges(2*time.Hour, maxSaved)
+}
+
+func TestRoundIsLostOnlyAfterAMuchLaterOneHasFinished(t *testing.T) {
+	const startedAt = time.Hour
+	budget := &hedgeBudget{interval: time.Second, maxSaved: 1}
+	for offset, expected := range map[time.Duration]bool{-time.Minute: false, lossMargin - 1: false, lossMargin: true} {
+		budget.recordFinishedRound(startedAt + offset)
+		if actual := budget.isRoundLost(startedAt); actual != expected {
+			t.Errorf("a finished round started %s later: isRoundLost is %t, expected %t", offset, actual, expected)
+		}
+	}
 }

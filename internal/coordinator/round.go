@@ -53,7 +53,8 @@ func (c *Coordinator) startRound(p *payment) {
 	budget, needsBudget := &c.service.hedgeBudgets[signer.GetGroup(p.evaluation.Chain)], false
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
-		if needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]); needsBudget && !budget.hasHedge(c.now) {
+		needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !budget.isRoundLost(latest.startedAt)
+		if needsBudget && !budget.hasHedge(c.now) {
 			return // the next tick tries again
 		}
 		for i, node := range latest.signers {
@@ -188,7 +189,7 @@ func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
 	} else {
 		*average += (c.now - finished.startedAt - *average) / 8
 	}
-	c.service.hedgeBudgets[id].recordFinishedRound()
+	c.service.hedgeBudgets[id].recordFinishedRound(finished.startedAt)
 	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
 	c.setPhase(p, phaseProposed)
 	p.rounds = append(p.rounds[:0], finished)

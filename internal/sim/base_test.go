@@ -4,6 +4,7 @@ import (
 	"flag"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -119,6 +120,46 @@ func TestBaseFindsSignersThatReachEachOther(t *testing.T) {
 					w.signPayments(1)
 					w.runFor(400 * time.Millisecond)
 				}
+			})
+		})
+	}
+}
+
+// Each fault leaves more rounds unable to finish than the hedge budget covers.
+func TestStuckBaseRoundsAreReplacedInTime(t *testing.T) {
+	const burstSize = 128
+	for name, injectFault := range map[string]func(w *world, signer *node){
+		"power loss": func(_ *world, signer *node) { signer.cutPower() },
+		"wipe": func(_ *world, signer *node) {
+			signer.cutPower()
+			signer.storage.wipe()
+			signer.start()
+		},
+		// As when a connection between two signers is replaced, which the coordinator does not see.
+		"lost session messages": func(w *world, signer *node) {
+			signer.rewrite = func(sent *packet) []*packet {
+				_, message, _ := wire.DecodeMessage(sent.data)
+				if _, isECDSA := message.(*wire.ECDSAMessage); isECDSA && !sent.isBulk {
+					return nil
+				}
+				return []*packet{sent}
+			}
+			w.schedule(100*time.Millisecond, func() { signer.rewrite = nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				leader, followers := w.startBaseCluster(api.ChainBase)
+				var injection sync.Once
+				leader.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.SignRequest) {
+					injection.Do(func() {
+						for _, signer := range followers[:2] {
+							w.schedule(0, func() { injectFault(w, signer) })
+						}
+					})
+				})
+				w.signPayments(burstSize)
 			})
 		})
 	}
