@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519/field"
+
+	"github.com/cuvane/cuvane/internal/prefetch"
 )
 
 // A base multiplication is one addition for each window and no doubling. With u[i] the windows of
@@ -55,48 +57,77 @@ func setBaseEntry(window *baseWindow, index int, point *Point) {
 	}
 }
 
+// maxBaseVectorCount is the number of vectors that share one pass over the table.
+const maxBaseVectorCount = 8
+
+// baseMultiplier computes the products of up to eight scalars. If they fill at most half of the
+// lanes, they are repeated in groups of lanes that share out the windows.
+type baseMultiplier struct {
+	sum, addend pointVector
+	digits      [windowCount]digitVector // more than are used, to keep the next vectors aligned
+}
+
+func getGroupSize(scalarCount int) int { return 1 << bits.Len(uint(scalarCount-1)) }
+
 func (vectorBackend) multiplyBase(products []Point, scalars []Scalar) {
 	w := acquireWorkspace()
 	defer w.release()
-	for start := 0; start < len(products); start += laneCount {
-		copy(products[start:], w.multiplyBaseLanes(getChunk(scalars, start, laneCount)))
+	for start := 0; start < len(products); start += maxBaseVectorCount * laneCount {
+		w.multiplyBase(products[start:], getChunk(scalars, start, maxBaseVectorCount*laneCount))
+	}
+}
+
+// multiplyBase applies each window to all vectors in turn. The table is rarely in the cache, and
+// that leaves time to prefetch the next window.
+func (w *workspace) multiplyBase(products []Point, scalars []Scalar) {
+	table, multipliers := getBaseTable(), w.base[:(len(scalars)+laneCount-1)/laneCount]
+	for i := range multipliers {
+		multipliers[i].reset(getChunk(scalars, i*laneCount, laneCount), &table.offset)
+	}
+	for window := range table.windows {
+		if window+1 < baseWindowCount {
+			prefetch.Value(&table.windows[window+1])
+		}
+		for i := range multipliers {
+			multipliers[i].addWindow(table, window, getGroupSize(min(laneCount, len(scalars)-i*laneCount)))
+		}
+	}
+	for i := range multipliers {
+		count := min(laneCount, len(scalars)-i*laneCount)
+		storePoints(w.partialSums[:], &multipliers[i].sum)
+		for half := laneCount / 2; half >= count; half /= 2 {
+			w.wide.addPoints(w.partialSums[:half], w.partialSums[half:2*half])
+		}
+		copy(products[i*laneCount:], w.partialSums[:count])
 	}
 	// A partial sum of a few windows would reveal their digits.
 	w.wide.sum, w.wide.addend = pointVector{}, pointVector{}
 	clear(w.partialSums[:])
+	clear(multipliers)
 }
 
-// multiplyBaseLanes returns the products of up to eight scalars, in partialSums. If the scalars
-// fill at most half of the lanes, they are repeated in groups of lanes that share out the windows.
-func (w *workspace) multiplyBaseLanes(scalars []Scalar) []Point {
-	table, groupSize := getBaseTable(), 1<<bits.Len(uint(len(scalars)-1))
+func (m *baseMultiplier) reset(scalars []Scalar, offset *Scalar) {
 	var integers integerVector
 	for index := range scalars {
-		shifted := new(Scalar).Add(&scalars[index], &table.offset)
+		shifted := new(Scalar).Add(&scalars[index], offset)
 		for i, word := range loadWords((*[32]byte)(shifted.Bytes())) {
-			for lane := index; lane < laneCount; lane += groupSize {
+			for lane := index; lane < laneCount; lane += getGroupSize(len(scalars)) {
 				integers[i][lane] = word
 			}
 		}
 	}
-	digits := w.digits[0][:baseWindowCount]
-	extractDigits(&digits[0], &integers, baseWindowBits, baseWindowCount)
+	extractDigits(&m.digits[0], &integers, baseWindowBits, baseWindowCount)
+	m.sum = identityVector
+}
 
-	w.wide.reset()
-	for window := 0; window < baseWindowCount; {
-		if (baseWindowCount-window)*groupSize < laneCount {
-			w.wide.addend = identityAddendVector // for the groups that have no window left
-		}
-		for lane := 0; lane < laneCount && window < baseWindowCount; lane, window = lane+groupSize, window+1 {
-			lookUpBase(&w.wide.addend, &table.windows[window], &digits[window], (1<<groupSize-1)<<lane)
-		}
-		addWideAffine(&w.wide.sum, &w.wide.addend)
+// addWindow looks up one window for the next group of lanes, and adds once every group has one.
+func (m *baseMultiplier) addWindow(table *baseTable, window, groupSize int) {
+	lane := window * groupSize % laneCount
+	if lane == 0 && (baseWindowCount-window)*groupSize < laneCount {
+		m.addend = identityAddendVector // for the groups that have no window left
 	}
-	clear(digits)
-
-	w.wide.store(w.partialSums[:])
-	for half := laneCount / 2; half >= groupSize; half /= 2 {
-		w.wide.addPoints(w.partialSums[:half], w.partialSums[half:2*half])
+	lookUpBase(&m.addend, &table.windows[window], &m.digits[window], (1<<groupSize-1)<<lane)
+	if lane+groupSize == laneCount || window == baseWindowCount-1 {
+		addWideAffine(&m.sum, &m.addend)
 	}
-	return w.partialSums[:len(scalars)]
 }

@@ -67,7 +67,9 @@ func (vectorBackend) varTimeCombine(results []Point, baseScalars, scalars []Scal
 			w.wide.addPoints(chunk, partialSums)
 		}
 		if baseScalars != nil {
-			w.wide.addPoints(chunk, w.multiplyBaseLanes(getChunk(baseScalars, start, laneCount)))
+			var products [laneCount]Point
+			w.multiplyBase(products[:], getChunk(baseScalars, start, laneCount))
+			w.wide.addPoints(chunk, products[:len(chunk)])
 		}
 	}
 }

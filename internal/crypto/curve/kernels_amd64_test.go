@@ -186,7 +186,7 @@ func TestPointLayout(t *testing.T) {
 func TestVectorsAreAligned(t *testing.T) {
 	w := acquireWorkspace()
 	defer w.release()
-	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.wide), unsafe.Pointer(&w.narrow), unsafe.Pointer(getBaseTable())} {
+	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.wide), unsafe.Pointer(&w.base[1]), unsafe.Pointer(&w.narrow), unsafe.Pointer(getBaseTable())} {
 		if uintptr(address)%64 != 0 {
 			t.Errorf("address %d is %p, expected a multiple of 64", i, address)
 		}

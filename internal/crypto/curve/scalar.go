@@ -58,24 +58,31 @@ func reduceDigest(s *Scalar, digest *[64]byte) {
 // of a little-endian integer. The time depends on the signs of the weights.
 func SumSmallMultiples(s *Scalar, weights []int8, values [][32]byte) {
 	requireLength("weights", len(weights), len(values))
-	var sum [5]uint64
+	var sum0, sum1, sum2, sum3, sum4 uint64
 	for i, weight := range weights {
 		words, magnitude := loadWords(&values[i]), uint64(max(int(weight), -int(weight)))
-		words[3] &= orderWord3 - 1
-		var borrow, carry uint64
+		x0, x1, x2, x3 := words[0], words[1], words[2], words[3]&(orderWord3-1)
+		var carry uint64
 		if weight < 0 {
-			for j, orderWord := range [...]uint64{orderWord0, orderWord1, 0, orderWord3} {
-				words[j], borrow = bits.Sub64(orderWord, words[j], borrow)
-			}
+			x0, carry = bits.Sub64(orderWord0, x0, 0)
+			x1, carry = bits.Sub64(orderWord1, x1, carry)
+			x2, carry = bits.Sub64(0, x2, carry)
+			x3, _ = bits.Sub64(orderWord3, x3, carry)
 		}
-		for j, word := range words {
-			high, low := bits.Mul64(word, magnitude)
-			low, firstCarry := bits.Add64(low, carry, 0)
-			sum[j], carry = bits.Add64(sum[j], low, 0)
-			carry += high + firstCarry
-		}
-		sum[4] += carry
+		carry, sum0 = multiplyAdd(x0, magnitude, sum0, 0)
+		carry, sum1 = multiplyAdd(x1, magnitude, sum1, carry)
+		carry, sum2 = multiplyAdd(x2, magnitude, sum2, carry)
+		carry, sum3 = multiplyAdd(x3, magnitude, sum3, carry)
+		sum4 += carry
 	}
-	x0, x1, x2, x3 := foldWords(sum[0], sum[1], sum[2], sum[3], sum[4])
+	x0, x1, x2, x3 := foldWords(sum0, sum1, sum2, sum3, sum4)
 	setWords(s, x0, x1, x2, x3)
+}
+
+// multiplyAdd returns the two words of a·b + c + d.
+func multiplyAdd(a, b, c, d uint64) (high, low uint64) {
+	high, low = bits.Mul64(a, b)
+	low, firstCarry := bits.Add64(low, c, 0)
+	low, secondCarry := bits.Add64(low, d, 0)
+	return high + firstCarry + secondCarry, low
 }

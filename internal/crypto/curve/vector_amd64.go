@@ -29,6 +29,7 @@ type workspace struct {
 	power    powerState
 	sha512   [8][laneCount]uint64
 	rounds   [2][groupWindowCount]pointVector // of varTimeSum, for the lower and the upper half
+	base     [maxBaseVectorCount]baseMultiplier
 	narrow   narrowAccumulator
 
 	digits      [maxTermCount][windowCount]digitVector

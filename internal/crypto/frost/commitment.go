@@ -82,8 +82,11 @@ func (w *workspace) encodeCommitmentList(s *session, peer, total int) []byte {
 // computeBindingFactors implements section 4.4. It sets peerFactors and each bindingFactor.
 func (w *workspace) computeBindingFactors(sessions []session) {
 	peerCount, total := countPeers(sessions)
+	// Messages of similar length are adjacent, because a group of lanes takes as long as its longest.
 	for i := range sessions {
 		w.hasher.Append(messageDomain, sessions[i].message)
+	}
+	for i := range sessions {
 		w.hasher.Append(commitmentListDomain, w.encodeCommitmentList(&sessions[i], i*peerCount, total))
 	}
 	digests := resize(&w.digests, 2*len(sessions))
@@ -92,7 +95,7 @@ func (w *workspace) computeBindingFactors(sessions []session) {
 	for i := range sessions {
 		s := &sessions[i]
 		for index := range s.participants {
-			w.hasher.Append(bindingFactorDomain, s.publicKey[:], digests[2*i][:], digests[2*i+1][:],
+			w.hasher.Append(bindingFactorDomain, s.publicKey[:], digests[i][:], digests[len(sessions)+i][:],
 				s.participants[index].identifier[:])
 		}
 	}
