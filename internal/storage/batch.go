@@ -25,16 +25,21 @@ type batch struct {
 	state      *shardState
 	data       []byte // the keys and values of the operations
 	operations []batchOperation
-	order      []int32 // indexes into operations
+	order      []sortKey
 	writes     *pebble.Batch
 }
 
 type batchOperation struct {
-	// keyPrefix is the first 8 bytes of the key, which decide most comparisons.
-	keyPrefix                         uint64
 	keyHash                           uint64
 	keyOffset, valueOffset, endOffset int
 	isDeletion                        bool
+}
+
+// A sortKey holds the first 16 bytes of an operation's key, padded with zeros. They decide nearly all
+// comparisons, so sorting reads neither the operations nor the keys.
+type sortKey struct {
+	high, low      uint64
+	operationIndex int
 }
 
 // A batchPool is a stack, so that the next batch is the one most likely to be in a CPU cache.
@@ -70,16 +75,17 @@ func (b *batch) Set(key, value []byte) { b.addOperation(key, value, false) }
 func (b *batch) Delete(key []byte) { b.addOperation(key, nil, true) }
 
 func (b *batch) addOperation(key, value []byte, isDeletion bool) {
-	var prefix [8]byte
+	var prefix [16]byte
 	copy(prefix[:], key)
 	offset, hash := len(b.data), hashKey(key)
 	prefetch.Value(b.state.getFilter(key).locateBlock(hash)) // for Commit
-	b.order = append(b.order, int32(len(b.operations)))
+	b.order = append(b.order, sortKey{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), len(b.operations)})
 	b.data = append(append(b.data, key...), value...)
-	b.operations = append(b.operations, batchOperation{binary.BigEndian.Uint64(prefix[:]), hash, offset, offset + len(key), len(b.data), isDeletion})
+	b.operations = append(b.operations, batchOperation{hash, offset, offset + len(key), len(b.data), isDeletion})
 }
 
-func (b *batch) getKey(operation *batchOperation) []byte {
+func (b *batch) getKey(operationIndex int) []byte {
+	operation := &b.operations[operationIndex]
 	return b.data[operation.keyOffset:operation.valueOffset]
 }
 
@@ -118,7 +124,7 @@ func (b *batch) Commit() error {
 		operation := &b.operations[i]
 		pending.keys.add(operation.keyHash)
 		if !operation.isDeletion {
-			s.addToFilters(b.getKey(operation), operation.keyHash)
+			s.addToFilters(b.getKey(i), operation.keyHash)
 		}
 	}
 	s.pending.Store(pending)
@@ -138,6 +144,7 @@ func (b *batch) insert() error {
 	if err := s.store.write(func() error { return b.writes.Commit(pebble.NoSync) }); err != nil {
 		return err
 	}
+	s.store.committedSize.Add(int64(len(b.data)))
 	s.store.batchPool.recycle(b)
 	return nil
 }
@@ -145,17 +152,20 @@ func (b *batch) insert() error {
 // encodeWrites fills writes with the last operation on each key, in key order.
 func (b *batch) encodeWrites() {
 	order := b.order
-	slices.SortFunc(order, func(i, j int32) int {
-		x, y := &b.operations[i], &b.operations[j]
-		if x.keyPrefix != y.keyPrefix {
-			return cmp.Compare(x.keyPrefix, y.keyPrefix)
+	slices.SortFunc(order, func(x, y sortKey) int {
+		if x.high != y.high {
+			return cmp.Compare(x.high, y.high)
 		}
-		return cmp.Or(bytes.Compare(b.getKey(x), b.getKey(y)), cmp.Compare(i, j))
+		if x.low != y.low {
+			return cmp.Compare(x.low, y.low)
+		}
+		return cmp.Or(bytes.Compare(b.getKey(x.operationIndex), b.getKey(y.operationIndex)), x.operationIndex-y.operationIndex)
 	})
-	for rank, i := range order {
-		operation := &b.operations[i]
-		key, value := b.getKey(operation), b.data[operation.valueOffset:operation.endOffset]
-		if rank+1 < len(order) && bytes.Equal(key, b.getKey(&b.operations[order[rank+1]])) {
+	for rank := range order {
+		index := order[rank].operationIndex
+		operation := &b.operations[index]
+		key, value := b.getKey(index), b.data[operation.valueOffset:operation.endOffset]
+		if rank+1 < len(order) && bytes.Equal(key, b.getKey(order[rank+1].operationIndex)) {
 			continue
 		}
 		var write *pebble.DeferredBatchOp

@@ -11,7 +11,7 @@ import (
 
 const (
 	// missesBeforeFilter is the number of Get misses after which a key type gets a filter.
-	missesBeforeFilter = 256
+	missesBeforeFilter = 32
 	// A filter is built with 43 bits for each key, and built again when 14 are left.
 	initialKeysPerBlock = 3
 	maxKeysPerBlock     = 9

@@ -7,15 +7,23 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// flushInterval bounds how much of its log a lightly loaded replica applies again after a crash.
-// Under heavy load the memtable size bounds it.
-const flushInterval = 30 * time.Second
+// These bound how much of its log a replica applies again after a crash. Under heavy load the memtable
+// size bounds it.
+const (
+	// flushInterval is the longest time between two flushes.
+	flushInterval = 30 * time.Second
+	// A burst of at least minBurstSize bytes, such as the creation of many wallets, is flushed after
+	// the first flushCheckInterval that adds less than 1% to it.
+	minBurstSize       = 4 << 20
+	flushCheckInterval = time.Second
+)
 
 // A stateStore holds the states of all shards in one Pebble database. Every call that takes the
 // database's mutex goes through failure.run.
@@ -27,8 +35,10 @@ type stateStore struct {
 	filterBudget filterBudget
 	batchPool    batchPool
 
-	stopFlushing chan struct{}
-	flusher      sync.WaitGroup
+	// committedSize counts the bytes of the batches since the flusher last read it.
+	committedSize atomic.Int64
+	stopFlushing  chan struct{}
+	flusher       sync.WaitGroup
 }
 
 func openStateStore(directory string, options *pebble.Options, failure *failureLatch, filterBytes int64) (*stateStore, error) {
@@ -43,17 +53,25 @@ func openStateStore(directory string, options *pebble.Options, failure *failureL
 		return nil, classifyOpenError(err)
 	}
 	s.tableOptions = options.MakeWriterOptions(len(options.Levels)-1, s.database.TableFormat())
-	s.flusher.Go(func() {
-		for ticks := time.Tick(flushInterval); ; {
-			select {
-			case <-ticks:
-				_ = s.flush() // an error fails the store
-			case <-s.stopFlushing:
-				return
-			}
-		}
-	})
+	s.flusher.Go(s.runFlusher)
 	return s, nil
+}
+
+func (s *stateStore) runFlusher() {
+	var unflushedSize int64
+	for ticks, lastFlush := time.Tick(flushCheckInterval), time.Now(); ; {
+		select {
+		case <-ticks:
+		case <-s.stopFlushing:
+			return
+		}
+		addedSize := s.committedSize.Swap(0)
+		unflushedSize += addedSize
+		if time.Since(lastFlush) >= flushInterval || unflushedSize >= minBurstSize && addedSize < unflushedSize/100 {
+			unflushedSize, lastFlush = 0, time.Now()
+			_ = s.flush() // an error fails the store
+		}
+	}
 }
 
 // classifyOpenError adds ErrCorrupt to the kinds of damage that pebble.Open does not mark as such.
