@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,18 +30,34 @@ func (b backend) ReportOverload() { b.node.set.ReportOverload() }
 
 func (b backend) PinLeader(id cluster.Shard) { b.node.set.PinLeader(id) }
 
-func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Request) (ledger.Outcome, error) {
-	type result struct {
-		outcome ledger.Outcome
-		err     error
+// A submitWaiter receives the result of one submission.
+type submitWaiter struct {
+	outcome ledger.Outcome
+	err     error
+	done    chan struct{}
+	finish  func(ledger.Outcome, error)
+}
+
+var submitWaiterPool = sync.Pool{New: func() any {
+	w := &submitWaiter{done: make(chan struct{}, 1)}
+	w.finish = func(outcome ledger.Outcome, err error) {
+		w.outcome, w.err = outcome, err
+		w.done <- struct{}{}
 	}
-	results := make(chan result, 1)
-	b.node.set.Submit(id, request, func(outcome ledger.Outcome, err error) { results <- result{outcome, err} })
+	return w
+}}
+
+func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Request) (ledger.Outcome, error) {
+	w := submitWaiterPool.Get().(*submitWaiter)
+	b.node.set.Submit(id, request, w.finish)
 	select {
-	case result := <-results:
-		return result.outcome, convertError(result.err)
+	case <-w.done:
+		outcome, err := w.outcome, w.err
+		w.outcome, w.err = ledger.Outcome{}, nil
+		submitWaiterPool.Put(w)
+		return outcome, convertError(err)
 	case <-ctx.Done():
-		return ledger.Outcome{}, ctx.Err()
+		return ledger.Outcome{}, ctx.Err() // The shard still refers to w, so it is not reused.
 	}
 }
 

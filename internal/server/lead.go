@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 	"time"
 
@@ -86,9 +85,7 @@ func (s *Server) submit(c *call) response {
 	if !request.IsCanonical() {
 		c.bodyBuffer = nil // The request retains the body.
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
-	defer cancel()
-	outcome, err := s.config.Backend.Submit(ctx, c.shard, request)
+	outcome, err := s.config.Backend.Submit(s.deadlines.getContext(c.deadline), c.shard, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}

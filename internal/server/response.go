@@ -99,7 +99,7 @@ func appendSignedPayment(body []byte, p *api.Payment) ([]byte, bool) {
 	body = appendString(body, `,"wallet":`, p.Wallet)
 	body = appendString(body, `,"status":`, string(p.Status))
 	body = appendString(body, `,"intent":{"asset":`, p.Intent.Asset)
-	body = append(append(body, `,"payee":"`...), p.Intent.Payee.String()...)
+	body, _ = p.Intent.Payee.AppendText(append(body, `,"payee":"`...))
 	body, _ = p.Intent.Amount.AppendText(append(body, `","amount":"`...))
 	body = append(body, '"')
 	if p.Intent.Description != "" {

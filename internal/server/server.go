@@ -91,6 +91,7 @@ type Server struct {
 	// listSlots bounds the pages that are being built at once.
 	listSlots chan struct{}
 
+	deadlines deadlineContexts
 	forwards  forwardTable
 	directory atomic.Pointer[directory]
 	metrics   metrics
