@@ -123,5 +123,7 @@ func (w *workspace) reservePorts() error {
 
 func (w *workspace) close() {
 	w.ports.Release()
+	// Closing alone does not unlock while a child that is being started holds a copy of the descriptor.
+	_ = syscall.Flock(int(w.lock.Fd()), syscall.LOCK_UN)
 	w.lock.Close()
 }
