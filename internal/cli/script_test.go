@@ -17,6 +17,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/cuvane/cuvane/internal/clocktest"
 	"github.com/cuvane/cuvane/internal/devcluster"
 	"github.com/cuvane/cuvane/internal/devcluster/devclustertest"
 )
@@ -39,6 +40,7 @@ func TestScripts(t *testing.T) {
 	closedServer := httptest.NewTLSServer(nil)
 	closedServer.Close()
 
+	clocktest.AvoidMidnight()
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata/script", RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cuvane/cuvane/internal/clocktest"
 	"github.com/cuvane/cuvane/internal/demo"
 	"github.com/cuvane/cuvane/internal/devcluster/devclustertest"
 )
@@ -13,6 +14,7 @@ func TestRunHoldsEveryStepAndRemovesItsFiles(t *testing.T) {
 	binary := devclustertest.BuildBinary(t)
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
+	clocktest.AvoidMidnight()
 
 	var output strings.Builder
 	if err := demo.Run(t.Context(), binary, &output); err != nil {

@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 export const PAYEE = "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin";
 export const UNLISTED_PAYEE = "4Nd1mBQtrMJVYVfKf2PJy9NZUZdTAsp7D4xWLs4gDB4T";
@@ -24,6 +25,8 @@ export class Fixture {
   async start() {
     execFileSync("go", ["build", "-o", this.#binary, "./cmd/cuvane"], { cwd: join(import.meta.dirname, "../.."), stdio: "inherit" });
     await this.#startProcess("dev --dir dev --shards 2", /^Ready/);
+    const untilMidnightMs = 86_400_000 - (Date.now() % 86_400_000);
+    if (untilMidnightMs < 120_000) await sleep(untilMidnightMs); // Daily budgets start again from zero then.
     this.run("key generate admin approver agent");
     this.run("profile set dev --dev dev/dev.json --key admin --business acme");
     this.run("business create acme --admin admin --approver admin --approver approver --daily-cap 12000");

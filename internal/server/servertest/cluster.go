@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/clocktest"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/server"
@@ -66,6 +67,7 @@ type Node struct {
 
 // Start returns a running cluster that its first node leads. It stops when the test ends.
 func Start(t testing.TB) *Cluster {
+	clocktest.AvoidMidnight()
 	c := &Cluster{PlatformKey: must(generateKey()), RootCAs: x509.NewCertPool()}
 	c.shard = newShard([32]byte(c.PlatformKey.Public().(ed25519.PublicKey)))
 	c.ID = api.Hash(c.shard.clusterID)

@@ -92,6 +92,7 @@ export async function createFixture(
   chain: Chain,
   overrides: Partial<WalletPolicy> = {},
 ): Promise<Fixture> {
+  await avoidMidnight();
   const platform = await connect(cluster.config);
   const agentConfig = { ...cluster.config, key: generateKey() };
   const [admin, approver, agent] = [
@@ -142,6 +143,14 @@ export async function callVerifier(
 ): Promise<{ status?: string; balance?: string }> {
   const response = await fetch(cluster.verifierUrl + path, body && { method: "POST", body: JSON.stringify(body) });
   return (await response.json()) as object;
+}
+
+/** Sleeps until the next UTC day if that starts within two minutes, because daily budgets start again from zero then. */
+async function avoidMidnight(): Promise<void> {
+  const remainingMs = 86_400_000 - (Date.now() % 86_400_000);
+  if (remainingMs < 120_000) {
+    await sleep(remainingMs);
+  }
 }
 
 async function waitUntil(description: string, condition: () => boolean | Promise<boolean>): Promise<void> {
