@@ -77,21 +77,11 @@ func TestSizeLimits(t *testing.T) {
 				{admin, walletPath + "/policy", newWalletPolicy(2), api.MaxBodySize},
 			} {
 				body := string(must(api.Encode(test.body)))
-				body += strings.Repeat(" ", test.maxSize+excess-len(body))
-				// With the race detector on a busy machine, the leader can need more than the call's timeout
-				// to parse 8 MiB. That 503 is no verdict on the size, so the call is repeated.
-				var result answer
-				waitUntil(t, "the call has a verdict", func() bool {
-					request := f.newRequest(test.key, "PUT", test.target, body)
-					if request.GetBody = nil; isChunked {
-						request.ContentLength = -1
-					}
-					result = f.send(request)
-					return result.status != 503
-				})
-				if result.status != expectedStatus {
-					t.Errorf("PUT %s with %d bytes = %d %.500s, expected %d", test.target, len(body), result.status, result.body, expectedStatus)
+				request := f.newRequest(test.key, "PUT", test.target, body+strings.Repeat(" ", test.maxSize+excess-len(body)))
+				if request.GetBody = nil; isChunked {
+					request.ContentLength = -1
 				}
+				f.expectAnswer(expectedStatus, request)
 			}
 		}
 	}
