@@ -159,3 +159,7 @@ New tests cover both look-ups with every digit in every lane, `convertNarrow` at
 workspaces filled with zeros and with ones, erasure of secrets, collections during stack growth, and the
 assembly's instruction set and data flow. Five planted bugs each failed them: three missing erasures, the zero
 lane in the inversion, and a mask moved to a general-purpose register.
+
+The review then read the later additions: `VarTimeSum` and its two kernels, the reordered base multiplication, the
+word arithmetic on scalars, the Jacobi symbol and the weighted sum in `zip215`. It found no defect in them either.
+The tests of timing above were not repeated.
