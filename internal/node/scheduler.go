@@ -8,37 +8,39 @@ import (
 
 	"github.com/cuvane/cuvane/internal/shard"
 	"github.com/cuvane/cuvane/internal/storage"
-	"github.com/cuvane/cuvane/internal/work"
 )
 
 const (
-	// cryptoBatchSize is the number of signatures or shares in one task.
-	cryptoBatchSize = 32
-	// Estimated costs, which decide only how many goroutines a stage uses.
+	// cryptoBatchSize bounds the signatures or shares in one task.
+	cryptoBatchSize = 48
+	// These are the estimates for stageTask.cost.
 	verifyCost = 8 * time.Microsecond
 	roundCost  = 25 * time.Microsecond
 	noncesCost = 200 * time.Microsecond
 	shardCost  = 2 * time.Microsecond
 	inputCost  = 8 * time.Microsecond
-	// goroutineCost is the work for which waking another thread pays.
-	goroutineCost = 400 * time.Microsecond
 
-	// Passes start pacePerRate apart for each signature or share per second that the node computes beyond
-	// unpacedRate, up to maxPace. A lightly loaded node never waits, and a busy one trades a few
-	// milliseconds for larger batches (journal/scheduling.md).
-	unpacedRate = 3000
-	pacePerRate = 200 * time.Nanosecond
-	maxPace     = 3 * time.Millisecond
-	// rateWindow is the period over which that rate is measured.
+	// These are the parameters of computePace (journal/scheduling.md).
+	unpacedRate   = 3000
+	pacePerRate   = 300 * time.Nanosecond
+	fullPassItems = 80
+	// rateWindow is the period over which the rate of items is measured.
 	rateWindow = 100 * time.Millisecond
-	// A pass delays the next for at most the pace, or minPassTimeout if that is longer.
-	minPassTimeout = time.Millisecond
-	// minPassGoroutines lets passes go on while some wait for the disk, also on few cores.
-	minPassGoroutines = 8
-	// stageStallTimeout is how long a stage runs before one more goroutine joins it. It is far below
-	// the election timeout, so a shard that waits for the disk costs no other its leadership.
-	stageStallTimeout = 10 * time.Millisecond
+	// passTimeout is how long an unfinished pass delays the next, unless the pace is longer.
+	passTimeout = time.Millisecond
+	// maxBlockedWorkers may wait for the disk without leaving a core idle.
+	maxBlockedWorkers = 32
 )
+
+// computePace returns the time between the starts of two passes, for a node that computes rate
+// signatures or shares a second. A lightly loaded node never waits. A busy one trades a few
+// milliseconds for larger batches, but only until a pass has enough items to pay for its fixed costs.
+func computePace(rate float64) time.Duration {
+	if rate <= unpacedRate {
+		return 0
+	}
+	return min(time.Duration(rate-unpacedRate)*pacePerRate, time.Duration(fullPassItems/rate*float64(time.Second)))
+}
 
 // scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
 // requests, run the shards that have input, and compute the shares and signatures that those asked
@@ -50,12 +52,8 @@ type scheduler struct {
 	flush func()
 	fail  func(error)
 
-	// turn holds a token while no goroutine is in charge of starting the next pass.
-	turn chan struct{}
-	// helpers passes a stage's tasks to an idle goroutine. Long-lived goroutines keep their grown stacks.
-	helpers chan func()
+	workers workerPool
 	store   *storage.Store
-	wakeup  chan struct{}
 	stopped chan struct{}
 	running sync.WaitGroup
 	// backgroundWakeups holds up to one token for each background worker.
@@ -68,16 +66,37 @@ type scheduler struct {
 	ecdsaReservedUntil  atomic.Int64
 	createdAt           time.Time
 
+	// mutex guards the fields below.
 	mutex     sync.Mutex
 	scheduled []*shard.Shard
+	next      passState
+	// The next pass starts no earlier than nextPassAt. The latest one started at lastPassAt.
+	nextPassAt, lastPassAt time.Time
+	timer                  *time.Timer
 }
 
+type passState uint8
+
+const (
+	passUnneeded passState = iota
+	passWaiting            // for nextPassAt
+	passQueued
+	passStopped
+)
+
 func newScheduler(store *storage.Store, fail func(error)) *scheduler {
-	return &scheduler{
-		store: store, fail: fail, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
-		turn: make(chan struct{}, 1), helpers: make(chan func()), createdAt: time.Now(),
+	s := &scheduler{
+		store: store, fail: fail, stopped: make(chan struct{}), createdAt: time.Now(),
 		backgroundWakeups: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		next:              passQueued, // by startWorkers
 	}
+	s.timer = time.AfterFunc(time.Hour, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queuePassIfDue(s.workers.start)
+	})
+	s.workers.unstartedCount = runtime.GOMAXPROCS(0) + maxBlockedWorkers
+	return s
 }
 
 // ScheduleShard implements shard.Driver.
@@ -90,10 +109,26 @@ func (s *scheduler) ScheduleShard(scheduled *shard.Shard) {
 
 // ScheduleWork implements shard.Driver.
 func (s *scheduler) ScheduleWork() {
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.next == passUnneeded {
+		s.next = passWaiting
+		s.queuePassIfDue(s.workers.start)
 	}
+}
+
+// queuePassIfDue passes a waiting pass to queue, or sets the timer for it. The caller holds mutex.
+func (s *scheduler) queuePassIfDue(queue func(func())) {
+	if s.next != passWaiting {
+		return
+	}
+	if delay := time.Until(s.nextPassAt); delay > 0 {
+		s.timer.Reset(delay)
+		return
+	}
+	s.timer.Stop()
+	s.next = passQueued
+	queue(s.startPass)
 }
 
 func (s *scheduler) start(set *shard.Set, flush func()) {
@@ -103,11 +138,7 @@ func (s *scheduler) start(set *shard.Set, flush func()) {
 }
 
 func (s *scheduler) startWorkers() {
-	s.turn <- struct{}{}
-	for range max(minPassGoroutines, runtime.GOMAXPROCS(0)) {
-		s.running.Go(s.runPasses)
-		s.running.Go(s.runHelper)
-	}
+	s.workers.start(s.startPass)
 	for range cap(s.backgroundWakeups) {
 		s.running.Go(s.runBackgroundWorker)
 	}
@@ -116,6 +147,11 @@ func (s *scheduler) startWorkers() {
 // stop returns once nothing is running.
 func (s *scheduler) stop() {
 	close(s.stopped)
+	s.mutex.Lock()
+	s.next = passStopped
+	s.timer.Stop()
+	s.mutex.Unlock()
+	s.workers.stop()
 	s.running.Wait()
 }
 
@@ -124,31 +160,16 @@ func (s *scheduler) runTicks(set *shard.Set) {
 	defer ticker.Stop()
 	for windowStart := time.Now(); ; {
 		set.Tick()
+		s.ScheduleWork() // so that tasks behind a blocked one get a worker even if all shards are among them
 		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
 			rate := float64(s.itemCount.Swap(0)) / elapsed.Seconds()
-			s.pace.Store(int64(min(time.Duration(max(0, rate-unpacedRate))*pacePerRate, maxPace)))
+			s.pace.Store(int64(computePace(rate)))
 			windowStart = time.Now()
 		}
 		select {
 		case <-ticker.C:
 		case <-s.stopped:
 			return
-		}
-	}
-}
-
-// runPasses runs one pass after another while it has the turn. If a pass takes long, because one
-// shard reads the disk or applies a large entry, the turn goes to another goroutine.
-func (s *scheduler) runPasses() {
-	handover := time.AfterFunc(time.Hour, func() { s.turn <- struct{}{} })
-	handover.Stop()
-	tasks := stage{helpers: s.helpers}
-	for hasTurn := false; (hasTurn || s.receive(s.turn)) && s.receive(s.wakeup); {
-		start, pace := time.Now(), time.Duration(s.pace.Load())
-		handover.Reset(max(minPassTimeout, pace))
-		s.runPass(&tasks)
-		if hasTurn = handover.Stop(); hasTurn {
-			time.Sleep(pace - time.Since(start))
 		}
 	}
 }
@@ -163,114 +184,67 @@ func (s *scheduler) receive(tokens <-chan struct{}) bool {
 	}
 }
 
-func (s *scheduler) runHelper() {
-	for {
-		select {
-		case help := <-s.helpers:
-			help()
-		case <-s.stopped:
-			return
-		}
-	}
+// pass is one run through the three stages.
+type pass struct {
+	*scheduler
+	startedAt time.Time
 }
 
-func (s *scheduler) runPass(tasks *stage) {
-	itemCount := tasks.addQueue(s.queues.Submissions, cryptoBatchSize, verifyCost)
-	tasks.run()
-
+func (s *scheduler) startPass() {
+	p := pass{s, time.Now()}
 	s.mutex.Lock()
-	shards := s.scheduled
-	s.scheduled = nil
+	if s.next == passQueued {
+		s.next = passUnneeded
+	}
+	s.lastPassAt, s.nextPassAt = p.startedAt, p.startedAt.Add(max(passTimeout, s.getPace()))
 	s.mutex.Unlock()
+
+	tasks := new(stage)
+	s.itemCount.Add(int64(tasks.addQueue(s.queues.Submissions, cryptoBatchSize, verifyCost)))
+	s.workers.runStage(tasks, p.runShards)
+}
+
+func (s *scheduler) getPace() time.Duration { return time.Duration(s.pace.Load()) }
+
+func (p pass) runShards() {
+	p.mutex.Lock()
+	shards := p.scheduled
+	p.scheduled = make([]*shard.Shard, 0, len(shards))
+	p.mutex.Unlock()
+	tasks := &stage{tasks: make([]stageTask, 0, len(shards))}
 	for _, scheduled := range shards {
 		tasks.add(shardCost+time.Duration(scheduled.GetInputCount())*inputCost, func() {
 			if err := scheduled.Run(); err != nil {
-				s.fail(err)
+				p.fail(err)
 			}
 		})
 	}
-	s.store.Hold() // so that the appends of all shards share one sync
-	tasks.run()
-	s.store.Release()
-	s.flush()
-
-	itemCount += tasks.addQueue(s.queues.Rounds, cryptoBatchSize, roundCost)
-	itemCount += tasks.addQueue(s.queues.Openings, cryptoBatchSize, verifyCost)
-	tasks.addQueue(s.queues.Nonces, 1, noncesCost)
-	tasks.run()
-	s.flush()
-
-	s.itemCount.Add(int64(itemCount))
-	s.wakeBackgroundWorkers()
-	// An item that joined a queue while this pass was emptying it has caused no wake-up.
-	if s.queues.Submissions.Len()+s.queues.Rounds.Len()+s.queues.Openings.Len()+s.queues.Nonces.Len() > 0 {
-		s.ScheduleWork()
-	}
+	p.store.Hold() // so that the appends of all shards share one sync
+	p.workers.runStage(tasks, p.computeShares)
 }
 
-// stage is a group of independent tasks.
-type stage struct {
-	helpers chan<- func()
-	tasks   []func()
-	cost    time.Duration
+func (p pass) computeShares() {
+	p.store.Release()
+	p.flush()
+	tasks := new(stage)
+	itemCount := tasks.addQueue(p.queues.Rounds, cryptoBatchSize, roundCost) + tasks.addQueue(p.queues.Openings, cryptoBatchSize, verifyCost)
+	p.itemCount.Add(int64(itemCount))
+	tasks.addQueue(p.queues.Nonces, 1, noncesCost)
+	p.workers.runStage(tasks, p.finish)
 }
 
-func (s *stage) add(cost time.Duration, task func()) {
-	s.tasks, s.cost = append(s.tasks, task), s.cost+cost
-}
-
-// addQueue adds the items that queue holds now, and returns their number.
-func (s *stage) addQueue(queue work.Runner, batchSize int, itemCost time.Duration) (total int) {
-	for length := queue.Len(); total < length; {
-		process, count := queue.Take(batchSize)
-		if count == 0 {
-			break
-		}
-		s.add(time.Duration(count)*itemCost, process)
-		total += count
+func (p pass) finish() {
+	p.flush()
+	p.wakeBackgroundWorkers()
+	// An item that joined a queue while this pass was emptying it has not called ScheduleWork.
+	hasItems := p.queues.Submissions.Len()+p.queues.Rounds.Len()+p.queues.Openings.Len()+p.queues.Nonces.Len() > 0
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if hasItems && p.next == passUnneeded {
+		p.next = passWaiting
 	}
-	return total
-}
-
-// run runs and removes the tasks, on as few goroutines as their cost justifies.
-func (s *stage) run() {
-	if len(s.tasks) == 0 {
-		return
+	if p.startedAt.Equal(p.lastPassAt) {
+		p.nextPassAt = p.startedAt.Add(p.getPace())
 	}
-	var next atomic.Int64
-	var helpers sync.WaitGroup
-	drain := func() {
-		defer helpers.Done()
-		for index := next.Add(1) - 1; index < int64(len(s.tasks)); index = next.Add(1) - 1 {
-			s.tasks[index]()
-		}
-	}
-	for range min(int(s.cost/goroutineCost), len(s.tasks)-1, runtime.GOMAXPROCS(0)-1) {
-		helpers.Add(1)
-		select {
-		case s.helpers <- drain:
-		default:
-			helpers.Done()
-		}
-	}
-	helpers.Add(1)
-	if len(s.tasks) == 1 {
-		drain()
-	} else {
-		drainWithFallback(drain, &helpers)
-	}
-	helpers.Wait()
-	clear(s.tasks)
-	s.tasks, s.cost = s.tasks[:0], 0
-}
-
-// drainWithFallback calls drain, and does the same on a new goroutine if that takes stageStallTimeout.
-// Each call of drain ends one count of helpers.
-func drainWithFallback(drain func(), helpers *sync.WaitGroup) {
-	helpers.Add(1)
-	fallback := time.AfterFunc(stageStallTimeout, func() { drainWithFallback(drain, helpers) })
-	drain()
-	if fallback.Stop() {
-		helpers.Done()
-	}
+	p.queuePassIfDue(p.workers.continueWith)
 }

@@ -120,21 +120,32 @@ func TestBlockedPassDoesNotStopLaterOnes(t *testing.T) {
 // Each tick puts all shards in one cheap stage, so one that waits for the disk must not hold up the rest.
 func TestBlockedTasksDoNotHoldUpTheirStage(t *testing.T) {
 	const blockedCount = 3
-	var tasks stage
+	s, _ := newTestScheduler(t)
+	s.startWorkers()
+	tasks := new(stage)
 	var finishedCount atomic.Int64
 	unblocked := make(chan struct{})
 	for range blockedCount {
-		tasks.add(shardCost, func() {
+		tasks.add(2*shardCost, func() {
 			<-unblocked
 			finishedCount.Add(1)
 		})
 	}
 	tasks.add(shardCost, func() { close(unblocked) })
-	var running sync.WaitGroup
-	running.Go(tasks.run)
-	waitForGroup(t, "the stage has ended", &running)
-	if count := finishedCount.Load(); count != blockedCount {
-		t.Errorf("the stage ended with %d tasks finished, expected %d", count, blockedCount)
+	ended := make(chan int64, 1)
+	s.workers.start(func() { s.workers.runStage(tasks, func() { ended <- finishedCount.Load() }) })
+	for ticks, timeout := time.Tick(time.Millisecond), time.After(waitTimeout); ; {
+		select {
+		case <-ticks:
+			s.ScheduleWork()
+		case <-timeout:
+			t.Fatal("timeout while waiting until the stage has ended")
+		case count := <-ended:
+			if count != blockedCount {
+				t.Errorf("the stage ended with %d tasks finished, expected %d", count, blockedCount)
+			}
+			return
+		}
 	}
 }
 
