@@ -150,7 +150,7 @@ func (c *Coordinator) proposeRequest(submission *Submission) {
 	c.intake.proposed[request.Signature] = submission
 	if request.Kind == wire.PutPayment {
 		c.gates.countUnsealed(request, 1)
-		if c.service.config.Peers.GetView().IsWideArea {
+		if c.service.config.Peers.GetView().SavesRoundTrip {
 			c.early.candidates = append(c.early.candidates, submission)
 		}
 	}

@@ -12,10 +12,10 @@ import (
 
 const (
 	// cryptoBatchSize bounds the signatures or shares in one task.
-	cryptoBatchSize = 48
+	cryptoBatchSize = 64
 	// These are the estimates for stageTask.cost.
-	verifyCost = 8 * time.Microsecond
-	roundCost  = 25 * time.Microsecond
+	verifyCost = 5 * time.Microsecond
+	roundCost  = 18 * time.Microsecond
 	noncesCost = 200 * time.Microsecond
 	shardCost  = 2 * time.Microsecond
 	inputCost  = 8 * time.Microsecond

@@ -33,12 +33,13 @@ func (s *stage) add(cost time.Duration, run func()) {
 	s.tasks = append(s.tasks, stageTask{run, cost, s})
 }
 
-// addQueue adds the items that queue holds now, in equal batches of at most maxBatchSize, and returns
+// addQueue adds the items that queue holds now, in similar batches of at most maxBatchSize, and returns
 // their number.
 func (s *stage) addQueue(queue work.Runner, maxBatchSize int, itemCost time.Duration) (total int) {
+	const laneCount = 8 // of the vector arithmetic
 	length := queue.Len()
-	for batchCount := (length + maxBatchSize - 1) / maxBatchSize; batchCount > 0; batchCount-- {
-		process, count := queue.Take((length - total + batchCount - 1) / batchCount)
+	for batchCount := divideRoundingUp(length, maxBatchSize); batchCount > 0; batchCount-- {
+		process, count := queue.Take(min(length-total, laneCount*divideRoundingUp(length-total, laneCount*batchCount)))
 		if count == 0 {
 			break
 		}
@@ -47,6 +48,8 @@ func (s *stage) addQueue(queue work.Runner, maxBatchSize int, itemCost time.Dura
 	}
 	return total
 }
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // workerPool runs the tasks of all stages from one queue, so that the next worker to wake takes over
 // what a blocked one has left. Its goroutines are long-lived and keep their grown stacks.

@@ -18,8 +18,9 @@ const (
 	silenceTimeout = 4 * StatusInterval
 	// maxRoundTrip bounds a round trip sample, which the peer can falsify.
 	maxRoundTrip = time.Second
-	// wideAreaRoundTrip is the round trip to a quorum from which View.IsWideArea is set.
+	// View.SavesRoundTrip is set from this round trip to a quorum, or from this NodeStatus.Delay.
 	wideAreaRoundTrip = 15 * time.Millisecond
+	batchingDelay     = time.Millisecond
 )
 
 // Peer is a connected node, or this node itself.
@@ -135,7 +136,7 @@ func (t *Table) Refresh() {
 		peer.IsResponsive = peer.isResponsiveAt(now)
 	}
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
-	view.IsWideArea = view.isWideArea(t.self.Operator())
+	view.SavesRoundTrip = view.isWideArea(t.self.Operator()) || view.isBatching(t.self)
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.measureCongestion(t.self)
 	t.view.Store(view)

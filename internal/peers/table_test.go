@@ -116,8 +116,8 @@ func TestWideAreaNeedsADistantQuorum(t *testing.T) {
 		for i, roundTrip := range test.roundTrips {
 			statuses[getFirstNode(i+2)] = &wire.NodeStatus{Echo: time.Hour - roundTrip}
 		}
-		if table, _ := newTestTable(statuses); table.GetView().IsWideArea != test.expected {
-			t.Errorf("round trips %v gave IsWideArea %t, expected %t", test.roundTrips, !test.expected, test.expected)
+		if table, _ := newTestTable(statuses); table.GetView().SavesRoundTrip != test.expected {
+			t.Errorf("round trips %v gave SavesRoundTrip %t, expected %t", test.roundTrips, !test.expected, test.expected)
 		}
 	}
 }

@@ -14,8 +14,9 @@ import (
 type View struct {
 	// Peers is ordered by ID.
 	Peers []Peer
-	// IsWideArea says that a quorum is so distant that extra messages to save a round trip pay off.
-	IsWideArea bool
+	// SavesRoundTrip says that a message takes so long, to a distant quorum or through the batches of
+	// this busy node, that extra messages to save a round trip pay off.
+	SavesRoundTrip bool
 
 	// IsCongested says that this node reaches a quorum far more slowly than most other operators do.
 	IsCongested bool
@@ -114,6 +115,12 @@ func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
 		}
 	}
 	return nearest.getQuorum(self)
+}
+
+// isBatching reports whether self makes its shards' input wait for batchingDelay or longer.
+func (v *View) isBatching(self cluster.NodeID) bool {
+	own := v.GetPeer(self)
+	return own != nil && own.Status.Delay >= batchingDelay
 }
 
 // isWideArea reports whether fewer than two other operators are within wideAreaRoundTrip of self. It

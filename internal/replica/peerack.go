@@ -11,7 +11,8 @@ import (
 
 // SetAckBroadcast sets whether the replica copies its append acknowledgements to the followers,
 // which then learn of a commit when the leader does, half a round trip sooner. That takes 16 more
-// messages for each append, so it starts off, and pays only on long links (journal/wide-area.md).
+// messages for each append, so it starts off. It pays on long links, and on a busy node, where they
+// share the writes of other messages (journal/wide-area.md).
 func (r *Replica) SetAckBroadcast(isEnabled bool) { r.broadcastsAcks = isEnabled }
 
 // broadcastAck copies ack, which is durable, to the voters other than its addressee, the leader.

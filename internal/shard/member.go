@@ -208,7 +208,7 @@ func (m *member) releaseMaskShare(to cluster.NodeID, payment *ledger.Payment) {
 
 func (m *member) tick() {
 	m.replica.Tick(m.now)
-	m.replica.SetAckBroadcast(m.set.Peers.GetView().IsWideArea)
+	m.replica.SetAckBroadcast(m.set.Peers.GetView().SavesRoundTrip)
 	if m.set.Peers.GetView().IsCongested {
 		m.replica.MarkUnstable()
 	}
