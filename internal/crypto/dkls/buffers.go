@@ -1,6 +1,9 @@
 package dkls
 
-import "sync"
+import (
+	"sync"
+	"unsafe"
+)
 
 // Precomputation would allocate about 700 KB for each signature, and keep the garbage collector
 // running. So its large buffers are reused.
@@ -17,8 +20,7 @@ func (p *bufferPool[T]) acquire() *T {
 
 // release erases the secrets in value, which the caller must not use again.
 func (p *bufferPool[T]) release(value *T) {
-	var zero T
-	*value = zero
+	clear(unsafe.Slice(value, 1)) // Assigning a zero T would allocate one, because T is large.
 	p.pool.Put(value)
 }
 
