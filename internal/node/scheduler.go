@@ -56,15 +56,12 @@ type scheduler struct {
 	store   *storage.Store
 	stopped chan struct{}
 	running sync.WaitGroup
+	// ecdsaPool is set by startWorkers.
+	ecdsaPool *elasticPool
 	// backgroundWakeups holds up to one token for each background worker.
 	backgroundWakeups chan struct{}
 	itemCount         atomic.Int64
 	pace              atomic.Int64
-	// longTaskWorkerCount is the number of workers that serve queues.Background. It is limited until
-	// ecdsaReservedUntil, a duration since createdAt.
-	longTaskWorkerCount atomic.Int32
-	ecdsaReservedUntil  atomic.Int64
-	createdAt           time.Time
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -86,7 +83,7 @@ const (
 
 func newScheduler(store *storage.Store, fail func(error)) *scheduler {
 	s := &scheduler{
-		store: store, fail: fail, stopped: make(chan struct{}), createdAt: time.Now(),
+		store: store, fail: fail, stopped: make(chan struct{}),
 		backgroundWakeups: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		next:              passQueued, // by startWorkers
 	}
@@ -138,6 +135,8 @@ func (s *scheduler) start(set *shard.Set, flush func()) {
 }
 
 func (s *scheduler) startWorkers() {
+	s.ecdsaPool = newElasticPool(runtime.GOMAXPROCS(0), s.flush, s.queues.ECDSAOpenings, s.queues.ECDSASteps)
+	s.running.Go(func() { s.ecdsaPool.run(s.stopped) })
 	s.workers.start(s.startPass)
 	for range cap(s.backgroundWakeups) {
 		s.running.Go(s.runBackgroundWorker)

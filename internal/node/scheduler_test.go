@@ -149,7 +149,7 @@ func TestBlockedTasksDoNotHoldUpTheirStage(t *testing.T) {
 	}
 }
 
-func TestLongTasksLeaveWorkersForECDSA(t *testing.T) {
+func TestLongTasksDoNotHoldUpECDSA(t *testing.T) {
 	const workerCount = 4
 	s, queues := newTestScheduler(t)
 	s.backgroundWakeups = make(chan struct{}, workerCount)
@@ -157,22 +157,21 @@ func TestLongTasksLeaveWorkersForECDSA(t *testing.T) {
 	var started, finished, signed sync.WaitGroup
 	release := make(chan struct{})
 	var startedCount atomic.Int32
-	started.Add(workerCount / 2)
+	started.Add(workerCount)
 	for range 2 * workerCount {
 		finished.Add(1)
 		longTasks.Push(func() {
-			if startedCount.Add(1) <= workerCount/2 {
+			if startedCount.Add(1) <= workerCount {
 				started.Done()
 			}
 			<-release
 			finished.Done()
 		})
 	}
-	s.ecdsaReservedUntil.Store(int64(time.Hour))
 	s.startWorkers()
 	func() {
 		defer close(release)
-		waitForGroup(t, "half of the workers are blocked", &started)
+		waitForGroup(t, "all background workers are blocked", &started)
 		for range 100 {
 			signed.Add(1)
 			ecdsaSteps.Push(signed.Done)
