@@ -24,6 +24,9 @@ for tuning. To repeat the measurement roughly:
 
 ## Result
 
+These are the figures of the first design. [cold-cryptography.md](cold-cryptography.md) has the later
+changes, among them verification by one weighted sum, which was first rejected as useless for small batches.
+
 | Batch size | 1 | 2 | 3 | 4 | 6 | 8 | 16 | 64 | Library |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `GenerateNonces` | 8.6 | 5.0 | 4.0 | 3.2 | 3.1 | 2.6 | 2.4 | 2.2 | 43 |
@@ -114,10 +117,8 @@ These parts were in the first version, so each was removed from 15fa201 in turn:
 The gains here are estimates from the kernel times.
 
 - Half-size scalars by lattice reduction: about 3.5 µs of a verification at size 1, and 4% at size 8.
-- A random linear combination for batch verification: about 2 µs an item at size 64, nothing at the
-  usual sizes, and one bad signature would slow down its whole batch.
 - A cache of each key's multiples by 2^64, 2^128 and 2^192: it would halve a verification on a hit,
-  but adds shared state and makes new keys slower. It is the largest remaining gain.
+  but adds shared state and makes new keys slower.
 
 ## Correctness and timing
 

@@ -41,8 +41,8 @@ func Verify(publicKey [32]byte, message []byte, signature [64]byte) bool {
 }
 
 // VerifyBatch sets valid[i] to the result of Verify for items[i]. valid must be at least as long
-// as items. An invalid item does not affect the verdicts of the others, but it makes its chunk of
-// 64 up to half as expensive again as verifying each item by its own equation.
+// as items. An invalid item does not affect the verdicts of the others. It makes its chunk of 64
+// take up to three times as long, because each item is then checked by its own equation too.
 func VerifyBatch(items []Item, valid []bool) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
