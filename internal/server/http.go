@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/rawsocket"
 )
 
 // This is the only file that knows the HTTP library. journal/http.md compares it with net/http.
@@ -42,7 +43,7 @@ func (s *Server) initializeHTTP() {
 func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	// The library's own shutdown misses a listener that it is given afterwards.
 	defer context.AfterFunc(s.stopping, func() { _ = listener.Close() })()
-	return s.http.Serve(tls.NewListener(listener, tlsConfig))
+	return s.http.Serve(tls.NewListener(rawsocket.WrapListener(listener), tlsConfig))
 }
 
 // Shutdown ends long polls, stops accepting connections, and waits for running calls until ctx ends.

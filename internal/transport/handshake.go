@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/rawsocket"
 )
 
 // protocolPrefix versions the frames, hellos and announcements. It starts the ALPN protocol name.
@@ -88,7 +89,7 @@ func identifyOperator(manifest *cluster.Manifest, state tls.ConnectionState) (cl
 func (t *Transport) runHandshake(
 	ctx context.Context, tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, exchange func(connection) error,
 ) (connection, error) {
-	c := connection{socket: &socket{Conn: tcp, handshakeBudget: maxHandshakeSize}}
+	c := connection{socket: &socket{Conn: rawsocket.Wrap(tcp), handshakeBudget: maxHandshakeSize}}
 	c.tls = wrap(c.socket, t.tls)
 	stopClosing := context.AfterFunc(ctx, func() { tcp.Close() })
 	err := tcp.SetDeadline(time.Now().Add(handshakeTimeout))
