@@ -14,7 +14,7 @@ const (
 	// positionsPerRead bounds the part of the index that is read at once.
 	positionsPerRead = 1024
 	// maxReadAhead bounds the bytes of a segment that one read requests before it needs them.
-	maxReadAhead = 2 << 20
+	maxReadAhead = 4 << 20
 )
 
 // shardLog implements disk.Log.
@@ -146,11 +146,12 @@ func (l *logStore) readEntries(g generation, low uint64, positions []uint64, max
 		if i > 0 && (maxBytes < 0 || findSegment(starts, position) != segment) {
 			break
 		}
-		if lastPosition := positions[len(positions)-1]; position >= readAheadEnd && position < lastPosition {
+		if lastPosition := positions[len(positions)-1]; position+maxReadAhead/2 >= readAheadEnd && max(position, readAheadEnd) < lastPosition {
 			// Appends bypass the page cache, so each record would take a disk read of its own. An error
 			// of this hint does not matter.
+			start := max(position, readAheadEnd)
 			readAheadEnd = min(lastPosition, position+maxReadAhead)
-			_ = reader.file.Prefetch(int64(position-reader.start), int64(readAheadEnd-position))
+			_ = reader.file.Prefetch(int64(start-reader.start), int64(readAheadEnd-start))
 		}
 		if i == 0 || position != positions[i-1] {
 			if current, _, err = reader.readRecord(position); err != nil {
