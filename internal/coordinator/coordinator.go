@@ -96,7 +96,6 @@ func (c *Coordinator) Tick() {
 	}
 	c.expireSubmissions()
 	c.expireDealers()
-	c.early.expire(c.now)
 }
 
 // Process acts on the events since the last call and proposes the resulting commands. It returns
@@ -115,6 +114,7 @@ func (c *Coordinator) Process() error {
 	}
 	clear(c.changed)
 	c.changed = c.changed[:0]
+	c.early.expire(c.now)
 	c.releaseGates()
 	c.requestBarriers()
 	c.startEarlyRounds(c.propose())

@@ -24,6 +24,8 @@ type earlyRound struct {
 	round
 	// payment is set once the round has become that payment's first.
 	payment *payment
+	// isDecided says that the ledger has applied the request.
+	isDecided bool
 	// buffered holds, by rank, the replies that arrived before then.
 	buffered [cluster.Threshold]*wire.SignReply
 }
@@ -35,8 +37,15 @@ type earlyRounds struct {
 	ordered    []*earlyRound
 }
 
+// isNeeded reports whether a reply to r can still be of use.
+func (r *earlyRound) isNeeded(now time.Duration) bool {
+	isSigning := r.payment != nil && r.payment.phase == phaseSigning
+	return now-r.startedAt < earlyRoundTimeout && (!r.isDecided || isSigning)
+}
+
+// expire must not run between HandleOutcome and the Process that adopts the round.
 func (e *earlyRounds) expire(now time.Duration) {
-	for len(e.ordered) > 0 && now-e.ordered[0].startedAt >= earlyRoundTimeout {
+	for len(e.ordered) > 0 && !e.ordered[0].isNeeded(now) {
 		delete(e.byID, e.ordered[0].requests[0].Round)
 		e.ordered[0], e.ordered = nil, e.ordered[1:]
 	}

@@ -16,7 +16,7 @@ type scheme interface {
 	isInteractive() bool
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
 	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte
-	// assemble sets the signature of each candidate that verifies as the chain would verify it.
+	// assemble sets the signature of each candidate that is valid.
 	assemble(candidates []*candidate)
 	// isShareInvalid reports whether the unmasked share of the round's signer at rank is provably wrong.
 	isShareInvalid(round *round, rank int, share group.Scalar, keys *ledger.KeyBatch) bool

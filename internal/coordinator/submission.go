@@ -169,6 +169,9 @@ func (c *Coordinator) HandleOutcome(signature *[64]byte, outcome ledger.Outcome)
 	if submission.Request.Kind == wire.PutPayment {
 		c.gates.countUnsealed(submission.Request, -1)
 	}
+	if submission.earlyRound != nil {
+		submission.earlyRound.isDecided = true
+	}
 	if open := outcome.Open; open != nil && open.Evaluation.Request.Signature == *signature {
 		p := c.track(open)
 		p.noteVerified(submission.Request)

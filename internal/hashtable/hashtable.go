@@ -120,6 +120,12 @@ func (t *Table[V]) Remove(hash Hash, hasKey func(V) bool) {
 	t.count--
 }
 
+// Clear removes all values.
+func (t *Table[V]) Clear() {
+	clear(t.slots)
+	t.count = 0
+}
+
 // All returns the values in no particular order. The table must not change meanwhile.
 func (t *Table[V]) All() iter.Seq[V] {
 	return func(yield func(V) bool) {

@@ -25,7 +25,10 @@ func TestTableAgreesWithMap(t *testing.T) {
 				if value := table.Get(hash, hasKey); (value == key) != expected[key] {
 					t.Fatalf("step %d: Get(%d) is %d, expected presence to be %t", step, key, value, expected[key])
 				}
-				if random.IntN(2) == 0 {
+				if step%5000 == 2500 {
+					table.Clear()
+					clear(expected)
+				} else if random.IntN(2) == 0 {
 					table.Remove(hash, hasKey)
 					delete(expected, key)
 				} else if !expected[key] {

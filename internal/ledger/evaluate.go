@@ -81,6 +81,7 @@ func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 		return verdict{refusal: &policy.Refusal{Code: reason.Code, ChainLimits: limits}}
 	}
 	key := makeWalletIndexKey(prefixPayload, w.walletKey, payload)
+	l.prefetchKey(key)
 	if duplicate := l.findPayment(c.business, w, key); duplicate != nil {
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.record.RequestID}}
 	}
@@ -171,19 +172,13 @@ func (l *Ledger) enterPhase(p *Payment, phase Phase) {
 		l.appendEvent(p.business, Event{Payment: &p.record})
 	}
 	l.verdicts = append(append(l.verdicts, verdictPhase, byte(phase)), p.Evaluation.Digest[:]...)
+	l.markPaymentDirty(p)
 	l.reportPayment(p)
 }
 
 func (l *Ledger) reportPayment(p *Payment) {
-	l.markPaymentDirty(p)
 	if l.err == nil {
 		l.observer.HandlePayment(p)
-	}
-}
-
-func (l *Ledger) markPaymentDirty(p *Payment) {
-	if !p.isDirty {
-		p.isDirty, l.dirtyPayments = true, append(l.dirtyPayments, p)
 	}
 }
 
@@ -198,16 +193,18 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 func (l *Ledger) finishPayment(p *Payment) {
 	b, w := p.business, p.wallet
 	p.Phase = PhaseFinal
-	links := eventLinks{inWallet: w.lastPayment}
-	p.sequence = b.eventCount + 1
-	w.lastPayment = p.sequence
+	links, sequence := eventLinks{inWallet: w.lastPayment}, b.eventCount+1
+	w.lastPayment = sequence
 	if p.record.Status != api.StatusSigned {
 		links.inBusiness, links.inSubset = b.lastUnsigned, w.lastUnsigned
-		b.lastUnsigned, w.lastUnsigned = p.sequence, p.sequence
+		b.lastUnsigned, w.lastUnsigned = sequence, sequence
 	}
 	l.markWalletDirty(w)
-	l.markPaymentDirty(p)
-	l.writeCost += 2 // for flushIndexKeys
+	l.deleteOpenRecord(p)
+	l.index.addFinal(p.requestKey, sequence)
+	if p.Seal != nil {
+		l.index.addFinal(p.payloadKey, sequence)
+	}
 	l.appendEvent(b, Event{Payment: &p.record, links: links})
 	if p.ID != 0 {
 		l.reportPayment(p)

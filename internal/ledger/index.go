@@ -9,13 +9,18 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// paymentIndex finds the payments that are in memory.
+// paymentIndex finds the payments that the stored keys do not lead to yet.
 type paymentIndex struct {
-	// byID holds the open payments.
-	byID hashtable.Table[*Payment]
-	// byKey holds the open payments under their request and payload keys. A final payment stays under
-	// its request key, and if it was sealed under both, until Flush writes those keys.
-	byKey hashtable.Table[*Payment]
+	// byID and byKey hold the open payments, the latter under both their request and payload keys.
+	byID, byKey hashtable.Table[*Payment]
+	// unflushed holds the keys of the payments that have become final since the last Flush.
+	unflushed hashtable.Table[finalKey]
+}
+
+// A finalKey leads to the event that holds a final payment.
+type finalKey struct {
+	key      indexKey
+	sequence uint64
 }
 
 func (x *paymentIndex) getByID(id wire.PaymentID) *Payment {
@@ -26,46 +31,52 @@ func (x *paymentIndex) getByKey(key indexKey) *Payment {
 	return x.byKey.Get(key.hash(), func(p *Payment) bool { return p.requestKey == key || p.payloadKey == key })
 }
 
-func removePayment(table *hashtable.Table[*Payment], hash hashtable.Hash, p *Payment) {
-	table.Remove(hash, func(other *Payment) bool { return other == p })
-}
-
-// addRequest must be called once for each payment, before addOpen.
-func (x *paymentIndex) addRequest(p *Payment) { x.byKey.Insert(p.requestKey.hash(), p) }
-
 func (x *paymentIndex) addOpen(p *Payment) {
 	x.byID.Insert(hashtable.HashKey(p.ID), p)
+	x.byKey.Insert(p.requestKey.hash(), p)
 	x.byKey.Insert(p.payloadKey.hash(), p)
 }
 
-// removeOpen undoes addOpen, except that a sealed payload stays taken.
 func (x *paymentIndex) removeOpen(p *Payment) {
-	removePayment(&x.byID, hashtable.HashKey(p.ID), p)
-	if p.Seal == nil {
-		removePayment(&x.byKey, p.payloadKey.hash(), p)
-	}
+	isSame := func(other *Payment) bool { return other == p }
+	x.byID.Remove(hashtable.HashKey(p.ID), isSame)
+	x.byKey.Remove(p.requestKey.hash(), isSame)
+	x.byKey.Remove(p.payloadKey.hash(), isSame)
 }
 
-// flushIndexKeys moves the keys of a final payment from memory to batch.
-func (l *Ledger) flushIndexKeys(batch disk.Batch, p *Payment) {
-	l.buffer = binary.AppendUvarint(l.buffer[:0], p.sequence)
-	batch.Set(p.requestKey[:], l.buffer)
-	removePayment(&l.index.byKey, p.requestKey.hash(), p)
-	if p.Seal != nil {
-		batch.Set(p.payloadKey[:], l.buffer)
-		removePayment(&l.index.byKey, p.payloadKey.hash(), p)
+func (x *paymentIndex) addFinal(key indexKey, sequence uint64) {
+	x.unflushed.Insert(key.hash(), finalKey{key, sequence})
+}
+
+func (x *paymentIndex) prefetchKey(key indexKey) {
+	hash := key.hash()
+	x.byKey.Prefetch(hash)
+	x.unflushed.Prefetch(hash)
+}
+
+// flushFinalKeys moves the keys of final payments from memory to batch. They are distinct, so their
+// order is immaterial.
+func (l *Ledger) flushFinalKeys(batch disk.Batch) {
+	for final := range l.index.unflushed.All() {
+		l.buffer = binary.AppendUvarint(l.buffer[:0], final.sequence)
+		batch.Set(l.copyIndexKey(final.key), l.buffer)
 	}
+	l.index.unflushed.Clear()
+}
+
+// prefetchKey starts to load all that findPayment reads for an unused key.
+func (l *Ledger) prefetchKey(key indexKey) {
+	l.index.prefetchKey(key)
+	l.state.Prefetch(l.copyIndexKey(key))
 }
 
 // findPayment returns the open or final payment of w that has a request or payload key, or nil.
 func (l *Ledger) findPayment(b *business, w *wallet, key indexKey) *Payment {
-	stored := l.copyIndexKey(key)
-	l.state.Prefetch(stored) // Most keys are in neither place, so both are searched.
 	if p := l.index.getByKey(key); p != nil {
 		return p
 	}
-	var sequence uint64
-	if !l.decode(stored, func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
+	sequence := l.index.unflushed.Get(key.hash(), func(final finalKey) bool { return final.key == key }).sequence
+	if sequence == 0 && !l.decode(l.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
 		return nil
 	}
 	event, _ := l.loadEvent(b, sequence)

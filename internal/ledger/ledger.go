@@ -112,7 +112,7 @@ type Ledger struct {
 	// The objects that change with each payment are encoded once per Flush, not once per change.
 	dirtyBusinesses []*business
 	dirtyWallets    []*wallet
-	dirtyPayments   []*Payment
+	dirtyPayments   []*Payment // nil for one that has become final
 	flushedIndex    uint64
 	hasBatchWrites  bool // whether an index of key batches changed since the last Flush
 
@@ -189,7 +189,12 @@ func (l *Ledger) Flush() error {
 		return l.err
 	}
 	batch := l.state.NewBatch()
-	forEachPrefetched(l.dirtyPayments, func(p *Payment) { l.flushPayment(batch, p) })
+	for _, p := range l.dirtyPayments {
+		if p != nil {
+			l.flushPayment(batch, p)
+		}
+	}
+	l.flushFinalKeys(batch)
 	forEachPrefetched(l.dirtyWallets, func(w *wallet) {
 		l.buffer, w.isDirty = w.appendCounters(l.buffer[:0]), false
 		batch.Set(l.makeWalletKey(prefixWalletCounters, w.walletKey), l.buffer)
@@ -225,7 +230,7 @@ func (l *Ledger) GetDirtyCount() int {
 	if l.head.Index == l.flushedIndex {
 		return 0
 	}
-	return 1 + l.writeCost + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
+	return 1 + l.writeCost + l.index.unflushed.Len() + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
 }
 
 // GetHead returns the state after the last applied entry.

@@ -59,12 +59,12 @@ type Payment struct {
 	business    *business
 	wallet      *wallet
 	// approvalDeadline is set when the payment first needs approval, and never extended.
-	approvalDeadline int64
-	// sequence is that of the event that holds the payment, once it has become final in memory.
-	sequence                     uint64
-	requestKey, payloadKey       indexKey
-	heapIndex                    int
-	isDirty, isStored, isIndexed bool
+	approvalDeadline       int64
+	requestKey, payloadKey indexKey
+	heapIndex              int
+	// dirtyPosition is the index in Ledger.dirtyPayments plus one, or zero.
+	dirtyPosition       int
+	isStored, isIndexed bool
 }
 
 // Describe returns the payment as the API shows it. In PhaseSealed the result lacks only the final
@@ -139,23 +139,36 @@ type openPaymentRecord struct {
 	seal             wire.Seal // only R and Masked
 }
 
-func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
-	p.isDirty = false
-	key := l.makeSerialKey(prefixOpenPayment, p.business.number, uint64(p.ID))
-	if p.Phase == PhaseFinal {
-		l.flushIndexKeys(batch, p)
-		if p.isStored {
-			batch.Delete(key)
-		}
-		return
+func (l *Ledger) makeOpenPaymentKey(p *Payment) []byte {
+	return l.makeSerialKey(prefixOpenPayment, p.business.number, uint64(p.ID))
+}
+
+func (l *Ledger) markPaymentDirty(p *Payment) {
+	if p.dirtyPosition == 0 {
+		l.dirtyPayments = append(l.dirtyPayments, p)
+		p.dirtyPosition = len(l.dirtyPayments)
 	}
+}
+
+// deleteOpenRecord drops the stored and unflushed open forms of a payment that has become final.
+func (l *Ledger) deleteOpenRecord(p *Payment) {
+	if p.isStored {
+		l.delete(l.makeOpenPaymentKey(p))
+	}
+	if p.dirtyPosition != 0 {
+		l.dirtyPayments[p.dirtyPosition-1] = nil
+	}
+}
+
+func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
+	p.dirtyPosition = 0
 	baseTime, call := max(p.record.EvaluatedAt, p.record.DecidedAt), p.Evaluation.Request.GetSignedCall()
 	data := appendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
 	data = wire.AppendSignedCall(p.record.append(data, baseTime), &call)
 	if p.Phase == PhaseSealed {
 		data = append(wire.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
 	}
-	batch.Set(key, data)
+	batch.Set(l.makeOpenPaymentKey(p), data)
 	l.buffer, p.isStored = data, true
 }
 
@@ -216,7 +229,6 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 		}
 	}
 	p.payloadKey = makeWalletIndexKey(prefixPayload, w.walletKey, payload)
-	l.index.addRequest(p)
 	l.attachPayment(p, stored.phase)
 	return nil
 }

@@ -86,18 +86,20 @@ func (l *Ledger) prefetchWalletSlot(t *prefetchTarget) {
 		t.wallet = p.wallet
 		prefetch.Value(p.business)
 		prefetch.Value(p.Evaluation)
-		prefetch.Value(p.Seal)
-		prefetch.Slice(p.record.CompactTransaction)
-		prefetch.String(p.record.RequestID)
+		if p.Seal != nil { // The next command is its record.
+			prefetch.Value(p.Seal)
+			l.index.prefetchKey(p.requestKey)
+			l.index.prefetchKey(p.payloadKey)
+			prefetch.Slice(p.record.CompactTransaction)
+			prefetch.String(p.record.RequestID)
+		}
 	} else if b := t.business; b != nil {
 		key := walletKey{b.number, t.request.Wallet}
 		t.hash = hashtable.HashKey(key)
 		l.wallets.entries.Prefetch(t.hash)
 		prefetch.String(b.id)
 		prefetch.Value(b.policy)
-		requestKey := makeWalletIndexKey(prefixRequestID, key, t.request.RequestID)
-		l.index.byKey.Prefetch(requestKey.hash())
-		l.state.Prefetch(l.copyIndexKey(requestKey))
+		l.prefetchKey(makeWalletIndexKey(prefixRequestID, key, t.request.RequestID))
 	}
 }
 

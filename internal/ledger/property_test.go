@@ -75,9 +75,6 @@ func (s *simulation) addFollowUp(p *modelPayment) {
 	r := p.request
 	path, body := "/wallets/"+r.Wallet+"/payments/"+r.RequestID, api.PaymentRequest{Intent: r.Intent, Transaction: r.Transaction}
 	open := s.index.getByKey(makeWalletIndexKey(prefixRequestID, walletKey{1, r.Wallet}, r.RequestID))
-	if open != nil && open.Phase == PhaseFinal {
-		open = nil
-	}
 	switch choice := s.random.IntN(12); {
 	case choice == 0:
 		s.addPut(r.Wallet, fmt.Sprint("copy", s.timestamp), body)

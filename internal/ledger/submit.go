@@ -116,7 +116,6 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 	p := &Payment{business: b, wallet: w, requestKey: s.requestKey, record: PaymentRecord{
 		Wallet: w.id, RequestID: request.RequestID, Intent: request.Intent, Agent: request.Key, CreatedAt: now,
 	}}
-	l.index.addRequest(p)
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}

@@ -196,8 +196,10 @@ func (s *Shard) Run() error {
 func (s *Shard) process(input *inbox) (hasMore bool, err error) {
 	now := s.set.config.Clock.GetMonotonicTime()
 	if s.member != nil {
+		s.member.prefetchState()
 		s.member.setTime(now)
 	}
+	prefetchMessages(input.messages)
 	for _, call := range input.calls {
 		call()
 	}

@@ -33,7 +33,7 @@ func newKeyring(operator cluster.Operator, decryptionKey [32]byte) *keyring {
 
 // getCachedShares returns the shares of batch, or nil. batch need not hold its dealings.
 func (k *keyring) getCachedShares(batch *ledger.KeyBatch) []group.Scalar {
-	shares, _ := k.cache.Get(sharingID{batch.Root, batch.Epoch})
+	shares, _ := k.cache.Peek(sharingID{batch.Root, batch.Epoch}) // Get would also rewrite four cold list nodes.
 	return shares
 }
 
