@@ -24,6 +24,8 @@ type State interface {
 // Batch collects writes that become visible atomically. It copies its arguments.
 type Batch interface {
 	Set(key, value []byte)
+	// SetShared is Set for a value that never changes again, and so may be retained instead of copied.
+	SetShared(key, value []byte)
 	Delete(key []byte)
 	// Commit applies the writes and releases the batch.
 	Commit() error

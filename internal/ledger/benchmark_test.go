@@ -88,6 +88,7 @@ func (s discardingState) Get(key []byte) ([]byte, bool, error) {
 
 func (s discardingState) NewBatch() disk.Batch { return s }
 func (discardingState) Set(_, _ []byte)        {}
+func (discardingState) SetShared(_, _ []byte)  {}
 func (discardingState) Delete([]byte)          {}
 func (discardingState) Commit() error          { return nil }
 

@@ -104,10 +104,13 @@ func (l *Ledger) appendEvent(b *business, event Event) {
 	}
 }
 
+// maxArenaEventSize is the size above which an event has its own memory, which is never reused.
+const maxArenaEventSize = 16 << 10
+
 // copyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.
 func (s *store) copyToArena(event []byte) []byte {
 	const chunkSize = 128 << 10
-	if len(event) > chunkSize/8 {
+	if len(event) > maxArenaEventSize {
 		return bytes.Clone(event)
 	}
 	if len(event) > cap(s.eventArena)-len(s.eventArena) {

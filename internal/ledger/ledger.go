@@ -203,7 +203,11 @@ func (l *Ledger) Flush() error {
 		l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
 		batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
 		for i, event := range b.unflushedEvents {
-			batch.Set(l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)), event)
+			if key := l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)); len(event) > maxArenaEventSize {
+				batch.SetShared(key, event)
+			} else {
+				batch.Set(key, event)
+			}
 		}
 		b.unflushedEvents = truncate(b.unflushedEvents)
 	}

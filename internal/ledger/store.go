@@ -144,7 +144,7 @@ func (s *store) drainWrites(batch disk.Batch) {
 		if key := append(s.keyBuffer[:0], text...); value == nil {
 			batch.Delete(key)
 		} else {
-			batch.Set(key, value)
+			batch.SetShared(key, value)
 		}
 	}
 	clear(s.writes)

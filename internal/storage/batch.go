@@ -22,17 +22,21 @@ const (
 // A batch collects writes and hands them to Pebble in key order. Pebble resumes each search of its
 // skip list from the previous insertion, so sorted keys take far fewer cache misses.
 type batch struct {
-	state      *shardState
-	data       []byte // the keys and values of the operations
-	operations []batchOperation
-	order      []sortKey
-	writes     *pebble.Batch
+	state *shardState
+	data  []byte // the keys and values of the operations
+	// sharedValues holds the values of SetShared, outside operations so that those have no pointers.
+	sharedValues [][]byte
+	operations   []batchOperation
+	order        []sortKey
+	writes       *pebble.Batch
 }
 
 type batchOperation struct {
 	keyHash                           uint64
 	keyOffset, valueOffset, endOffset int
-	isDeletion                        bool
+	// sharedNumber is one more than the index of the value in sharedValues, or zero.
+	sharedNumber int32
+	isDeletion   bool
 }
 
 // A sortKey holds the first 16 bytes of an operation's key, padded with zeros. They decide nearly all
@@ -62,6 +66,8 @@ func (s *shardState) NewBatch() disk.Batch {
 
 func (p *batchPool) recycle(b *batch) {
 	b.writes.Reset()
+	clear(b.sharedValues)
+	b.sharedValues = b.sharedValues[:0]
 	b.state, b.data, b.operations, b.order = nil, b.data[:0], b.operations[:0], b.order[:0]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -72,6 +78,12 @@ func (p *batchPool) recycle(b *batch) {
 
 func (b *batch) Set(key, value []byte) { b.addOperation(key, value, false) }
 
+func (b *batch) SetShared(key, value []byte) {
+	b.addOperation(key, nil, false)
+	b.sharedValues = append(b.sharedValues, value)
+	b.operations[len(b.operations)-1].sharedNumber = int32(len(b.sharedValues))
+}
+
 func (b *batch) Delete(key []byte) { b.addOperation(key, nil, true) }
 
 func (b *batch) addOperation(key, value []byte, isDeletion bool) {
@@ -81,12 +93,19 @@ func (b *batch) addOperation(key, value []byte, isDeletion bool) {
 	prefetch.Value(b.state.getFilter(key).locateBlock(hash)) // for Commit
 	b.order = append(b.order, sortKey{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), len(b.operations)})
 	b.data = append(append(b.data, key...), value...)
-	b.operations = append(b.operations, batchOperation{hash, offset, offset + len(key), len(b.data), isDeletion})
+	b.operations = append(b.operations, batchOperation{hash, offset, offset + len(key), len(b.data), 0, isDeletion})
 }
 
 func (b *batch) getKey(operationIndex int) []byte {
 	operation := &b.operations[operationIndex]
 	return b.data[operation.keyOffset:operation.valueOffset]
+}
+
+func (b *batch) getValue(operation *batchOperation) []byte {
+	if operation.sharedNumber > 0 {
+		return b.sharedValues[operation.sharedNumber-1]
+	}
+	return b.data[operation.valueOffset:operation.endOffset]
 }
 
 // A pendingCommit is a batch that a goroutine is inserting into the database. That takes tens of
@@ -164,7 +183,7 @@ func (b *batch) encodeWrites() {
 	for rank := range order {
 		index := order[rank].operationIndex
 		operation := &b.operations[index]
-		key, value := b.getKey(index), b.data[operation.valueOffset:operation.endOffset]
+		key, value := b.getKey(index), b.getValue(operation)
 		if rank+1 < len(order) && bytes.Equal(key, b.getKey(order[rank+1].operationIndex)) {
 			continue
 		}

@@ -195,7 +195,11 @@ func testState(t *testing.T, subject Subject, random *rand.Rand) {
 				batch.Delete(key)
 			} else {
 				after[string(key)] = string(value)
-				batch.Set(key, value)
+				if len(value)%2 == 0 {
+					batch.Set(key, value)
+				} else {
+					batch.SetShared(key, bytes.Clone(value))
+				}
 			}
 			clear(key)
 			clear(value)

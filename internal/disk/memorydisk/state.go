@@ -97,6 +97,8 @@ func (b *batch) Set(key, value []byte) {
 	b.operations = append(b.operations, operation{bytes.Clone(key), append([]byte{}, value...)})
 }
 
+func (b *batch) SetShared(key, value []byte) { b.Set(key, value) }
+
 func (b *batch) Delete(key []byte) {
 	b.operations = append(b.operations, operation{key: bytes.Clone(key)})
 }
