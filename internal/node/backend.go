@@ -26,6 +26,13 @@ func (b backend) Now() time.Time {
 
 func (b backend) LocateLeader(id cluster.Shard) cluster.NodeID { return b.node.set.LocateLeader(id) }
 
+func (b backend) GetQuorumRoundTrip() time.Duration {
+	if own := b.node.set.Peers.GetView().GetPeer(b.node.id); own != nil {
+		return own.Status.QuorumRoundTrip
+	}
+	return 0
+}
+
 func (b backend) ReportOverload() { b.node.set.ReportOverload() }
 
 func (b backend) PinLeader(id cluster.Shard) { b.node.set.PinLeader(id) }

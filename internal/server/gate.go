@@ -2,8 +2,11 @@ package server
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
 )
 
 const (
@@ -12,16 +15,24 @@ const (
 	flowSlotCount = 1 << 14
 	// shareFactor is how many times the unused capacity one flow may hold.
 	shareFactor = 4
+	// maxMemberLimit bounds the calls of one wallet or key. It lets 10,000 payments a second wait for 400 ms.
+	maxMemberLimit = 4096
 )
 
 var flowSeed = maphash.MakeSeed()
 
-// flow names the counters of a business and of one wallet or key in it.
-type flow struct{ business, member uint16 }
+// flowCounts holds the number of calls in flight for each slot.
+type flowCounts [flowSlotCount]int32
 
-func newFlow[T comparable](business string, member T) flow {
-	businessHash := maphash.String(flowSeed, business)
-	return flow{uint16(businessHash % flowSlotCount), uint16((businessHash ^ maphash.Comparable(flowSeed, member)) % flowSlotCount)}
+// flow names the counters of a shard, of a business in it, and of one wallet or key in that.
+type flow struct {
+	shard            cluster.Shard
+	business, member uint16
+}
+
+func newFlow[T comparable](c *call, member T) flow {
+	businessHash := maphash.String(flowSeed, c.business)
+	return flow{c.shard, uint16(businessHash % flowSlotCount), uint16((businessHash ^ maphash.Comparable(flowSeed, member)) % flowSlotCount)}
 }
 
 // gate bounds the calls in flight, and shares that bound fairly.
@@ -31,14 +42,21 @@ func newFlow[T comparable](business string, member T) flow {
 // the limit, heavy flows converge on equal shares, and a light flow finds room that they cannot take.
 type gate struct {
 	limit int
-	// controller lowers the limits during an overload. It is nil for a gate with a fixed limit.
-	controller *controller
+	// The gates of payments lower their limits during an overload. In the others, these are nil.
+	node     *controller
+	shards   []controller
+	runaways *runawayDetector
 
 	mutex               sync.Mutex
 	inFlight            int
-	businesses, members [flowSlotCount]int32
-	// heaviestMember has the most calls in flight, or had them when it was limited as a runaway.
-	heaviestMember uint16
+	businesses, members flowCounts
+	lastShedAt          time.Time
+}
+
+// enableControl makes g a gate of payments.
+func (g *gate) enableControl(shardCount int, getRoundTrip func() time.Duration, runaways *runawayDetector) {
+	initial := newController(getRoundTrip)
+	g.node, g.shards, g.runaways = &initial, slices.Repeat([]controller{initial}, shardCount), runaways
 }
 
 // ticket is one admitted call, or the reason for shedding one.
@@ -47,62 +65,63 @@ type ticket struct {
 	flow       flow
 	admittedAt time.Time
 
-	// isRunaway marks a call that the runawayLimiter shed.
+	// isRunaway marks a call that was shed for its wallet's rate.
 	isRunaway bool
+	// isNodeLimited says that the node's payments wait in a queue that its controller limits.
+	isNodeLimited bool
 }
 
 func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	memberCount := int(g.members[f.member])
-	if g.controller != nil && g.controller.recordArrival(now, g.inFlight, memberCount, f.member == g.heaviestMember) {
-		return ticket{isRunaway: true}, false
+	room, memberCount := g.limit-g.inFlight, int(g.members[f.member])
+	if g.node != nil {
+		if g.runaways.recordArrival(f.member, now) && memberCount >= runawayLimit {
+			g.lastShedAt = now
+			return ticket{isRunaway: true}, false
+		}
+		shard := &g.shards[f.shard]
+		room = min(room, shard.recordArrival(now, &g.businesses))
+		// A shard that is fast does not wait for the node's CPUs, so the node's queue is another shard's.
+		if nodeRoom := g.node.recordArrival(now, &g.businesses); !shard.isFast {
+			room = min(room, nodeRoom)
+		}
 	}
-	limit, memberLimit := g.getLimitsLocked()
-	// When the limits fall, one runaway wallet's backlog must not shut out the others while it drains.
-	excess := max(int(g.members[g.heaviestMember])-memberLimit, 0)
-	businessRoom := shareFactor*(limit-g.inFlight+excess) - int(g.businesses[f.business])
-	if memberCount >= min(shareFactor*businessRoom, memberLimit) {
+	businessRoom := shareFactor*room - int(g.businesses[f.business])
+	if memberCount >= min(shareFactor*businessRoom, maxMemberLimit) {
+		g.lastShedAt = now
 		return ticket{}, false
 	}
 	g.inFlight++
 	g.businesses[f.business]++
-	if g.members[f.member]++; g.members[f.member] > g.members[g.heaviestMember] && !g.isLimitingRunawayLocked() {
-		g.heaviestMember = f.member
+	g.members[f.member]++
+	if g.node != nil {
+		g.node.recordAdmission(f.business, &g.businesses)
+		g.shards[f.shard].recordAdmission(f.business, &g.businesses)
 	}
-	return ticket{gate: g, flow: f, admittedAt: now}, true
+	return ticket{gate: g, flow: f, admittedAt: now, isNodeLimited: g.node != nil && g.node.limit != noLimit}, true
 }
 
-func (g *gate) isLimitingRunawayLocked() bool {
-	return g.controller != nil && g.controller.runaway.limit > 0
-}
-
-func (g *gate) getLimitsLocked() (limit, memberLimit int) {
-	if g.controller == nil || !g.controller.isOverloaded {
-		return g.limit, maxMemberLimit
-	}
-	limit, memberLimit = g.controller.computeLimits()
-	return min(limit, g.limit), memberLimit
-}
-
-// release ends the call. isCompleted is false for a timeout or a rejection, whose duration says
-// nothing about capacity.
+// release ends the call. isCompleted is false for a timeout or a rejection, which says nothing about capacity.
 func (t ticket) release(isCompleted bool, now time.Time) {
 	g := t.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.controller != nil && isCompleted {
-		g.controller.recordCompletion(now, g.inFlight, now.Sub(t.admittedAt))
+	if g.node != nil {
+		latency := now.Sub(t.admittedAt)
+		g.node.recordEnd(now, latency, isCompleted)
+		g.shards[t.flow.shard].recordEnd(now, latency, isCompleted)
 	}
 	g.inFlight--
 	g.businesses[t.flow.business]--
 	g.members[t.flow.member]--
 }
 
+// describe takes a gate of payments. It is overloaded if it has shed one in the last second.
 func (g *gate) describe() (inFlight, limit int, isOverloaded bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.controller.advance(time.Now(), g.inFlight)
-	limit, _ = g.getLimitsLocked()
-	return g.inFlight, limit, g.controller.isOverloaded
+	now := time.Now()
+	g.node.advance(now)
+	return g.inFlight, min(g.limit, g.node.limit), now.Sub(g.lastShedAt) < time.Second
 }

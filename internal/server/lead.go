@@ -40,15 +40,15 @@ func (s *Server) admit(c *call) (ticket, bool) {
 		if hasBasePayee(c.body) {
 			class = classBasePayment
 		}
-		admission, isAdmitted := s.gates[class].admit(newFlow(c.business, c.wallet), time.Now())
+		admission, isAdmitted := s.gates[class].admit(newFlow(c, c.wallet), time.Now())
 		if admission.isRunaway {
 			s.config.Backend.PinLeader(c.shard)
-		} else if !isAdmitted {
+		} else if !isAdmitted || admission.isNodeLimited {
 			s.config.Backend.ReportOverload()
 		}
 		return admission, isAdmitted
 	}
-	return s.gates[class].admit(newFlow(c.business, c.key), time.Now())
+	return s.gates[class].admit(newFlow(c, c.key), time.Now())
 }
 
 // hasBasePayee looks at the first character of a payment's payee, which is never a zero on Solana. It

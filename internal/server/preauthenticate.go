@@ -80,7 +80,7 @@ func (s *Server) leadAuthenticated(c *call) response {
 	if hasRole {
 		return s.admitAndRun(c)
 	}
-	admission, isAdmitted := s.gates[classUnknownKey].admit(newFlow(c.business, c.key), time.Now())
+	admission, isAdmitted := s.gates[classUnknownKey].admit(newFlow(c, c.key), time.Now())
 	if !isAdmitted {
 		return s.claim(overloadedResponse)
 	}

@@ -1,34 +1,35 @@
 package server
 
 import (
-	"slices"
 	"testing"
+	"time"
 )
 
-func TestRunawayLimiterFollowsTheLoad(t *testing.T) {
-	const busy = 2 * saturatedDelay
-	runaway := interval{arrivals: 1100, suspectArrivals: 1000, completions: 200, maxMemberCount: 500, schedulerDelay: busy}
-	limiter, history := newRunawayLimiter(2), make([]interval, standingIntervals+1)
+func TestRunawayDetectorFollowsTheRate(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	detector := newRunawayDetector(8, now)
 	for _, step := range []struct {
-		name                    string
-		interval                interval
-		count, minimum, maximum int
+		name      string
+		rate      int
+		duration  time.Duration
+		isRunaway bool
 	}{
-		{"a permitted rate on saturated CPUs", interval{arrivals: 210, suspectArrivals: 200, completions: 50, maxMemberCount: 500, schedulerDelay: busy}, 20, 0, 0},
-		{"a large wallet among others", interval{arrivals: 3000, suspectArrivals: 1000, completions: 900, maxMemberCount: 500, schedulerDelay: busy}, 20, 0, 0},
-		{"a high rate with spare CPU time", interval{arrivals: 1100, suspectArrivals: 1000, completions: 1100, maxMemberCount: 500}, 20, 0, 0},
-		{"a runaway", runaway, runawayIntervals, minMemberLimit, minMemberLimit},
-		{"still saturated", interval{suspectShed: 1000, schedulerDelay: busy}, 20, minRunawayLimit, minRunawayLimit},
-		{"a stall without arrivals", interval{schedulerDelay: busy}, 20, minRunawayLimit, minRunawayLimit},
-		{"spare CPU time", interval{suspectShed: 1000}, 15, 100, 300},
-		{"the wallet slows down", interval{suspectArrivals: 100, suspectShed: 10}, len(history), 0, 0},
+		{"a permitted rate", 12_000, 10 * time.Second, false},
+		{"the backlog of a 300 ms stall", 1_000_000, 3 * time.Millisecond, false},
+		{"a permitted rate again", 10_000, 2 * time.Second, false},
+		{"twice the limit", 25_000, 400 * time.Millisecond, true},
+		{"just above the limit", 13_000, time.Minute, true},
+		{"the wallet slows down", 10_000, 2 * time.Second, false},
 	} {
-		for range step.count {
-			history = slices.Insert(history[:len(history)-1], 0, step.interval)
-			limiter.update(history, false)
+		var isRunaway bool
+		for end := now.Add(step.duration); now.Before(end); now = now.Add(time.Second / time.Duration(step.rate)) {
+			isRunaway = detector.recordArrival(1, now)
 		}
-		if limiter.limit < step.minimum || limiter.limit > step.maximum {
-			t.Fatalf("%s: limit is %d, expected %d to %d", step.name, limiter.limit, step.minimum, step.maximum)
+		if isRunaway != step.isRunaway {
+			t.Fatalf("%s: isRunaway = %t, expected %t", step.name, isRunaway, step.isRunaway)
+		}
+		if detector.recordArrival(2, now) {
+			t.Fatalf("%s: another wallet is a runaway", step.name)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Backend interface {
 	Now() time.Time
 	// LocateLeader returns the shard's leader, or 0 if it is unknown. Waiting calls poll it.
 	LocateLeader(cluster.Shard) cluster.NodeID
+	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators, without queueing.
+	GetQuorumRoundTrip() time.Duration
 	// PinLeader keeps the shard out of the next leader transfers, because its load would follow it.
 	PinLeader(cluster.Shard)
 	// ReportOverload says that a payment was shed, so that the node receives no further shards.
@@ -109,10 +111,8 @@ func New(config Config) *Server {
 		s.gates[class].limit = classLimits[class]
 	}
 	for _, class := range [...]class{classPayment, classBasePayment} {
-		s.gates[class].controller = &controller{measureSchedulerDelay: new(schedulerProbe).measureDelay, runaway: newRunawayLimiter(runtime.GOMAXPROCS(0))}
+		s.gates[class].enableControl(int(config.Manifest.ShardCount), config.Backend.GetQuorumRoundTrip, newRunawayDetector(runtime.GOMAXPROCS(0), time.Now()))
 	}
-	base := s.gates[classBasePayment].controller
-	base.minQueue, base.maxBaseLatency = minSaturatedQueue, excessiveLatency/2
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
 	s.initializeHTTP()

@@ -231,7 +231,9 @@ func (s *Set) balanceLeaders(now time.Duration) {
 	s.nextBalance = now + balanceInterval
 	transfers := view.PlanTransfers(s.config.Self, func(shard cluster.Shard) bool { return s.shards[shard].isPinnedAt(now) })
 	isUrgent := isStopping || view.IsCongested || s.hasPinnedShard()
-	if s.imbalanceCount++; len(transfers) > 0 && s.imbalanceCount < minImbalanceCount && !isUrgent {
+	s.imbalanceCount++
+	mustWait := s.imbalanceCount < minImbalanceCount || len(transfers) == 1 && !s.hasBalanceTurn()
+	if len(transfers) > 0 && mustWait && !isUrgent {
 		return
 	}
 	s.imbalanceCount = 0
@@ -244,6 +246,12 @@ func (s *Set) balanceLeaders(now time.Duration) {
 			}
 		})
 	}
+}
+
+// hasBalanceTurn lets one operator at a time balance. Otherwise all would give a shard to the same node.
+func (s *Set) hasBalanceTurn() bool {
+	clusterTime, _ := s.Peers.GetClusterTime()
+	return cluster.Operator(1+clusterTime/balanceInterval.Milliseconds()%cluster.OperatorCount) == s.config.Self.Operator()
 }
 
 // ReportOverload makes the node report peers.OverloadDelay for a second.

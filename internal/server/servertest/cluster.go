@@ -172,6 +172,9 @@ func (n *Node) Now() time.Time { return time.Now() }
 // LocateLeader implements server.Backend.
 func (n *Node) LocateLeader(cluster.Shard) cluster.NodeID { return cluster.NodeID(n.leader.Load()) }
 
+// GetQuorumRoundTrip implements server.Backend.
+func (n *Node) GetQuorumRoundTrip() time.Duration { return 0 }
+
 // ReportOverload implements server.Backend.
 func (n *Node) ReportOverload() {}
 
