@@ -10,39 +10,35 @@ const (
 	intervalDuration = 100 * time.Millisecond
 	// Rates are means over rateIntervals, and the capacity is the highest rate in historyIntervals.
 	rateIntervals    = 4
-	historyIntervals = 16
+	historyIntervals = 12
 
 	// roundTripsPerPayment times the round trip to a quorum is the latency that is not queueing delay.
 	roundTripsPerPayment = 4
-	// A call is slow if its queueing delay exceeds slowDelay.
-	slowDelay = 100 * time.Millisecond
-	// The allowed delay stays between minAllowedDelay, which batching needs for the peak rate, and
-	// maxAllowedDelay, which absorbs a stall.
-	minAllowedDelay = 120 * time.Millisecond
-	maxAllowedDelay = 700 * time.Millisecond
-	// The allowed delay falls while calls are shed and the arrivals exceed the capacity by more than
-	// toleratedExcess. It rises while less than that fraction of them is shed.
-	toleratedExcess = 0.1
+	// targetDelay is the queueing delay that an overload may add. Batching needs it for the peak rate.
+	targetDelay = 120 * time.Millisecond
+	// A queue is an overload if it exceeds burstDelay, or standingDelay throughout standingIntervals.
+	// The second covers clients that have no free connection, and so keep the rest of the queue.
+	burstDelay        = 500 * time.Millisecond
+	standingDelay     = 200 * time.Millisecond
+	standingIntervals = 6
+	// An overload ends when at most one in maxShedRatio arrivals is shed.
+	maxShedRatio = 20
 
-	// No limit applies until calls have been slow for growingIntervals.
-	growingIntervals = 3
-	// A queue is standing if it is slow for standingIntervals, does not shrink, and exceeds both minimums.
-	standingIntervals = 7
-	minStandingDelay  = 200 * time.Millisecond
-	minStandingQueue  = 512
-	minLimit          = 128
+	// A queue shorter than minOverloadQueue is never an overload, however slow the machine is.
+	minOverloadQueue = 320
+	minLimit         = 128
+	noLimit          = math.MaxInt32
 )
 
 // interval holds what happened during one intervalDuration.
 type interval struct {
-	// arrivals includes the calls shed. slowCount includes timeouts, and completions does not.
-	arrivals, admissions, completions, fastCount, slowCount int
+	// arrivals includes the calls shed.
+	arrivals, admissions, completions int
+	// A call is slow if its queueing delay exceeds targetDelay. slowCount includes timeouts.
+	fastCount, slowCount int
 	// inFlight is the count at the interval's end.
 	inFlight int
 }
-
-// isSlow is false during a pause, in which nothing ends.
-func (i interval) isSlow() bool { return i.slowCount > i.fastCount }
 
 func sumIntervals(intervals []interval) (total interval) {
 	for _, past := range intervals {
@@ -55,41 +51,51 @@ func sumIntervals(intervals []interval) (total interval) {
 	return total
 }
 
+// isSlow is false during a pause, in which no call ends.
+func isSlow(intervals []interval) bool {
+	total := sumIntervals(intervals)
+	return total.slowCount > total.fastCount
+}
+
+// measureRate returns the completions per second.
+func measureRate(intervals []interval) float64 {
+	return float64(sumIntervals(intervals).completions) / (time.Duration(len(intervals)) * intervalDuration).Seconds()
+}
+
 // controller bounds the queueing delay of one shard's payments, or of all that a node leads.
 //
-// While calls are slow and arrive faster than they complete, the rate of completions is the capacity,
-// and by Little's law capacity times the allowed delay is the in-flight limit. The allowed delay starts
-// high, so the backlog of a stall or a failover waits. It falls only while the arrivals exceed the
-// capacity, because a long queue then gains nothing.
+// High latency alone is not an overload: a failover, a stall and a slow machine cause it too. An
+// overload is a long queue that does not shrink although calls complete. The rate of completions is
+// then the capacity, and by Little's law that rate times targetDelay is the in-flight limit.
 type controller struct {
-	getRoundTrip func() time.Duration
+	getRoundTrip   func() time.Duration
+	networkLatency time.Duration
+	// node is set in a shard's controller. If most of the node's calls are slow, its controller decides,
+	// which has more samples.
+	node *controller
 
-	inFlight  int
+	inFlight int
+	// heaviestBusiness is the slot of the business with the most calls in flight.
+	heaviestBusiness uint16
+
 	startedAt time.Time
 	current   interval
 	// history holds the finished intervals, newest first.
 	history [historyIntervals]interval
 
-	networkLatency, allowedDelay time.Duration
-	// capacity is in calls per second.
-	capacity float64
-	// slowIntervalCount is the number of consecutive slow intervals since the last probe.
-	slowIntervalCount int
-	limit             int
-	// isFast says that most recent calls had no queueing delay.
-	isFast bool
-	// heaviestBusiness is the slot of the business with the most calls in flight.
-	heaviestBusiness uint16
+	// limit is noLimit unless there is an overload.
+	limit int
+	// overloadIntervalCount is the number of intervals since the overload began.
+	overloadIntervalCount int
+	// fastLimit is the most calls in flight that the recent rate of fast completions explains.
+	fastLimit int
 }
 
-// noLimit is the limit of a controller that sees no overload.
-const noLimit = math.MaxInt32
-
-func newController(getRoundTrip func() time.Duration) controller {
-	return controller{getRoundTrip: getRoundTrip, allowedDelay: maxAllowedDelay, limit: noLimit}
+func newController(getRoundTrip func() time.Duration, node *controller) controller {
+	return controller{getRoundTrip: getRoundTrip, node: node, limit: noLimit}
 }
 
-// recordArrival returns the unused part of the limit. When the limit falls, one business's backlog
+// recordArrival returns the unused part of the limit. When an overload begins, one business's backlog
 // beyond its share does not count, or else it would shut out the others while it drains.
 func (c *controller) recordArrival(now time.Time, businesses *flowCounts) (room int) {
 	c.advance(now)
@@ -112,7 +118,7 @@ func (c *controller) recordEnd(now time.Time, latency time.Duration, isCompleted
 	if isCompleted {
 		c.current.completions++
 	}
-	if latency > c.networkLatency+slowDelay {
+	if latency > c.networkLatency+targetDelay {
 		c.current.slowCount++
 	} else if isCompleted {
 		c.current.fastCount++
@@ -127,7 +133,7 @@ func (c *controller) advance(now time.Time) {
 	if c.limit == noLimit { // An overload lengthens the measured round trip.
 		c.networkLatency = roundTripsPerPayment * c.getRoundTrip()
 	}
-	if oldest := now.Add(-historyIntervals * intervalDuration); c.startedAt.Before(oldest) {
+	if oldest := now.Add(-(historyIntervals + 1) * intervalDuration); c.startedAt.Before(oldest) {
 		c.startedAt = oldest
 	}
 	for ; now.Sub(c.startedAt) >= intervalDuration; c.startedAt = c.startedAt.Add(intervalDuration) {
@@ -138,65 +144,52 @@ func (c *controller) advance(now time.Time) {
 	}
 }
 
+// updateLimit never lowers the limit during an overload. Otherwise a slow disk would lower the rate of
+// completions, that would lower the limit, and so on.
 func (c *controller) updateLimit() {
-	recent := sumIntervals(c.history[:rateIntervals])
-	c.isFast = recent.fastCount > recent.slowCount
-	if c.slowIntervalCount++; !c.history[0].isSlow() {
-		c.slowIntervalCount = 0
-	}
-	if c.slowIntervalCount < growingIntervals && c.allowedDelay == maxAllowedDelay {
-		c.limit = noLimit
+	fastRate := float64(sumIntervals(c.history[:rateIntervals]).fastCount) / (rateIntervals * intervalDuration).Seconds()
+	c.fastLimit = c.computeQueueLength(fastRate, targetDelay)
+	if c.limit == noLimit {
+		if capacity := c.measureCapacity(); c.isOverloaded(capacity) {
+			c.limit, c.overloadIntervalCount = max(c.computeQueueLength(capacity, targetDelay), minLimit), 0
+		}
 		return
 	}
-	total := sumIntervals(c.history[:])
-	c.updateCapacity(total)
-	// A rate far below the capacity is a pause or a failover, and its backlog will drain.
-	isWorking := computeRate(recent.completions) > c.capacity/4
-	isGrowing := c.history[0].admissions < c.history[0].arrivals || c.inFlight > max(c.history[1].inFlight, c.history[growingIntervals].inFlight)
-	if c.allowedDelay == maxAllowedDelay && (!isWorking || !isGrowing && !c.isQueueStanding()) {
+	c.limit = max(c.limit, c.computeQueueLength(measureRate(c.history[:]), targetDelay))
+	c.overloadIntervalCount++
+	if total := sumIntervals(c.history[:]); c.overloadIntervalCount >= historyIntervals && maxShedRatio*(total.arrivals-total.admissions) <= total.arrivals {
 		c.limit = noLimit
-		return
 	}
-	c.updateAllowedDelay(recent, total)
-	c.limit = max(int(c.capacity*(c.networkLatency+c.allowedDelay).Seconds()), minLimit)
 }
 
-// updateCapacity lets the capacity fall under a limit only while the delay is excessive. Otherwise a
-// slow disk would lower the rate of completions, that would lower the limit, and so on.
-func (c *controller) updateCapacity(total interval) {
-	if c.limit == noLimit || c.estimateDelay(computeRate(total.completions*rateIntervals/historyIntervals)) > maxAllowedDelay {
-		c.capacity = 0
-	}
+// measureCapacity returns the highest recent rate. The newest is too low if a garbage collection or a
+// burst of TLS handshakes is taking the CPUs.
+func (c *controller) measureCapacity() (capacity float64) {
 	for start := range historyIntervals - rateIntervals + 1 {
-		c.capacity = max(c.capacity, computeRate(sumIntervals(c.history[start:start+rateIntervals]).completions))
+		capacity = max(capacity, measureRate(c.history[start:start+rateIntervals]))
 	}
+	return capacity
 }
 
-func (c *controller) updateAllowedDelay(recent, total interval) {
-	if excess := computeRate(recent.arrivals)/c.capacity - 1 - toleratedExcess; excess > 0 && recent.admissions < recent.arrivals {
-		c.allowedDelay -= time.Duration(excess * float64(intervalDuration))
-	} else if float64(total.arrivals-total.admissions) <= toleratedExcess*float64(total.arrivals) {
-		c.allowedDelay += c.allowedDelay / 4
+func (c *controller) isOverloaded(capacity float64) bool {
+	const half = rateIntervals / 2
+	if c.node != nil && isSlow(c.node.history[:rateIntervals]) {
+		return false
 	}
-	// The rest of a standing queue may be in clients that have no free connection. A few 429s free
-	// some, and the arrivals then show the real load.
-	if c.isQueueStanding() {
-		c.allowedDelay, c.slowIntervalCount = min(c.allowedDelay, c.estimateDelay(c.capacity)*9/10), 0
+	recent := c.history[:rateIntervals]
+	// The few completions of a failover are not work at capacity, and its backlog will drain.
+	isWorking := isSlow(recent[:half]) && isSlow(recent[half:]) && measureRate(recent) >= capacity/4
+	if !isWorking || c.inFlight < max(c.history[half].inFlight, minOverloadQueue) {
+		return false
 	}
-	c.allowedDelay = min(max(c.allowedDelay, minAllowedDelay), maxAllowedDelay)
+	shortestQueue := c.inFlight
+	for _, past := range c.history[:standingIntervals] {
+		shortestQueue = min(shortestQueue, past.inFlight)
+	}
+	return c.inFlight > c.computeQueueLength(capacity, burstDelay) || shortestQueue > c.computeQueueLength(capacity, standingDelay)
 }
 
-func (c *controller) isQueueStanding() bool {
-	return c.slowIntervalCount >= standingIntervals && c.estimateDelay(c.capacity) > minStandingDelay &&
-		c.inFlight >= max(c.history[standingIntervals/2].inFlight, minStandingQueue)
-}
-
-// estimateDelay returns the queueing delay of the calls in flight if they complete at rate.
-func (c *controller) estimateDelay(rate float64) time.Duration {
-	return time.Duration(float64(c.inFlight)/rate*float64(time.Second)) - c.networkLatency
-}
-
-// computeRate converts a count over rateIntervals to a rate per second, which is never zero.
-func computeRate(count int) float64 {
-	return float64(max(count, 1)) / (rateIntervals * intervalDuration).Seconds()
+// computeQueueLength returns the calls in flight at the given rate of completions and queueing delay.
+func (c *controller) computeQueueLength(rate float64, delay time.Duration) int {
+	return int(rate * (c.networkLatency + delay).Seconds())
 }

@@ -55,8 +55,8 @@ type gate struct {
 
 // enableControl makes g a gate of payments.
 func (g *gate) enableControl(shardCount int, getRoundTrip func() time.Duration, runaways *runawayDetector) {
-	initial := newController(getRoundTrip)
-	g.node, g.shards, g.runaways = &initial, slices.Repeat([]controller{initial}, shardCount), runaways
+	g.node, g.runaways = new(newController(getRoundTrip, nil)), runaways
+	g.shards = slices.Repeat([]controller{newController(getRoundTrip, g.node)}, shardCount)
 }
 
 // ticket is one admitted call, or the reason for shedding one.
@@ -82,8 +82,8 @@ func (g *gate) admit(f flow, now time.Time) (ticket, bool) {
 		}
 		shard := &g.shards[f.shard]
 		room = min(room, shard.recordArrival(now, &g.businesses))
-		// A shard that is fast does not wait for the node's CPUs, so the node's queue is another shard's.
-		if nodeRoom := g.node.recordArrival(now, &g.businesses); !shard.isFast {
+		// A shard whose calls are fast does not wait for the node's CPUs, so the node's queue is another shard's.
+		if nodeRoom := g.node.recordArrival(now, &g.businesses); shard.inFlight > shard.fastLimit {
 			room = min(room, nodeRoom)
 		}
 	}

@@ -237,19 +237,20 @@ func TestGateShedsBehindFewConnections(t *testing.T) {
 }
 
 func TestGateShedsOnlyTheExcessOfOneShard(t *testing.T) {
-	const shardCapacity, backgroundRate = 8000, 2000
-	for _, hotRate := range []int{9000, 24000} {
+	const backgroundRate = 4000
+	for _, test := range []struct{ shardCapacity, hotRate int }{{8000, 9000}, {8000, 24000}, {1500, 3000}} {
+		shardCapacity, hotRate := test.shardCapacity, test.hotRate
 		options := modelOptions{hotWallets: 1000, shardCapacity: shardCapacity}
-		outcomes := model{10000, constant(20000), constant(30), constant(backgroundRate), during(1000, 10000, hotRate, 1000), options}.run()
-		const expectedRate = shardCapacity + backgroundRate*(modelShardCount-1)/modelShardCount
-		if actual := summarize(outcomes, 2000, 9000); actual.backgroundShed > 0 || actual.timeouts > 0 || actual.signedPerSecond < expectedRate*95/100 {
+		outcomes := model{10000, constant(20000), constant(30), constant(backgroundRate), during(1000, 10000, hotRate, 500), options}.run()
+		expectedRate := shardCapacity + backgroundRate*(modelShardCount-1)/modelShardCount
+		if actual := summarize(outcomes, 3000, 9000); actual.backgroundShed > 0 || actual.timeouts > 0 || actual.signedPerSecond < expectedRate*95/100 {
 			t.Errorf("hotRate %d: %+v, expected %d a second and no other business shed", hotRate, actual, expectedRate)
 		}
 	}
 }
 
 func TestGateIgnoresQuickCallsInWideArea(t *testing.T) {
-	c := newController(func() time.Duration { return 70 * time.Millisecond })
+	c := newController(func() time.Duration { return 70 * time.Millisecond }, nil)
 	businesses := new(flowCounts)
 	for tick := range 3000 {
 		now := time.Unix(1e9, 0).Add(time.Duration(tick) * time.Millisecond)
