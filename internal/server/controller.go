@@ -24,10 +24,17 @@ const (
 	// An overload ends when at most one in maxShedRatio arrivals is shed.
 	maxShedRatio = 20
 
-	// A queue shorter than minOverloadQueue is never an overload, however slow the machine is.
-	minOverloadQueue = 320
-	minLimit         = 128
-	noLimit          = math.MaxInt32
+	// A short queue is slow for another reason than load, such as packet loss or slow disks, so it is
+	// an overload only above excessiveDelay. A long one has longQueuePerCore calls for each core, up
+	// to maxLongQueue, or longBaseQueue Base payments.
+	longQueuePerCore = 256
+	maxLongQueue     = 2048
+	longBaseQueue    = 192
+	excessiveDelay   = time.Second
+	// A low rate, such as that of Base payments, may have batchLimit calls in flight within burstDelay.
+	batchLimit = 128
+	minLimit   = 32
+	noLimit    = math.MaxInt32
 )
 
 // interval holds what happened during one intervalDuration.
@@ -70,6 +77,7 @@ func measureRate(intervals []interval) float64 {
 type controller struct {
 	getRoundTrip   func() time.Duration
 	networkLatency time.Duration
+	longQueue      int
 	// node is set in a shard's controller. If most of the node's calls are slow, its controller decides,
 	// which has more samples.
 	node *controller
@@ -85,14 +93,15 @@ type controller struct {
 
 	// limit is noLimit unless there is an overload.
 	limit int
-	// overloadIntervalCount is the number of intervals since the overload began.
+	// capacity is the highest rate of this overload, and overloadIntervalCount its length so far.
+	capacity              float64
 	overloadIntervalCount int
 	// fastLimit is the most calls in flight that the recent rate of fast completions explains.
 	fastLimit int
 }
 
-func newController(getRoundTrip func() time.Duration, node *controller) controller {
-	return controller{getRoundTrip: getRoundTrip, node: node, limit: noLimit}
+func newController(getRoundTrip func() time.Duration, longQueue int, node *controller) controller {
+	return controller{getRoundTrip: getRoundTrip, longQueue: longQueue, node: node, limit: noLimit}
 }
 
 // recordArrival returns the unused part of the limit. When an overload begins, one business's backlog
@@ -144,31 +153,35 @@ func (c *controller) advance(now time.Time) {
 	}
 }
 
-// updateLimit never lowers the limit during an overload. Otherwise a slow disk would lower the rate of
-// completions, that would lower the limit, and so on.
+// updateLimit never lowers the capacity during an overload. Otherwise a slow disk would lower the rate
+// of completions, that would lower the limit, and so on.
 func (c *controller) updateLimit() {
 	fastRate := float64(sumIntervals(c.history[:rateIntervals]).fastCount) / (rateIntervals * intervalDuration).Seconds()
 	c.fastLimit = c.computeQueueLength(fastRate, targetDelay)
+	peakRate := c.measurePeakRate()
 	if c.limit == noLimit {
-		if capacity := c.measureCapacity(); c.isOverloaded(capacity) {
-			c.limit, c.overloadIntervalCount = max(c.computeQueueLength(capacity, targetDelay), minLimit), 0
+		if !c.isOverloaded(peakRate) {
+			return
 		}
+		c.capacity, c.overloadIntervalCount = peakRate, 0
+	}
+	c.overloadIntervalCount++
+	total := sumIntervals(c.history[:])
+	if c.overloadIntervalCount > historyIntervals && maxShedRatio*(total.arrivals-total.admissions) <= total.arrivals {
+		c.limit = noLimit
 		return
 	}
-	c.limit = max(c.limit, c.computeQueueLength(measureRate(c.history[:]), targetDelay))
-	c.overloadIntervalCount++
-	if total := sumIntervals(c.history[:]); c.overloadIntervalCount >= historyIntervals && maxShedRatio*(total.arrivals-total.admissions) <= total.arrivals {
-		c.limit = noLimit
-	}
+	c.capacity = max(c.capacity, measureRate(c.history[:]))
+	c.limit = max(c.computeQueueLength(c.capacity, targetDelay), min(c.computeQueueLength(peakRate, burstDelay), batchLimit), minLimit)
 }
 
-// measureCapacity returns the highest recent rate. The newest is too low if a garbage collection or a
+// measurePeakRate returns the highest recent rate. The newest is too low if a garbage collection or a
 // burst of TLS handshakes is taking the CPUs.
-func (c *controller) measureCapacity() (capacity float64) {
+func (c *controller) measurePeakRate() (rate float64) {
 	for start := range historyIntervals - rateIntervals + 1 {
-		capacity = max(capacity, measureRate(c.history[start:start+rateIntervals]))
+		rate = max(rate, measureRate(c.history[start:start+rateIntervals]))
 	}
-	return capacity
+	return rate
 }
 
 func (c *controller) isOverloaded(capacity float64) bool {
@@ -179,8 +192,11 @@ func (c *controller) isOverloaded(capacity float64) bool {
 	recent := c.history[:rateIntervals]
 	// The few completions of a failover are not work at capacity, and its backlog will drain.
 	isWorking := isSlow(recent[:half]) && isSlow(recent[half:]) && measureRate(recent) >= capacity/4
-	if !isWorking || c.inFlight < max(c.history[half].inFlight, minOverloadQueue) {
+	if !isWorking || c.inFlight < max(c.history[half].inFlight, minLimit) {
 		return false
+	}
+	if c.inFlight < c.longQueue {
+		return c.inFlight > c.computeQueueLength(capacity, excessiveDelay)
 	}
 	shortestQueue := c.inFlight
 	for _, past := range c.history[:standingIntervals] {

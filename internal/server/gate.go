@@ -54,9 +54,9 @@ type gate struct {
 }
 
 // enableControl makes g a gate of payments.
-func (g *gate) enableControl(shardCount int, getRoundTrip func() time.Duration, runaways *runawayDetector) {
-	g.node, g.runaways = new(newController(getRoundTrip, nil)), runaways
-	g.shards = slices.Repeat([]controller{newController(getRoundTrip, g.node)}, shardCount)
+func (g *gate) enableControl(shardCount, longQueue int, getRoundTrip func() time.Duration, runaways *runawayDetector) {
+	g.node, g.runaways = new(newController(getRoundTrip, longQueue, nil)), runaways
+	g.shards = slices.Repeat([]controller{newController(getRoundTrip, longQueue, g.node)}, shardCount)
 }
 
 // ticket is one admitted call, or the reason for shedding one.

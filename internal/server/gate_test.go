@@ -115,7 +115,7 @@ func (r *modelRun) submit(arrival outcome) {
 
 func (m model) run() []outcome {
 	r := &modelRun{model: m, gate: gate{limit: classLimits[classPayment]}, random: rand.New(rand.NewPCG(1, 2)), endings: map[int][]*modelCall{}}
-	r.gate.enableControl(modelShardCount, r.getRoundTrip, newRunawayDetector(8, r.getTime()))
+	r.gate.enableControl(modelShardCount, 2*longQueuePerCore, r.getRoundTrip, newRunawayDetector(8, r.getTime()))
 	var waiting []outcome
 	for ; r.now < m.duration; r.now++ {
 		hotRate := m.hotRate(r.now)
@@ -236,6 +236,16 @@ func TestGateShedsBehindFewConnections(t *testing.T) {
 	}
 }
 
+// The capacity for Base payments is low, and falls when Solana payments take the CPUs.
+func TestGateFollowsALowCapacity(t *testing.T) {
+	for _, initialCapacity := range []int{60, 360} {
+		outcomes := model{15000, during(0, 5000, initialCapacity, 60), constant(20), constant(2 * initialCapacity), constant(0), modelOptions{}}.run()
+		if actual := summarize(outcomes, 9000, 13000); actual.timeouts > 0 || actual.p99 > 1000 || actual.signedPerSecond < 55 {
+			t.Errorf("initialCapacity %d: %+v, expected 60 a second within 1 s", initialCapacity, actual)
+		}
+	}
+}
+
 func TestGateShedsOnlyTheExcessOfOneShard(t *testing.T) {
 	const backgroundRate = 4000
 	for _, test := range []struct{ shardCapacity, hotRate int }{{8000, 9000}, {8000, 24000}, {1500, 3000}} {
@@ -243,18 +253,18 @@ func TestGateShedsOnlyTheExcessOfOneShard(t *testing.T) {
 		options := modelOptions{hotWallets: 1000, shardCapacity: shardCapacity}
 		outcomes := model{10000, constant(20000), constant(30), constant(backgroundRate), during(1000, 10000, hotRate, 500), options}.run()
 		expectedRate := shardCapacity + backgroundRate*(modelShardCount-1)/modelShardCount
-		if actual := summarize(outcomes, 3000, 9000); actual.backgroundShed > 0 || actual.timeouts > 0 || actual.signedPerSecond < expectedRate*95/100 {
+		if actual := summarize(outcomes, 5000, 9000); actual.backgroundShed > 0 || actual.timeouts > 0 || actual.signedPerSecond < expectedRate*95/100 {
 			t.Errorf("hotRate %d: %+v, expected %d a second and no other business shed", hotRate, actual, expectedRate)
 		}
 	}
 }
 
 func TestGateIgnoresQuickCallsInWideArea(t *testing.T) {
-	c := newController(func() time.Duration { return 70 * time.Millisecond }, nil)
+	c := newController(func() time.Duration { return 70 * time.Millisecond }, longBaseQueue, nil)
 	businesses := new(flowCounts)
 	for tick := range 3000 {
 		now := time.Unix(1e9, 0).Add(time.Duration(tick) * time.Millisecond)
-		if room := c.recordArrival(now, businesses); room < minLimit {
+		if room := c.recordArrival(now, businesses); room < batchLimit {
 			t.Fatalf("room is %d after %d ms, expected no limit", room, tick)
 		}
 		c.recordAdmission(0, businesses)

@@ -110,8 +110,9 @@ func New(config Config) *Server {
 	for class := range s.gates {
 		s.gates[class].limit = classLimits[class]
 	}
-	for _, class := range [...]class{classPayment, classBasePayment} {
-		s.gates[class].enableControl(int(config.Manifest.ShardCount), config.Backend.GetQuorumRoundTrip, newRunawayDetector(runtime.GOMAXPROCS(0), time.Now()))
+	coreCount := runtime.GOMAXPROCS(0)
+	for class, longQueue := range map[class]int{classPayment: min(coreCount*longQueuePerCore, maxLongQueue), classBasePayment: longBaseQueue} {
+		s.gates[class].enableControl(config.Manifest.ShardCount, longQueue, config.Backend.GetQuorumRoundTrip, newRunawayDetector(coreCount, time.Now()))
 	}
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
 	s.forwards.initialize()
