@@ -10,8 +10,8 @@ processes or ports were read, and then run repeatedly on two to eight oversubscr
 
 | Test | Failures | Cause | Change |
 | --- | --- | --- | --- |
-| `devcluster.TestCreationKeepsForeignFilesAndRemovesItsOwn` | 2 of 19 | A child of a parallel test, between fork and exec, held a copy of the lock file's descriptor, so closing it did not unlock. | The product unlocks explicitly. A new test holds such a copy. |
-| `server.TestSizeLimits` | 4 of 9 | Parsing 8 MiB took longer than a call's 1.8 s. | In that package's tests, a wallet policy's `PUT` has 12 s. The assertions are unchanged. |
+| `devcluster.TestCreationKeepsForeignFilesAndRemovesItsOwn` | 2 of 19 | A child of a parallel test, between fork and exec, held a copy of the lock file's descriptor, so closing it did not unlock. | The product unlocks explicitly. A new test holds such a copy. Then 0 of 36. |
+| `server.TestSizeLimits` | 4 of 9 | Parsing 8 MiB took longer than a call's 1.8 s. | In that package's tests, a wallet policy's `PUT` has 12 s. The assertions are unchanged. Then 0 of 12. |
 | `client.TestHedgesPastHungNodesAndAvoidsThem` | 1 of 56 | It hung the first two copies to be answered, and expected the first two to arrive. | It hangs by arrival, and its setup is not hedged. Then 0 of 33. |
 | Tests of daily budgets | Shown with the clock at 23:59:58 UTC | The budget starts again from zero. | The Go, TypeScript and browser fixtures wait if midnight is less than two minutes away. |
 
@@ -23,6 +23,7 @@ Wrong guess: repeating the size test's call after a 503 still failed in 1 of 5 r
 so other processes starve it. On two cores, that step took 0.9 s alone, 3.9 and 4.4 s beside two busy loops, 5.7 s beside
 four, and failed beside eight. The jump suggests that the 5 s timeout of a channel then restarts its setup again and
 again; that was not confirmed. `go test` on two cores runs one other package beside it, which is the case of two loops.
+These figures are from before ECDSA got its own workers; afterwards `cli` passed 11 of 11 runs, without busy loops.
 
 ## No failure
 
@@ -36,4 +37,4 @@ again; that was not confirmed. `go test` on two cores runs one other package bes
 
 `go test -race` does not instrument the node processes that tests start. With `GOFLAGS=-race` and a `GORACE` log path it
 does, and most of `e2e`, `cli`, `demo` and `cmd/cuvane-bench` then reported no race. Three tests, those with ten nodes or a
-Base payment, timed out in that build, and the last tests of `e2e` were not run.
+Base payment, timed out in that build, and a few tests of `e2e` were not run.
