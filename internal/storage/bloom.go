@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/cuvane/cuvane/internal/prefetch"
 )
 
 const filterBlockSize = int64(unsafe.Sizeof(filterBlock{}))
@@ -52,6 +54,20 @@ func (f bloomFilter) add(hash uint64) bool {
 	block[0].Or(first)
 	block[1].Or(second)
 	return true
+}
+
+// addAll returns the number of new keys. It prefetches, because each addition is a cache miss.
+func (f bloomFilter) addAll(hashes []uint64) (newCount int64) {
+	const prefetchDistance = 16
+	for i, hash := range hashes {
+		if i+prefetchDistance < len(hashes) {
+			prefetch.Value(f.locateBlock(hashes[i+prefetchDistance]))
+		}
+		if f.add(hash) {
+			newCount++
+		}
+	}
+	return newCount
 }
 
 func (f bloomFilter) getSize() int64 { return int64(len(f)) * filterBlockSize }

@@ -20,8 +20,9 @@ const (
 	minFilterBlocks     = 512
 	// minDiskBytesPerKey turns the size of a key range into a guess at its number of keys.
 	minDiskBytesPerKey = 24
-	// After a restart all filters are built at once, and until then each miss costs tens of microseconds.
-	maxConcurrentBuilds = 4
+	// coresPerBuild bounds the concurrent builds. After a restart all filters are due at once, and Go has
+	// no priorities, so more would take the cores that payments need.
+	coresPerBuild = 4
 	// keysPerScan bounds how long a build pins memtables and delays the closing of a shard.
 	keysPerScan = 1 << 14
 )
@@ -107,11 +108,7 @@ func (s *shardState) buildFilter(keyType byte) {
 	builder.keyCount.Store(0)
 	s.commitMutex.Unlock()
 	if err = s.awaitCommit(); err == nil {
-		err = s.scanKeyType(keyType, func(key []byte) {
-			if next.add(hashKey(key)) {
-				builder.keyCount.Add(1)
-			}
-		})
+		err = s.scanKeyType(keyType, func(hashes []uint64) { builder.keyCount.Add(next.addAll(hashes)) })
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -136,27 +133,28 @@ func (s *shardState) estimateKeyCount(keyType byte) (int64, error) {
 	return int64(size / minDiskBytesPerKey), err
 }
 
-// scanKeyType visits the keys that start with keyType, without reading their values.
-func (s *shardState) scanKeyType(keyType byte, visit func(key []byte)) error {
+// scanKeyType visits, in batches, the hashes of the keys that start with keyType. It reads no values.
+func (s *shardState) scanKeyType(keyType byte, visit func(hashes []uint64)) error {
 	lower, upper := []byte{keyType}, []byte{keyType + 1}
 	if keyType == 0xff {
 		upper = nil
 	}
-	for lower != nil {
-		start, visitedCount := lower, 0
+	for hashes := make([]uint64, 0, keysPerScan); lower != nil; hashes = hashes[:0] {
+		start := lower
 		lower = nil
 		if err := s.iterate(s.store.database, start, upper, func(iterator *pebble.Iterator) {
 			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 				key := iterator.Key()[generationSize:]
-				if visitedCount++; visitedCount > keysPerScan {
+				if len(hashes) == keysPerScan {
 					lower = slices.Clone(key)
 					return
 				}
-				visit(key)
+				hashes = append(hashes, hashKey(key))
 			}
 		}); err != nil {
 			return err
 		}
+		visit(hashes)
 	}
 	return nil
 }

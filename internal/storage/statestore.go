@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ type stateStore struct {
 
 func openStateStore(directory string, options *pebble.Options, failure *failureLatch, filterBytes int64) (*stateStore, error) {
 	s := &stateStore{options: options, failure: failure, stopFlushing: make(chan struct{})}
-	s.filterBudget.buildSlots = make(chan struct{}, maxConcurrentBuilds)
+	s.filterBudget.buildSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerBuild))
 	s.filterBudget.freeBytes.Store(filterBytes)
 	err := failure.run(func() (err error) {
 		s.database, err = pebble.Open(directory, options)
