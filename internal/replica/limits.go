@@ -48,6 +48,8 @@ const (
 	maxAppendEntries = maxAppendBytes / 2
 	// minBulkBytes is the size from which an append of committed entries is catch-up traffic.
 	minBulkBytes = 32 << 10
+	// maxCatchUpEntries bounds an append that is read from disk. Small entries cost by their number.
+	maxCatchUpEntries = 256
 	// maxInflightAppends and maxInflightBytes bound what one follower has not acknowledged.
 	maxInflightAppends  = 4096
 	maxInflightBytes    = 1 << 20

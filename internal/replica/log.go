@@ -126,9 +126,11 @@ func (s *logStore) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	return limitEntries(entries, maxBytes), nil
 }
 
+func (s *logStore) getCacheStart() uint64 { return s.lastIndex + 1 - uint64(len(s.cache)) }
+
 // getCachedEntries is like Entries, but returns nil if the entry at low is not cached.
 func (s *logStore) getCachedEntries(low, high, maxBytes uint64) []*raftpb.Entry {
-	cacheStart := s.lastIndex + 1 - uint64(len(s.cache))
+	cacheStart := s.getCacheStart()
 	if low < cacheStart {
 		return nil
 	}

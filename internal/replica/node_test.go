@@ -183,6 +183,8 @@ func (n *testNode) ListReplicaNodes() []cluster.NodeID {
 	return nodes
 }
 
+func (n *testNode) GetRoundTrip(cluster.NodeID) time.Duration { return 2 * n.cluster.latency }
+
 func (n *testNode) CheckEntry([]byte) bool { return !n.refusesEntries }
 
 func (n *testNode) Apply(index uint64, data []byte) error {

@@ -33,6 +33,8 @@ type Host interface {
 	Persist(write disk.LogWrite)
 	// ListReplicaNodes returns the nodes that say they hold this shard. It is only a hint.
 	ListReplicaNodes() []cluster.NodeID
+	// GetRoundTrip returns the round trip to node without queueing, or zero if it is unknown.
+	GetRoundTrip(node cluster.NodeID) time.Duration
 	// CheckEntry inspects an entry from the leader. False drops the append that carries it.
 	CheckEntry(data []byte) bool
 	// Apply receives every committed, locally durable index in order. Data is nil for Raft's own
@@ -206,7 +208,7 @@ func (r *Replica) startNode() {
 		ID:                        uint64(r.id),
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             heartbeatTicks,
-		Storage:                   r.log,
+		Storage:                   pacedLog{r.log, r},
 		Applied:                   r.applied,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,

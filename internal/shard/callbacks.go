@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/ledger"
@@ -19,6 +21,13 @@ func (h host) Persist(write disk.LogWrite) { h.log.Append(write, h.handleAppende
 
 func (h host) ListReplicaNodes() []cluster.NodeID {
 	return h.set.Peers.GetView().ListReplicaNodes(h.shard.id)
+}
+
+func (h host) GetRoundTrip(node cluster.NodeID) time.Duration {
+	if peer := h.set.Peers.GetView().GetPeer(node); peer != nil {
+		return peer.RoundTrip
+	}
+	return 0
 }
 
 // CheckEntry refuses an entry that would move log time far past this node's own clock (I9), or that

@@ -60,9 +60,11 @@ func (r *rogue) advance() {
 func (r *rogue) HandleConnect(peers.Link)           {}
 func (r *rogue) HandleDisconnect(link peers.Link)   { r.replica.HandleDisconnect(link.Peer) }
 func (r *rogue) ListReplicaNodes() []cluster.NodeID { return nil }
-func (r *rogue) CheckEntry([]byte) bool             { return true }
-func (r *rogue) Apply(uint64, []byte) error         { return nil }
-func (r *rogue) HandleReadIndex(_, _ uint64)        {}
+
+func (r *rogue) GetRoundTrip(cluster.NodeID) time.Duration { return 0 }
+func (r *rogue) CheckEntry([]byte) bool                    { return true }
+func (r *rogue) Apply(uint64, []byte) error                { return nil }
+func (r *rogue) HandleReadIndex(_, _ uint64)               {}
 
 func (r *rogue) Tick() {
 	r.replica.Tick(r.process.GetMonotonicTime())
