@@ -45,7 +45,18 @@ func (c *Coordinator) computeTimeout(p *payment) time.Duration {
 	if own := c.service.config.Peers.GetView().GetPeer(c.service.config.Self); own != nil {
 		timeout += own.Status.QuorumRoundTrip
 	}
-	return min(timeout*time.Duration(max(1, p.attemptCount)), maxRoundTimeout)
+	return min(timeout*time.Duration(p.getBackoffFactor()), maxRoundTimeout)
+}
+
+// getBackoffFactor is 1 for a round whose signers have not failed p, however many others have.
+func (p *payment) getBackoffFactor() (factor int) {
+	if p.phase != phaseSigning {
+		return max(1, p.attemptCount)
+	}
+	for _, node := range p.rounds[len(p.rounds)-1].signers {
+		factor = max(factor, 1+int(p.failureCounts[node.Operator()-1]))
+	}
+	return factor
 }
 
 // startRound starts a payment's first round, or hedges its latest one.

@@ -26,9 +26,11 @@ type electionState struct {
 	askedAt       time.Duration
 }
 
+// resetElectionTimer draws from a narrow range, because yielding settles simultaneous campaigns. The range
+// widens while there is no leader, so that an election with slow disks gets the time that it needs.
 func (r *Replica) resetElectionTimer() {
 	r.idleTicks, r.campaignTicks = 0, 0
-	r.timeoutTicks = electionTicks + r.random.IntN(electionTicks)
+	r.timeoutTicks = electionTicks + r.random.IntN(min(electionTicks/2+r.leaderlessTicks/electionTicks, electionTicks))
 }
 
 // refreshRole updates the mirror of the library's term, role and leader.
@@ -46,15 +48,15 @@ func (r *Replica) refreshRole() {
 		r.leaderState = leaderState{}
 		r.refreshFollowers()
 	}
-	if isNewLeader || isNewRole && role == raft.StateCandidate {
-		r.resetElectionTimer()
-	}
 	if isNewLeader {
 		r.logger.Debug("following a leader", "leader", leader, "term", term)
 		r.leaderlessTicks = 0
 		if r.hasAdoptedTerm {
 			r.nextPollAt = r.now
 		}
+	}
+	if isNewLeader || isNewRole && role == raft.StateCandidate {
+		r.resetElectionTimer()
 	}
 }
 
@@ -75,6 +77,9 @@ func (r *Replica) tickElection() {
 	isDelayed := r.unstableTicks > 0 && r.leaderlessTicks < r.timeoutTicks+campaignDelayTicks
 	if (isEarlyCampaign || r.idleTicks >= r.timeoutTicks) && !isDelayed {
 		r.campaign()
+	} else if r.role == raft.StatePreCandidate && r.hasGrant(r.id) && r.idleTicks%preVoteRetryTicks == 0 {
+		// A peer ignores a pre-vote while its lease lasts, and leases end at different times.
+		_ = r.node.Campaign() // It cannot fail.
 	}
 }
 
@@ -138,9 +143,8 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 	}
 }
 
-// HandleDisconnect reports that the link to node has closed. A leader stops streaming to it. If it
-// is the leader's node, the followers campaign in turn without waiting for the election timeout;
-// that is harmless if the leader is alive, because those who still hear it refuse the pre-vote.
+// HandleDisconnect reports that the link to node has closed. A leader stops streaming to it, and its
+// followers campaign.
 func (r *Replica) HandleDisconnect(node cluster.NodeID) {
 	defer r.recoverPanic()
 	if !r.isActive() {
@@ -152,6 +156,12 @@ func (r *Replica) HandleDisconnect(node cluster.NodeID) {
 			r.node.ReportUnreachable(uint64(follower.id))
 		}
 	}
+	r.campaignIfLeader(node)
+}
+
+// campaignIfLeader makes the followers of node campaign in turn, without waiting for the election timeout.
+// That is harmless if it still leads, because those who hear it refuse the pre-vote.
+func (r *Replica) campaignIfLeader(node cluster.NodeID) {
 	if r.role == raft.StateFollower && r.leader != 0 && r.leader.Node() == node {
 		r.campaignTicks = 1 + staggerTicks*r.getCampaignRank()
 		r.forgetLeader()

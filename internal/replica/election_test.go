@@ -72,6 +72,41 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
+// The leader's links stay open, and no request to campaign reaches a successor.
+func TestFollowersNoticeLeaderThatStepsDown(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	term := c.nodes[0].status.Term
+	c.partition(c.nodes[4])
+	c.nodes[0].call(func(r *Replica) { r.Resign(5) })
+	if elapsed := c.waitForOtherLeader(c.nodes[0]); elapsed >= electionTicks*TickInterval/2 || c.findLeader().status.Term != term+1 {
+		c.fail("the successor took %v, expected less than half an election timeout and term %d", elapsed, term+1)
+	}
+}
+
+func TestCampaignRepeatsUnansweredPreVote(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	c.partition(c.nodes[1])
+	c.nodes[0].crash(true)
+	c.runFor(2 * TickInterval)
+	clear(c.isCut)
+	c.intercept = func(from, _ cluster.NodeID, data []byte) []byte {
+		if messageKind(data[1]) == kindPreVote && from != c.nodes[1].id {
+			return nil
+		}
+		return data
+	}
+	if elapsed := c.waitForOtherLeader(c.nodes[0]); elapsed > (preVoteRetryTicks+1)*TickInterval {
+		c.fail("the election took %v after the partition", elapsed)
+	}
+}
+
+func TestElectionOutlastsSlowDisks(t *testing.T) {
+	c := newSettledCluster(t, 1, 150*time.Millisecond)
+	c.syncLatency = 140 * time.Millisecond
+	c.nodes[0].crash(true)
+	c.waitUntil(20*time.Second, "a replica leads", func() bool { return c.findLeader() != nil })
+}
+
 func TestLeadershipIsStable(t *testing.T) {
 	c := newSettledCluster(t, 1, 70*time.Millisecond)
 	c.jitter = 20 * time.Millisecond

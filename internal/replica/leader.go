@@ -108,8 +108,17 @@ func (r *Replica) resignOnDiskStall() {
 		r.node.TransferLeader(uint64(successor.id))
 	default:
 		// The successor did not take over. Stepping down starts an ordinary election.
-		r.adoptTerm(r.term + 1)
+		r.stepDown()
 	}
+}
+
+// stepDown makes a leader a follower. It keeps the term, because a higher one would fail the next
+// pre-vote. The library has no call for this, but the second of two quorum checks in a row finds none.
+func (r *Replica) stepDown() {
+	for range 2 {
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}) // It cannot fail.
+	}
+	r.refreshRole()
 }
 
 // resignOnShortLog gives up leadership if every quorum needs a voter whose log ends before this one
@@ -180,7 +189,7 @@ func (r *Replica) Resign(successor cluster.Operator) {
 	if f := r.findFollower(r.membership.voters[successor-1]); f != nil {
 		r.sendEarlyTimeoutNow(f)
 	}
-	r.adoptTerm(r.term + 1)
+	r.stepDown()
 	r.resetElectionTimer()
 }
 

@@ -12,6 +12,8 @@ const (
 	electionTicks = 10
 	// staggerTicks separates the campaigns of followers whose link to the leader has closed.
 	staggerTicks = 3
+	// preVoteRetryTicks is the period at which a campaign repeats its pre-vote requests.
+	preVoteRetryTicks = 3
 	// yieldTicks is how long a replica postpones its campaign for another's: over a round trip.
 	yieldTicks = 8
 	// campaignDelayTicks postpones the first campaign of a replica that was unstable within stabilityTicks.

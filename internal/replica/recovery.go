@@ -72,7 +72,7 @@ func (r *Replica) startRecovery(isNewID bool) {
 // pollPeers asks for reports while the replica is recovering, joining or without a leader.
 func (r *Replica) pollPeers() {
 	isMember := r.membership.hasMember(r.id)
-	if r.now < r.nextPollAt || !r.isActive() || r.hasCaughtUp && isMember && r.leader != 0 {
+	if r.now < r.nextPollAt || !r.isActive() || r.role == raft.StateLeader || r.hasCaughtUp && isMember && r.leader != 0 {
 		return
 	}
 	r.nextPollAt = max(r.nextPollAt+pollInterval, r.now+pollInterval/2)
@@ -107,6 +107,8 @@ func (r *Replica) handlePoll(m *message) {
 	if m.hasFlag(flagJoin) {
 		r.admitLearner(m.from)
 	}
+	// A leader never polls, so one that does has stepped down or restarted.
+	r.campaignIfLeader(m.from.Node())
 	last := r.log.getLastPosition()
 	answer := message{
 		kind: kindReport, to: m.from, token: m.token,

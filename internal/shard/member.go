@@ -238,7 +238,14 @@ func (m *member) advance() (hasMore bool, err error) {
 	if hasMore, err = m.replica.Advance(); err != nil {
 		return false, err
 	}
+	hadLeader := m.status.Leader != 0
 	m.status.Status = m.replica.GetStatus()
+	if !hadLeader && m.status.Leader != 0 {
+		// Mask shares were lost if the link to the leader closed, or if it was forgotten for a moment.
+		for _, payment := range m.ledger.ListOpenPayments() {
+			m.releaseMaskShare(m.status.Leader, payment)
+		}
+	}
 	shouldLead := m.status.IsLeader && m.status.IsTrusted()
 	if !shouldLead || m.status.Term != m.coordinatorTerm {
 		m.stopCoordinator()
