@@ -21,6 +21,9 @@ const (
 	MaxSessions = 4096
 
 	timeoutTicks = uint64(Timeout / TickInterval)
+	// Each restart without progress doubles a channel's timeout, up to maxTimeoutDoublings times.
+	// Otherwise a peer that needs more than Timeout for its base OTs would never finish them.
+	maxTimeoutDoublings = 3
 )
 
 // Message is a message for another node's Engine. The largest has about 790 KB.
@@ -151,7 +154,8 @@ func (e *Engine) Tick() {
 		p := e.peers[node]
 		maps.DeleteFunc(p.earlyCommits, func(_ SessionID, early earlyCommit) bool { return e.hasExpired(early.arrivalTick) })
 		// While steps are queued, the delay is local and a restart would only add work.
-		if p.pool.outstandingCount > 0 && len(p.bobSteps) == 0 && e.hasExpired(p.pool.progressTick) {
+		if p.pool.outstandingCount > 0 && len(p.bobSteps) == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
+			p.restartCount = min(p.restartCount+1, maxTimeoutDoublings)
 			e.restartPool(p)
 		}
 	}

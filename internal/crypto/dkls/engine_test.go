@@ -362,3 +362,28 @@ func TestReleasedBuffersAreErasedWithoutAllocating(t *testing.T) {
 		t.Error("the released buffer is not zero")
 	}
 }
+
+// Node 2 handles its messages only once for each Timeout and a tick.
+func TestChannelWithASlowPeerIsEstablished(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 0b00011)
+	var delayed []packet
+	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+		if from == 1 {
+			delayed = append(delayed, p)
+		}
+		return from != 1
+	}
+	for range 6 {
+		n.runUntilIdle()
+		for range timeoutTicks + 1 {
+			n.engines[1].Tick()
+		}
+		n.links[1][2], delayed = delayed, nil
+	}
+	n.runUntilIdle()
+	n.assertNoFaults()
+	if poolSize := len(n.engines[1].peers[getNode(2)].pool.correlations); poolSize != batchSize {
+		t.Errorf("the pool has %d correlations, expected %d", poolSize, batchSize)
+	}
+}

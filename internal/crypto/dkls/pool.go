@@ -34,6 +34,8 @@ type peer struct {
 	pool     *pool
 	bobSteps stepQueue
 	waiting  []*session
+	// restartCount counts the timeouts since the pool last received a batch.
+	restartCount int
 
 	// earlyCommits holds at most MaxSessions messages for sessions that have not started here yet.
 	earlyCommits map[SessionID]earlyCommit
@@ -142,7 +144,7 @@ func (e *Engine) storeBobCorrelations(p *peer, pool *pool, correlations []bobCor
 	pool.correlations = append(pool.correlations, correlations...)
 	clear(correlations)
 	pool.outstandingCount--
-	pool.progressTick = e.tickCount
+	pool.progressTick, p.restartCount = e.tickCount, 0
 	e.serveWaitingSessions(p)
 }
 
