@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +27,8 @@ const (
 )
 
 // ecdsaProtocol drives the node's dkls.Engine. Precomputation with a peer belongs to the bulk connection
-// (I6), and starts with the first round or message that involves that peer, so a cluster without Base
-// payments does none.
+// (I6). It starts on every connection once the node sees its first Base wallet, round or message, so
+// payments rarely wait for base OTs, and a cluster without Base wallets computes none.
 type ecdsaProtocol struct {
 	signer  *Signer
 	mailbox mailbox
@@ -40,18 +42,12 @@ type ecdsaProtocol struct {
 	// Only the mailbox's events use these. engine is nil until it is first needed.
 	engine *dkls.Engine
 	banned cluster.OperatorSet
-	links  map[cluster.NodeID]*bulkLink
+	links  map[cluster.NodeID]peers.Link
 	rounds map[dkls.SessionID]*Round
 }
 
-type bulkLink struct {
-	peers.Link
-	// isInUse says that the engine has been told of the link.
-	isInUse bool
-}
-
 func newECDSAProtocol(signer *Signer) *ecdsaProtocol {
-	p := &ecdsaProtocol{signer: signer, links: make(map[cluster.NodeID]*bulkLink), rounds: make(map[dkls.SessionID]*Round)}
+	p := &ecdsaProtocol{signer: signer, links: make(map[cluster.NodeID]peers.Link), rounds: make(map[dkls.SessionID]*Round)}
 	// The engine bounds its jobs, and must get every one back.
 	p.mailbox.tasks, p.mailbox.finishBatch = work.NewTaskQueue(math.MaxInt, signer.config.Notify), p.handleOutput
 	return p
@@ -60,16 +56,21 @@ func newECDSAProtocol(signer *Signer) *ecdsaProtocol {
 // HandleBulkConnect takes a new bulk connection.
 func (s *Signer) HandleBulkConnect(link peers.Link) {
 	p := s.ecdsa
-	p.mailbox.post(func() { p.links[link.Peer] = &bulkLink{Link: link} })
+	p.mailbox.post(func() {
+		if p.links[link.Peer] = link; p.engine != nil {
+			p.applyBans()
+			p.engine.Connect(link.Peer)
+		}
+	})
 }
 
 // HandleBulkDisconnect discards all that was precomputed over link, and ends the rounds that need it (I6).
 func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 	p := s.ecdsa
 	p.mailbox.post(func() {
-		if current := p.links[link.Peer]; current != nil && current.Link == link {
+		if p.links[link.Peer] == link {
 			delete(p.links, link.Peer)
-			if current.isInUse {
+			if p.engine != nil {
 				p.engine.Disconnect(link.Peer)
 			}
 		}
@@ -88,7 +89,7 @@ func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMess
 	data := dkls.CloneMessage(message.Data)
 	p.mailbox.post(func() {
 		queuedBytes.Add(-size)
-		if p.useLink(from) {
+		if p.prepareEngine() {
 			_ = p.engine.HandleMessage(from, data) // an error means that the message had no effect
 		}
 	})
@@ -102,28 +103,40 @@ func (s *Signer) Tick(now time.Duration) {
 	}
 }
 
-// useLink reports whether the engine can reach node, and starts precomputation with it on first use.
-func (p *ecdsaProtocol) useLink(node cluster.NodeID) bool {
-	config, link := &p.signer.config, p.links[node]
-	if link == nil {
+// startPrecomputation is called when the node learns of a Base wallet.
+func (p *ecdsaProtocol) startPrecomputation() {
+	if !p.hasEngine.Load() {
+		p.mailbox.post(func() { p.prepareEngine() })
+	}
+}
+
+// prepareEngine brings the engine's bans up to date. On first use, it creates the engine and connects
+// it to every peer. It reports false if the random source fails, and the coordinator then turns to
+// other signers.
+func (p *ecdsaProtocol) prepareEngine() bool {
+	if p.engine != nil {
+		p.applyBans()
+		return true
+	}
+	config := &p.signer.config
+	engine, err := dkls.NewEngine(config.Self, config.Secrets.Seeds, config.Random)
+	if err != nil {
 		return false
 	}
-	if p.engine == nil {
-		var err error
-		if p.engine, err = dkls.NewEngine(config.Self, config.Secrets.Seeds, config.Random); err != nil {
-			return false // the random source failed, and the coordinator turns to other signers
-		}
-		p.hasEngine.Store(true)
+	p.engine = engine
+	p.hasEngine.Store(true)
+	p.applyBans()
+	for _, node := range slices.Sorted(maps.Keys(p.links)) {
+		engine.Connect(node)
 	}
-	for operator := range (config.Bans.Get() &^ p.banned).All() {
+	return true
+}
+
+func (p *ecdsaProtocol) applyBans() {
+	for operator := range (p.signer.config.Bans.Get() &^ p.banned).All() {
 		p.banned = p.banned.With(operator)
 		p.engine.Ban(operator)
 	}
-	if !link.isInUse {
-		link.isInUse = true
-		p.engine.Connect(node)
-	}
-	return true
 }
 
 func (p *ecdsaProtocol) sign(rounds []*Round) {
@@ -145,7 +158,7 @@ func (p *ecdsaProtocol) sign(rounds []*Round) {
 // coordinator it takes only the choice of nodes.
 func (p *ecdsaProtocol) startSession(round *Round) bool {
 	signers, evaluation := round.Request.Signers, round.Evaluation
-	if len(round.Request.Parameters) != cluster.Threshold {
+	if len(round.Request.Parameters) != cluster.Threshold || !p.prepareEngine() {
 		return false
 	}
 	request := dkls.Request{
@@ -154,10 +167,7 @@ func (p *ecdsaProtocol) startSession(round *Round) bool {
 	}
 	for operator := range signers.All() {
 		rank := signers.Rank(operator)
-		node := cluster.NewNodeID(operator, round.Request.Parameters[rank])
-		if request.Signers[rank] = node; node != p.signer.config.Self && !p.useLink(node) {
-			return false
-		}
+		request.Signers[rank] = cluster.NewNodeID(operator, round.Request.Parameters[rank])
 	}
 	if p.rounds[request.SessionID] != nil || p.engine.Start(request) != nil {
 		return false

@@ -55,6 +55,9 @@ func (s *Signer) computeKeyMessages(shard cluster.Shard, batch *ledger.KeyBatch,
 	raiseAlarm := func(err error) {
 		s.config.Alarms.Raise(alarm.BadKeyShare, shard, fmt.Sprintf("key batch %d: %v", batch.ID, err))
 	}
+	if batch.Batch.Group == group.Secp256k1 {
+		s.ecdsa.startPrecomputation()
+	}
 	if step.mustDeal {
 		if dealing, err := dkg.Deal(s.config.Random, batch.Batch, self); err != nil {
 			raiseAlarm(err)
