@@ -21,6 +21,13 @@ import (
 // warmLatency is the latency for which connections are opened before the first phase.
 const warmLatency = 150 * time.Millisecond
 
+// A node keeps new state in memory for up to 6 s in the ledger and 2 s in the store. A local run with
+// at least minFlushedWallets waits setupFlushTime, so that its wallets do not count as its payments' bytes.
+const (
+	minFlushedWallets = 10_000
+	setupFlushTime    = 8500 * time.Millisecond
+)
+
 // heapBallastSize makes garbage collections, each of which delays arrivals, rarer while the history is
 // small. The ballast's pages are never touched.
 const heapBallastSize = 256 << 20
@@ -117,6 +124,11 @@ func (r *run) exercise(ctx context.Context) (err error) {
 		return err
 	}
 	r.measurements.setupDuration = time.Since(setupStart)
+	if r.target.injector != nil && r.Workload.Wallets >= minFlushedWallets {
+		if err := faults.SleepUntil(ctx, time.Now().Add(setupFlushTime)); err != nil {
+			return err
+		}
+	}
 	countConnections := func(rate float64) int { return int(rate*warmLatency.Seconds()) / len(r.target.describe().Nodes) }
 	backgroundRate, hotRate := population.GetInitialRates()
 	r.target.client.OpenConnections(1+countConnections(backgroundRate), countConnections(hotRate))
