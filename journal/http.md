@@ -35,6 +35,39 @@ worth removing, and the next real gain is fewer system calls per payment: a batc
 **Sending straight to the leader** saves about 17 µs in the two servers, and all of the peer link's cost. The SDK does
 it.
 
+## On a real node
+
+`capacity.json` under `perf`, in µs for each payment on each node; a node serves a fifth of the requests. Where a
+row has several values, the variants ran at once on different nodes of one cluster, which removes the host's drift.
+
+| Change | Part of the profile | Without | With |
+| --- | --- | --- | --- |
+| Raw system calls on API and peer sockets | The runtime's monitor thread | 7.6, 8.0 | 0.3, 0.4, 0.4 |
+| | The whole node | 133, 129 | 118, 118, 123 |
+| The same, saturated on two threads | The monitor thread | 1.4, 1.4 | 0.4, 0.4, 0.4 |
+| | All else, of a possible 102 | 92, 91 | 90, 90, 92 |
+| Shared timeout contexts and pooled waiters (separate runs) | Context and wait | 1.9 | 1.1 to 1.4 |
+| `ReduceMemoryUsage` (not kept) | HTTP and handler, for each µs of `send` | 5.4, 5.2, 5.2 | 5.3, 5.6 |
+| Our own poller, every 2 ms (not kept) | HTTP, handler, scheduler and monitor | 31.1, 30.8 | 26.9, 25.7, 25.7 |
+
+**The monitor thread** sleeps 20 µs after it takes a processor from a system call, and backs off only after 50 rounds
+without one. I suspected `fdatasync`. The cause was socket writes: a handler that writes while others wait in its run
+queue qualifies after one round. It cost between 2.7 and 8 µs from run to run. The risk of the fix was that a slow
+monitor would leave a processor idle in each sync of a saturated node; the saturated rows show at most 1%.
+
+**The poller** was a prototype with its own epoll set and without deadlines. It read requests in bursts, with warm code
+and fewer thread wake-ups, and skipped the read that returns `EAGAIN`. A complete one needs its own deadlines, write
+waits and descriptor lifetimes, about 200 lines for Linux only, and adds up to 2 ms to a request. A saturated node
+batches without it: its scheduler takes 2.6 µs instead of 12. Package net cannot skip the `EAGAIN` read, because each
+`Read` first discards the socket's readiness.
+
+**The number of threads** matters more than any of this. Nodes with a `GOMAXPROCS` of 3 took 111 µs, with 7 in the
+scheduler; of 4, 123 and 130 with 11.5; and of 6, 151 with 20, though that node had a quarter more requests. With 3 on all
+nodes, one run had a p99 of 132 ms, against 63 to 66 ms with 4.
+
+**What remains** is 18 µs, against a goal of 12. The kernel and TLS take 7.2, the library 4.1 (0.8 for three deadlines),
+and the handler 6.8, in which no single step takes more than 0.6. Only a batch call would remove much of it.
+
 ## Forwarding
 
 A forwarded call is the client's signed bytes. The first design wrapped it in a source-routed envelope for relays. That

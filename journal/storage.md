@@ -126,3 +126,62 @@ And in our own design:
   shard. A deletion now starts a new segment.
 - Found by reasoning: writing the new boot ID at open would let a mere process restart turn a restored
   machine image into proven data. The anchor keeps no boot ID until `ConfirmTrust`.
+
+## On a real node
+
+`capacity.json`, one node under `perf`, in µs for each payment. Each pair is one run of each build, on 24
+shared cores, and untouched parts of the profile moved by about 10% between runs.
+
+### The group commit: 8.7 to 5.3 µs
+
+A sync cost about 350 µs of CPU. This ext4 has no journal, so the expected journal commit was not there. The
+costs were new page-cache pages (2.4), writeback with block allocation (2.5), the inode and the bitmap (1.5) and the
+device flush (0.5). A C program that appended 20 KB and synced, twice for each method, gave:
+
+| Method | µs of CPU for each sync |
+| --- | --- |
+| Buffered append | 337, 439 |
+| Buffered, after `fallocate` | 302, 332 |
+| Buffered, over zeros, including their write | 207, 283 |
+| Direct append | 242, 203 |
+| Direct, over zeros, with `fdatasync` (kept) | 217, 245 |
+| The same with `O_DSYNC` | 225, 172 |
+
+Other jobs used the disk, so the latencies (0.4 to 2.4 ms for all methods) showed nothing. A file system with a
+journal should gain more from the zeros; none was measured. `O_DSYNC` is within the noise, and the crash tests' file
+system cannot model it.
+
+The zeros are part of the append that reaches the end of the file, 256 KiB at a time. A background writer would need
+a goroutine and coordination, and whole segments of zeros would add 350 bytes to each payment of `peak.json`. Without
+a journal, `fdatasync` still writes the inode for its new modification time (0.9 µs). The anchor's 0.35 µs stays:
+a mapped file would save that, but would bypass the fault tests' file system.
+
+It costs two things (`BenchmarkNode` at 50,000/s, three alternating pairs):
+
+| | Before | After |
+| --- | --- | --- |
+| Bytes written for each payment, with that benchmark's small groups | 766 to 780 | 1,137 to 1,167 |
+| First read of one shard's recent log, MB/s | 320 to 599 | 55 to 85 |
+
+Groups above 64 KiB get no zeros, so the first cost ends near 60,000/s on a paced node (computed). The second is a
+read of all shards' records from disk, which leaves them cached for the other shards. In three shorter runs each, no
+read-ahead gave 41 to 50 MB/s, a window requested when the last one ended 40 to 50, and an overlapping window (kept) 54
+to 99. Dropping old segments from the page cache is no longer needed.
+
+### State
+
+| Change | Before | After |
+| --- | --- | --- |
+| Sorting by 16 inline key bytes; events share their first 8 | 0.78 | 0.37 |
+| `Commit` adds to the filters, with the blocks prefetched by `Set` | 0.7 with the pending filter | 0.6 |
+
+The second change is for reads: a miss touches the shard's line and the block, where it also touched the pending commit,
+its filter and the filter's header. That and `Prefetch` were not timed apart from the ledger's changes. Neither was building a
+filter after 32 misses instead of 256, which can save at most the 0.6 µs of misses that reached Pebble. Pebble's skip list
+(2.0) and flushes (about 1.9) are unchanged: both would need a write buffer of our own.
+
+### Why `peak.json` read 973 bytes a payment
+
+A run with 310 payments grew the disk by 50.5 MB. That was the set-up's 40,000 wallets, which were still in memory
+at the first measurement: 274 bytes for each of 184,000 payments. The store now flushes when a burst ends, which also
+spares a restart from applying it again, and the benchmark waits for that. A 30 s run then read 691. Payments are no smaller than before.
