@@ -24,6 +24,8 @@ type pooledCommitment struct {
 type supply struct {
 	link        peers.Link
 	commitments []pooledCommitment // oldest first
+	// buffer is empty, and starts the array in which commitments slides forward.
+	buffer []pooledCommitment
 	// nextID is above every nonce ID received. A commitment that was pooled twice would fail a round.
 	nextID uint64
 	// requestedCount commitments are on their way until deadline.
@@ -85,6 +87,10 @@ func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
 		return
 	}
 	supply.nextID = message.FirstID + uint64(len(message.Commitments))
+	if count := len(supply.commitments) + len(message.Commitments); count > cap(supply.commitments) {
+		supply.buffer = slices.Grow(supply.buffer, 2*count)
+		supply.commitments = append(supply.buffer, supply.commitments...)
+	}
 	for i, commitment := range message.Commitments {
 		supply.commitments = append(supply.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
 	}

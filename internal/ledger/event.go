@@ -109,12 +109,12 @@ const maxArenaEventSize = 16 << 10
 
 // copyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.
 func (s *store) copyToArena(event []byte) []byte {
-	const chunkSize = 128 << 10
+	const minChunkSize, maxChunkSize = 128 << 10, 512 << 10
 	if len(event) > maxArenaEventSize {
 		return bytes.Clone(event)
 	}
 	if len(event) > cap(s.eventArena)-len(s.eventArena) {
-		s.eventArena = make([]byte, 0, chunkSize)
+		s.eventArena = make([]byte, 0, min(cap(s.eventArena)+minChunkSize, maxChunkSize))
 	}
 	s.eventArena = append(s.eventArena, event...)
 	return s.eventArena[len(s.eventArena)-len(event):]

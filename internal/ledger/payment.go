@@ -162,9 +162,9 @@ func (l *Ledger) deleteOpenRecord(p *Payment) {
 
 func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	p.dirtyPosition = 0
-	baseTime, call := max(p.record.EvaluatedAt, p.record.DecidedAt), p.Evaluation.Request.GetSignedCall()
+	baseTime := max(p.record.EvaluatedAt, p.record.DecidedAt)
 	data := appendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
-	data = wire.AppendSignedCall(p.record.append(data, baseTime), &call)
+	data = p.Evaluation.Request.AppendSignedCall(p.record.append(data, baseTime))
 	if p.Phase == PhaseSealed {
 		data = append(wire.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
 	}

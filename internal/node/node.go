@@ -118,7 +118,7 @@ func Run(ctx context.Context, settings *config.Node, options Options) (err error
 		}
 	}
 
-	defer prepareHeap()()
+	prepareHeap()
 	if n.store, err = openStore(settings, n.logger); err != nil {
 		return err
 	}

@@ -101,9 +101,22 @@ type CompactPayment struct {
 
 // AppendSignedCall appends the encoding of call, without a command header.
 func AppendSignedCall(destination []byte, call *SignedCall) []byte {
-	destination = AppendBytes(append(destination, byte(call.Kind)), call.Target)
+	return appendCall(destination, call, call.Target, call.Body)
+}
+
+// AppendSignedCall is AppendSignedCall of r.GetSignedCall, without its allocations.
+func (r *Request) AppendSignedCall(destination []byte) []byte {
+	call := &SignedCall{Kind: r.Kind, Key: r.Key, Timestamp: r.Timestamp, Signature: r.Signature}
+	if !r.IsCanonical() {
+		return appendCall(destination, call, r.target, r.body)
+	}
+	return appendCall(destination, call, r.appendPaymentTarget(make([]byte, 0, 256)), r.appendCanonicalBody(make([]byte, 0, 1024)))
+}
+
+func appendCall[T string | []byte](destination []byte, call *SignedCall, target T, body []byte) []byte {
+	destination = AppendBytes(append(destination, byte(call.Kind)), target)
 	destination = binary.AppendVarint(append(destination, call.Key[:]...), call.Timestamp)
-	return AppendBytes(append(destination, call.Signature[:]...), call.Body)
+	return AppendBytes(append(destination, call.Signature[:]...), body)
 }
 
 // ReadSignedCall reads what AppendSignedCall wrote. The body aliases the input.
@@ -122,8 +135,7 @@ func (d *Decoder) ReadSignedCall() SignedCall {
 
 // AppendRequest appends the command for any request, with its target and body as sent.
 func AppendRequest(commands []byte, request *Request) []byte {
-	call := request.GetSignedCall()
-	return AppendSignedCall(append(commands, tagRequest), &call)
+	return request.AppendSignedCall(append(commands, tagRequest))
 }
 
 // AppendCompactPayment appends the command for a payment whose request r is canonical. transaction is
