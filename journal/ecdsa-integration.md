@@ -28,7 +28,8 @@ messages use the consensus connection, where they do not queue behind precomputa
 safely, because a commit names only a correlation that both sides already hold.
 
 Precomputing on connect would cost each of 40 nodes 35 × 65 ms and 30 MB at every start, for a chain that
-the cluster may never use. It starts with the first round that names the peer instead.
+the cluster may never use. It started with the first round that named the peer instead, and now starts with
+the first Base wallet ([ecdsa-scheduling.md](ecdsa-scheduling.md)).
 
 ## Choosing signers
 
@@ -77,6 +78,8 @@ The last run, at a load average that reached 97, missed it once: a wait of 2.5 s
 workers lose most on an oversubscribed machine. The workload has not been run on an idle one.
 
 ## Missed
+
+[ecdsa-scheduling.md](ecdsa-scheduling.md) follows up on these, and replaces the first two rows above.
 
 - **Solana's p99 triples** beside a Base overload, from about 19 to 62 ms. Solana alone took 9 of the machine's 32
   vCPUs at 2,700/s, and both together 24, without the generator. Two likely causes were not separated: a descheduled

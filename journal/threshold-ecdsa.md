@@ -75,15 +75,46 @@ The arithmetic of one of Bob's rows took 727 to 733 ns with the curve library's 
 about 3 ms. That is the reason for the only modular arithmetic written here. Points, and all scalars
 outside the VOLE, use the library.
 
-The extension's check is GHASH from the standard library's GCM, so the package has no assembly.
+The extension's check is GHASH from the standard library's GCM.
 
-What remains, in the idle profile: curve arithmetic about 38%, SHA-256 of the transcripts 14%, AES
-calls 10%. Not done: merging the two `Γ` checks into one departs from the paper; AES on eight blocks
-at a time needs assembly for at most 0.4 ms. 456 OTs would meet the 454 reported for ePrint 2026/654
+Before the vector kernels below, the idle profile had: curve arithmetic about 38%, SHA-256 of the transcripts 14%, AES
+calls 10%. Not done: merging the two `Γ` checks into one departs from the paper.
+456 OTs would meet the 454 reported for ePrint 2026/654
 and save 11% of the bytes, but that figure is second-hand, so the count stays at 512.
 
 Wrong guess: I expected OT extension to be a main cost, as the design's estimate put 79% in it and the
 VOLE together. In batches of 16 it is 3%.
+
+## Vector kernels
+
+On a loaded cluster, the row hash, the transposition and the row arithmetic took about 3.7 of a signature's 14.4 ms. They now
+work on whole vectors, behind an interface with a portable and an AVX-512 backend. Microseconds for one VOLE instance, the range of three
+runs on a shared machine; a signature has twelve such sides:
+
+| | Portable | AVX-512 |
+| --- | --- | --- |
+| Hashing 512 rows, once for Bob and twice for Alice | 51 to 54 | 3.3 to 3.6 |
+| Transposition | 7.1 to 8.9 | 2.2 to 2.3 |
+| Bob's arithmetic | 79 to 131 | 25 to 28 |
+
+`BenchmarkSignature` went from 6.1 to 4.0 ms (one run each, on busy cores). The AVX-512 backend has one arithmetic kernel,
+`x·y + z mod q`, and uses it for additions too. Fused kernels could save at most 0.4 ms, for more assembly to audit.
+
+What remains is the curve library, about half of this package's time, and SHA-256. BLAKE3 hashed `ã` in 17 to 20 µs against 37 to 40 µs.
+That would save about 0.3 ms, or 3% of a payment, and was not worth a second hash function. Curve arithmetic stays in the library.
+
+## A library in place of `residue`
+
+The same arithmetic of Bob's 512 rows, with the two constant-time scalar types that are already dependencies:
+
+| | µs, three runs | Added to a signature, at twelve sides |
+| --- | --- | --- |
+| `residue`, portable | 79 to 131 | |
+| `secp256k1-voi` (fiat-crypto) | 293 to 321 | 2.6 ms, or 3.3 ms against the kernel |
+| `dcrd/secp256k1` `ModNScalar` | 605 to 716 | 6.3 ms |
+
+That is a third of a payment's CPU, so `residue` stays. Tests compare it and both backends with `math/big` on limb edges, on long runs
+of equal bits, on unreduced inputs, and on results next to a multiple of `q`.
 
 ## Bans must be right
 

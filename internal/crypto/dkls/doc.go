@@ -48,6 +48,9 @@
 //	signing.go    Protocol 3.6, steps 5 to 8; consumes one correlation of each of six channels
 //	signature.go  Protocol 3.6, step 10
 //
+// vector.go defines the operations that the VOLE repeats for each OT, which portable.go implements in
+// Go and kernels_amd64.go with AVX-512.
+//
 // pool.go and session.go schedule the channels and the signing rounds; they hold no cryptography.
 //
 // # Differences from the paper
