@@ -19,7 +19,6 @@ import (
 	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/peers"
 	"github.com/cuvane/cuvane/internal/wire"
-	"github.com/cuvane/cuvane/internal/work"
 )
 
 // maxFieldSize bounds a key or a value in a stream. The ledger's largest value is half of it.
@@ -31,9 +30,10 @@ type Environment struct {
 	ClusterID cluster.ID
 	Shard     cluster.Shard
 	// ChunkSize is the number of stream bytes in one message or one hashing task.
-	ChunkSize  int
-	Network    peers.Network
-	Background *work.Queue[func()]
+	ChunkSize int
+	Network   peers.Network
+	// StartTask schedules a call on a background worker.
+	StartTask func(func())
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post func(func())
 }

@@ -99,8 +99,9 @@ func newTransfer(chunkSize int, states ...disk.State) *transfer {
 	manifest := new(cluster.Manifest)
 	newEnvironment := func(node cluster.NodeID) Environment {
 		return Environment{
-			Manifest: manifest, ChunkSize: chunkSize, Network: endpoint{x, node}, Background: x.background,
-			Post: func(call func()) { x.background.Push(call) },
+			Manifest: manifest, ChunkSize: chunkSize, Network: endpoint{x, node},
+			StartTask: func(task func()) { x.background.Push(task) },
+			Post:      func(call func()) { x.background.Push(call) },
 		}
 	}
 	for index, state := range states {

@@ -136,7 +136,8 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wir
 		f.state = Failed
 		return
 	}
-	f.isWriting = f.environment.Background.Push(func() {
+	f.isWriting = true
+	f.environment.StartTask(func() {
 		isComplete, err := f.receiver.write(chunk.Data)
 		f.environment.Post(func() {
 			f.isWriting = false

@@ -73,7 +73,8 @@ func (s *Source) evictSnapshot(now time.Duration) bool {
 
 // continueHashing hashes one more chunk. Short tasks let other background work run between them.
 func (s *Source) continueHashing(hashed *snapshot) {
-	hashed.isHashing = s.environment.Background.Push(func() {
+	hashed.isHashing = true
+	s.environment.StartTask(func() {
 		chunk, next, err := readChunk(hashed.state, hashed.cursor, s.environment.ChunkSize)
 		hashed.hash.Write(chunk)
 		hashed.cursor = next
@@ -114,7 +115,8 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 	}
 	served := s.snapshots[index]
 	served.deadline = now + leaseDuration
-	isQueued := s.environment.Background.Push(func() {
+	served.readers = served.readers.With(from.Operator())
+	s.environment.StartTask(func() {
 		chunk, next, err := readChunk(served.state, request.Cursor, s.environment.ChunkSize)
 		s.environment.Post(func() {
 			served.readers, s.err = served.readers.Without(from.Operator()), cmp.Or(s.err, err)
@@ -123,9 +125,6 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 			}
 		})
 	})
-	if isQueued {
-		served.readers = served.readers.With(from.Operator())
-	}
 }
 
 // Tick releases the snapshots whose lease has ended. It returns the first disk error.
@@ -133,9 +132,6 @@ func (s *Source) Tick(now time.Duration) error {
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *snapshot) bool {
 		switch {
 		case now < held.deadline:
-			if !held.isHashing && !held.offer.IsSigned {
-				s.continueHashing(held) // the background queue was full
-			}
 			return false
 		case held.isHashing || held.readers != 0:
 			held.deadline = 0 // no further task starts

@@ -8,7 +8,7 @@ import (
 // delayMeter averages how long the node's shards take to process their input.
 type delayMeter struct {
 	sum, count atomic.Int64
-	// average is used only by update.
+	// Only Set.Tick uses average.
 	average time.Duration
 }
 

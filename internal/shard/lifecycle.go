@@ -56,7 +56,7 @@ func (i checkedInstallation) Set(key, value []byte) error {
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
 		Manifest: s.set.config.Manifest, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
-		Network: s.set.network, Background: s.set.background, Post: s.call,
+		Network: s.set.network, StartTask: s.set.throttle.addTask, Post: s.call,
 	}
 }
 

@@ -74,6 +74,7 @@ type Set struct {
 	shards      []*Shard
 	submissions *work.Queue[submission]
 	background  *work.Queue[func()]
+	throttle    throttle
 
 	isStopping, isDraining atomic.Bool
 	delay                  delayMeter
@@ -105,6 +106,7 @@ func NewSet(config Config) *Set {
 	})
 	s.submissions = work.NewQueue(maxQueuedSubmissions, notify, s.verifySubmissions)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
+	s.throttle.background = s.background
 	s.Queues = Queues{
 		Submissions: s.submissions, Rounds: s.signer.Rounds, Openings: s.Coordinators.Openings,
 		Nonces: s.signer.NonceRequests, Background: s.background,
@@ -212,6 +214,7 @@ func (s *Set) Tick() {
 	s.Peers.Refresh()
 	s.Pool.Tick(now)
 	s.signer.Tick(now)
+	s.throttle.tick(s.delay.average)
 	s.updateFreshness(now)
 	s.reviewPlacement(now)
 	s.balanceLeaders(now)
