@@ -37,6 +37,8 @@ type lifecycle struct {
 	extension      *ledger.ExtensionCheck
 	extensionIndex uint64
 	refetchAt      time.Duration
+	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
+	hasCaughtUp bool
 	// isBusy says that a background task is replacing or deleting the disk.
 	isBusy   bool
 	rejoinAt time.Duration
@@ -109,6 +111,15 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	return cmp.Or(err, s.err)
 }
 
+// getTrust returns what is known about the replica's disk. Once a replica has caught up, no rollback
+// before the node's start matters to it or to the checkpoint that replaces it.
+func (s *Shard) getTrust() disk.Trust {
+	if s.hasCaughtUp {
+		return disk.TrustProven
+	}
+	return s.set.config.Storage.Trust()
+}
+
 // canReplay reports whether a new replica should start from an empty log: because the shard's log is
 // short, or because too few operators hold the shard to sign a checkpoint.
 func (s *Shard) canReplay() bool {
@@ -172,7 +183,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	}
 	var predecessor replica.Predecessor
 	if m != nil {
-		predecessor = m.replica.ExportPredecessor()
+		predecessor, s.hasCaughtUp = m.replica.ExportPredecessor(), s.hasCaughtUp || m.status.IsCaughtUp
 	}
 	// A new replica that tried to replay an archived log has nothing to keep or to report.
 	hasEntries := m != nil && m.status.LastIndex > 0

@@ -92,7 +92,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	m.flushedIndex = m.ledger.GetHead().Index
 	m.replica, err = replica.New(replica.Config{
 		Cluster: set.clusterID, Shard: shard.id, Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
-		Log: m.log, Trust: config.Storage.Trust(), Applied: m.flushedIndex, Random: config.Random, Logger: m.logger, Host: host{m},
+		Log: m.log, Trust: shard.getTrust(), Applied: m.flushedIndex, Random: config.Random, Logger: m.logger, Host: host{m},
 	}, now)
 	if err != nil {
 		return nil, err

@@ -166,3 +166,19 @@ func TestLaggingReplicaInstallsCheckpointOfItsOwnLog(t *testing.T) {
 		s.require(s.spend(s.nodes[2:]) == 0, "the rebuilt replica signed beyond the cap")
 	})
 }
+
+// The node's disk was unproven at its start, and no third peer answers after the checkpoint.
+func TestCaughtUpReplicaStaysProvenAcrossCheckpoint(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		side, lagging := s.nodes[:4], s.nodes[4]
+		lagging.cutPower()
+		lagging.start()
+		s.waitUntil(recoveryTimeout, "all replicas have converged", s.hasConverged)
+		s.connectSides(side)
+		s.forceCheckpoint(side, lagging)
+		s.network.heal()
+		s.waitUntil(recoveryTimeout, "the checkpoint is installed", func() bool { return s.hasAlarm(alarm.ReplicaRebuilt, lagging) })
+		s.connectSides(s.nodes[2:])
+		s.require(s.spend(s.nodes[2:]) == dailyCap, "three operators did not sign")
+	})
+}
