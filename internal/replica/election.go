@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +19,11 @@ type electionState struct {
 	campaignTicks int
 	// leaderlessTicks counts from the last leader message.
 	leaderlessTicks int
-	// hasYielded is set once the replica has postponed a campaign in this term.
-	hasYielded bool
+	// preVoteTicks counts down to a pre-candidate's next pre-vote requests.
+	preVoteTicks int
+	// hasYielded is set once the replica has postponed its election timeout in this term, and hasPaused
+	// once it has paused its current campaign.
+	hasYielded, hasPaused bool
 	// unstableTicks counts down the time in which the replica lets others campaign first.
 	unstableTicks int
 	grants        []message
@@ -77,10 +81,16 @@ func (r *Replica) tickElection() {
 	isDelayed := r.unstableTicks > 0 && r.leaderlessTicks < r.timeoutTicks+campaignDelayTicks
 	if (isEarlyCampaign || r.idleTicks >= r.timeoutTicks) && !isDelayed {
 		r.campaign()
-	} else if r.role == raft.StatePreCandidate && r.hasGrant(r.id) && r.idleTicks%preVoteRetryTicks == 0 {
-		// A peer ignores a pre-vote while its lease lasts, and leases end at different times.
-		_ = r.node.Campaign() // It cannot fail.
+	} else if r.preVoteTicks--; r.preVoteTicks == 0 && r.role == raft.StatePreCandidate {
+		r.requestPreVotes()
 	}
+}
+
+// requestPreVotes is repeated, because a peer ignores it while its lease lasts, and leases end at different times.
+func (r *Replica) requestPreVotes() {
+	r.preVoteTicks = preVoteRetryTicks
+	_ = r.node.Campaign() // It cannot fail.
+	r.refreshRole()
 }
 
 // MarkUnstable says that this replica would make a poor leader. For a few seconds it campaigns only after
@@ -107,9 +117,8 @@ func (r *Replica) campaign() {
 		r.campaignTicks = heartbeatTicks
 	}
 	if r.canCampaign() {
-		r.grants = r.grants[:0]
-		_ = r.node.Campaign() // It cannot fail.
-		r.refreshRole()
+		r.grants, r.hasPaused = r.grants[:0], false
+		r.requestPreVotes()
 	}
 }
 
@@ -127,16 +136,23 @@ func (r *Replica) getCampaignRank() int {
 }
 
 // yieldToCandidate avoids split votes, which are common once a round trip takes a good part of the
-// election timeout. A replica yields once in a term, so a peer that cannot win delays it only once.
+// election timeout. A replica pauses each campaign once, and postpones its timeout once in a term, so a
+// peer that cannot win does not keep it from winning.
 func (r *Replica) yieldToCandidate(preVote *message) {
 	own, other := r.log.getLastPosition(), position{preVote.logTerm, preVote.index}
-	isOwnPreferred := other.isBehind(own) ||
-		other == own && r.role == raft.StatePreCandidate && r.getPriority(r.id) < r.getPriority(preVote.from)
-	if r.hasYielded || r.leader != 0 || preVote.term != r.term+1 || r.role == raft.StateCandidate || isOwnPreferred {
+	hasPriority := cmp.Or(r.getPriority(r.id)-r.getPriority(preVote.from), cmp.Compare(r.id, preVote.from)) < 0
+	isOwnPreferred := other.isBehind(own) || other == own && r.role == raft.StatePreCandidate && hasPriority
+	if r.leader != 0 || preVote.term != r.term+1 || r.role == raft.StateCandidate || isOwnPreferred {
+		return
+	}
+	if !r.hasPaused {
+		// Without its own vote, the pre-vote cannot succeed until it is repeated.
+		r.grants, r.hasPaused, r.preVoteTicks = r.grants[:0], true, yieldTicks+r.getCampaignRank()
+	}
+	if r.hasYielded {
 		return
 	}
 	r.hasYielded = true
-	r.grants = r.grants[:0] // Without its own vote, a pre-vote in progress cannot succeed.
 	r.timeoutTicks = max(r.timeoutTicks, r.idleTicks+yieldTicks+r.getCampaignRank())
 	if r.campaignTicks > 0 {
 		r.campaignTicks += yieldTicks

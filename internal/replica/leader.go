@@ -104,11 +104,11 @@ func (r *Replica) resignOnDiskStall() {
 	switch successor := r.chooseSuccessor(); {
 	case successor == nil || successor.match <= r.durableIndex:
 		// No disk is known to be faster, so a transfer would only block proposals.
-	case r.getWriteAgeTicks() < diskStallTicks+electionTicks:
-		r.node.TransferLeader(uint64(successor.id))
-	default:
+	case r.getWriteAgeTicks() >= diskStallTicks+electionTicks:
 		// The successor did not take over. Stepping down starts an ordinary election.
 		r.stepDown()
+	case r.node.BasicStatus().LeadTransferee == 0: // A second successor would split the vote.
+		r.node.TransferLeader(uint64(successor.id))
 	}
 }
 
