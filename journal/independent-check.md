@@ -73,6 +73,7 @@ three peers. The nodes were ready 2.4 s after the other two started. `docs/promi
 
 **`/readyz` fails at each change of leader,** often on all nodes for 0.1 to 0.3 s, and on three nodes throughout a partial partition
 in which payments were signed. `cuvane-bench --cluster` excuses that time, so the recorder's check also requires a scheduled outage.
+Since [fixed](readiness.md).
 
 **Disk usage counted hard links repeatedly (run 1).** A node with 13 shards set aside reported 6 GB, and its peers 0.6 GB. Fixed.
 

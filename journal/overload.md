@@ -125,7 +125,7 @@ their own dispatcher and connections. That was not the whole fault: the first ro
 
 - A rolling restart shed and lost nothing. The longest wait was 245 ms; each node stopped in 0.3 to 0.5 s and was ready in 0.3 to 0.5 s.
 - **A miss:** a node that was killed and down for 60 s was ready after 5.9 s, not 5 s. All four others slowed while it
-  caught up, and they **shed 1,839 payments** in 4 s; the longest wait was 1.6 s. Catch-up probably needs pacing.
+  caught up, and they **shed 1,839 payments** in 4 s; the longest wait was 1.6 s. Catch-up has since been [paced](recovery-load.md).
 
 ## Not shown
 
