@@ -93,6 +93,8 @@ its campaign by 160 ms, once in a term.
 | 70 ms | yes | 257 ms | 724, 267 ms | 1,002, 268 ms |
 | 70 ms | no | 444 ms | 1,168, 561 ms | 1,678, 610 ms |
 
+With the [narrower timeouts](simulation.md#looking-for-margin), the maxima without closed links are 268 and 522 ms.
+
 A restarted follower catches up on 4 MB in 391 ms at a 70 ms round trip, with unlimited bandwidth.
 
 ## CPU for each entry

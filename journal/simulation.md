@@ -140,6 +140,51 @@ which seemed to depose a new leader in one trace, and yielding once per campaign
 **One miss remains in that harness.** The leader's connections were reset twice, its links turned slow, and it lost power, within 0.8 s, and it kept leading until the
 last of those. About one seed in nine has such faults at that round trip, so a change that reshuffles the seeds can make one of 10,000 miss P5 again.
 
+## Looking for margin
+
+The long waits began while a faulty operator still led. So a second private harness forced the 70 ms round trip, always made the first
+leader's operator one of the two targets, and injected 2.5 s of continuous faults.
+
+Twelve changes came from reading its traces. Each was then left out in turn, on seeds 1 to 1,500. The figure is the sum of each
+run's longest wait beyond 1 s, which was 62.5 s with all of them. Differences under 2 s may be noise.
+
+| Change | Without it | |
+| --- | --- | --- |
+| A round whose signers have not failed the payment does not back off | 69.3 s | kept |
+| Election timeouts of 200 to 280 ms instead of 200 to 380 | 69.0 s | kept; the range widens again without a leader, for slow disks |
+| A leader steps down without raising its term, which failed the next pre-vote | 64.6 s | kept |
+| A replica resends its mask shares when it finds a leader | 64.3 s | kept |
+| A pre-vote is repeated every 60 ms | 63.9 s | kept |
+| A poll from the leader starts an election | 63.9 s | kept |
+| Yielding once to each operator | 62.8 s | dropped |
+| Restarting the backoff at the seal | 62.5 s | dropped |
+| A payment that was evaluated again holds its gate until it is sealed | 62.4 s | dropped |
+| A rejected vote request postpones the campaign | 62.2 s | dropped |
+| One transfer at a time | 61.0 s | dropped |
+| A new leader probes from the peers' reported logs | 59.9 s | dropped |
+
+A thirteenth, hedging early when a signer lacks the entry, cut the runs over 1.2 s from 242 to 213 of 3,000, and none of those over 1.6 s. It was dropped.
+
+**Seeds that I had not tuned on showed less gain, and a worse maximum.** With the narrower timeouts, replicas that had yielded once kept splitting the
+vote, as did two nodes of one operator in a joint configuration. Each campaign now pauses once for a preferred rival, IDs break ties, and a
+leader with a stalled disk asks only one successor.
+
+| Seeds, 3,000 each | Code | Over 1.4 s | Over 1.8 s | Over 2 s | Longest |
+| --- | --- | --- | --- | --- | --- |
+| From 1, tuned on | before | 123 | 20 | 6 | 2.17 s |
+| | the six changes | 97 | 11 | 2 | 2.08 s |
+| From 10,001 | before | 152 | 28 | 11 | 2.54 s |
+| | the six changes | 115 | 17 | 8 | 3.18 s |
+| | with the pause | 103 | 14 | 5 | 2.24 s |
+| From 20,001, not tuned on | before | 146 | 17 | 8 | 2.57 s |
+| | with the pause | 88 | 11 | 4 | 2.52 s |
+
+**The misses are halved, not gone.** The six that I traced had two to four lost leaders or signers in a row, each costing 0.3 to 0.9 s. In two the client then
+lost another half second, probably to a paused node that it drew twice. Shorter timeouts would help, at the price of false elections on busy machines; that was not tried.
+
+23. **A checkpoint made a caught-up replica unproven again** (seed 4867 of 4948ead). Its successor took the trust of the node's start, and so
+    waited for three peers while only two were up. The shard stayed down for good. The bug was old, and the reshuffle found it.
+
 ## Full runs of seeds 1 to 10,000
 
 | Commit | Result |
