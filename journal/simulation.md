@@ -184,6 +184,8 @@ lost another half second, probably to a paused node that it drew twice. Shorter 
 
 23. **A checkpoint made a caught-up replica unproven again** (seed 4867 of 4948ead). Its successor took the trust of the node's start, and so
     waited for three peers while only two were up. The shard stayed down for good. The bug was old, and the reshuffle found it.
+24. **A congested leader resigned right after its election** (seeds 2178 and 2233 of 9c0ab41), before any successor had its log. In 2233 it was the only one
+    of three that could be elected, seemed congested because it had just been paused, and did so twice. It now commits an entry first.
 
 ## Full runs of seeds 1 to 10,000
 

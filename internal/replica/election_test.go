@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 )
@@ -80,6 +82,23 @@ func TestFollowersNoticeLeaderThatStepsDown(t *testing.T) {
 	c.nodes[0].call(func(r *Replica) { r.Resign(5) })
 	if elapsed := c.waitForOtherLeader(c.nodes[0]); elapsed >= electionTicks*TickInterval/2 || c.findLeader().status.Term != term+1 {
 		c.fail("the successor took %v, expected less than half an election timeout and term %d", elapsed, term+1)
+	}
+}
+
+func TestOnlyElectableLeaderReplicatesBeforeResigning(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader := c.nodes[0]
+	c.nodes[3].crash(true)
+	c.nodes[4].crash(true)
+	c.partition(leader)
+	c.propose(leader, 8)
+	c.partition(c.nodes[1])
+	c.runFor(time.Second)
+	clear(c.isCut)
+	c.waitUntil(time.Second, "node 0 is elected", func() bool { return leader.replica.role == raft.StateLeader })
+	leader.call(func(r *Replica) { r.Resign(2) })
+	if c.waitForLeader() != leader || len(c.leaders) != 2 {
+		c.fail("the terms have leaders %v, expected node 0 to keep its second", c.leaders)
 	}
 }
 

@@ -180,10 +180,11 @@ func (r *Replica) sendEarlyTimeoutNow(f *follower) {
 }
 
 // Resign asks the voter of successor to take over, and makes a leader a follower without waiting for the
-// result. It is for links on which a transfer can fail: the election timeout runs meanwhile.
+// result. It is for links on which a transfer can fail: the election timeout runs meanwhile. It does nothing
+// before the leader has committed an entry, because until then it may be the only replica that can be elected.
 func (r *Replica) Resign(successor cluster.Operator) {
 	defer r.recoverPanic()
-	if !successor.IsValid() || !r.isActive() || r.role != raft.StateLeader {
+	if !successor.IsValid() || !r.isEstablishedLeader() {
 		return
 	}
 	if f := r.findFollower(r.membership.voters[successor-1]); f != nil {
