@@ -48,7 +48,8 @@ A stale seal now keeps the gate closed. After both fixes, 400 of 400 seeds with 
 ## Overload
 
 A slow round among connected signers is slow for lack of CPU, so a node may hedge one for every ten that
-finish, plus two a second, with a burst of 64. A round with a silent signer is hedged without limit.
+finish, plus two a second, with a burst of 64. A round with a silent signer is hedged without limit. FROST
+rounds later got the same budget, with 100 a second and a burst of 1,024.
 
 Base payments have their own admission gate, because one controller cannot serve calls whose costs differ
 twentyfold. With a limit of 1,024 in flight a node, an overload had a p50 of 1.2 to 1.4 s and up to 1,074 waits

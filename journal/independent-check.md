@@ -66,7 +66,7 @@ its 5 s timeout, and at cold pools when exactly three signers remain. What the c
 them missed the 2 s. The generator itself lagged by up to 7 s. Not fixed; `docs/promises.md` states it. Outages of 5 s passed.
 
 **Four Base calls of the generator took 5 to 5.8 s (run 2),** around a power loss. Its client holds a 429 until its other
-attempts end, and one to a machine without power ends after 5 s. That matches the times, but was not confirmed. The generator is unchanged.
+attempts end, and one to a machine without power ends after 5 s. That matches the times, and a test later reproduced it. It now waits only for nodes that still answer other calls.
 
 **After a power loss of all five, three nodes do not sign (run 2).** This is the rule that a disk which cannot be proved current needs
 three peers. The nodes were ready 2.4 s after the other two started. `docs/promises.md` now says so beside P5.

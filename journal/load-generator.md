@@ -44,3 +44,15 @@ ballast it was 130 µs, no failed attempt and 4.7 s (load average 10).
 One edit takes 156 ms at a 70 ms round trip, so waiting for each allows 6 a second. Retrying each 409
 separately was rejected on paper: later versions keep overtaking the retries. Go-back-N with a window
 of 16 sustained `hot-edits.json` with an edit p99 of 224 ms.
+
+## A 429 beside a hung attempt
+
+A call that was hedged and then shed waited for its first attempt, which takes 5 s on a machine without power. It now
+waits only while that attempt's node answers other calls. The SDKs never waited, but had the opposite fault: when the
+hung attempt failed, they retried at once, 796 ms before `Retry-After` in the Go SDK's new test. Both now keep the backoff.
+
+## One goroutine for a call
+
+In an overload, a profile showed 9% in stack growth, 13% in page faults and 10% in the scheduler: each call had a
+goroutine for its attempt, two channels and a timer. A call now writes on an idle connection itself and waits for the
+first byte until the hedge delay; only then does it hand the connection to another goroutine. A 429 is no longer parsed.

@@ -9,7 +9,9 @@ with a light load.
 a second, which is 5 s of work for a leader that signs 600/s. A limit that falls whenever latency rises cannot tell an
 overload from a failover or from distance.
 
-**Design.** The limits are loose (32,768 payments, 4,096 for a wallet) until the leader detects a queue that does not
+The controller was written twice. [The second](#the-second-controller) is the current one.
+
+**First design.** The limits are loose (32,768 payments, 4,096 for a wallet) until the leader detects a queue that does not
 shrink although payments complete. The completion rate is then its capacity. The limit becomes capacity × (base
 latency + 100 ms, or twice a longer base), and a wallet's limit capacity × 1.5 × base latency. Shares are dynamic
 thresholds: a business may hold four times the unused capacity, and a wallet four times what its business may still

@@ -13,9 +13,9 @@ const (
 	maxWalletDebt = 2 * walletBurst
 	// runawayLimit bounds a runaway's payments in flight. It keeps its shard's batches small.
 	runawayLimit = 8
-	// runawayShedDelay holds each of a runaway's connections to 20 calls a second. A delay near the
-	// clients' hedge delay would spread the load to all nodes.
-	runawayShedDelay = 50 * time.Millisecond
+	// runawayShedDelay holds each of a runaway's connections to 100 calls a second. A longer delay makes
+	// the client open more connections, whose handshakes cost more than the 429s.
+	runawayShedDelay = 10 * time.Millisecond
 )
 
 // runawayDetector is a leaky bucket for each wallet. Shed calls fill it too, so a wallet stays a
