@@ -77,3 +77,26 @@ instead of 4,500. Creation is rare and has 12 s, and payments have 100 ms.
 - **A compact log form for admin requests, or splitting one over several entries.** The first still has to rebuild and
   hash the signed JSON. The second would bound the stall, but needs a new entry version and a staged state.
   Lowering `MaxItemsPerCreation` and `MaxListedPayees` is the simple way to the same bound.
+
+## Fewer copies
+
+A profile of the event loop during repeated large requests showed 29% in first touches of memory: applying 50,000 payees
+allocated 16.8 MB, and the flush grew a batch by 6 MB more. Parsing was 39% of the apply step and SHA-256 23%.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| One allocation and no reflection for a list of payees; one buffer to encode and hash a policy; no second hash of a creation | Apply 50,000 listed payees, one noisy run | 32 ms, 16.8 MB | 24 ms, 11.4 MB |
+| | Apply 1,000 wallets with 59 payees | 53 to 73 ms, 25.8 MB | 28 ms, 14.5 MB |
+| The flush retains large values instead of copying them | Share of the loop's time | 14% | not measured alone |
+
+The creation has since gained one decoding, for the wallet cache. Below, commit 502f56d alternates with these changes and
+other work of the same day, on new processes and 24 quiet cores. Milliseconds.
+
+| While this repeats | Measure | Before | After |
+| --- | --- | --- | --- |
+| Create 1,000 wallets with 59 payees | Other payments' p99 | 112, 112, 108 | 84, 82, 84 |
+| | Their longest | 325, 311, 257 | 201, 124, 103 |
+
+The stall is shorter, not gone. On eight cores shared with other jobs, new processes still took 80 to 160 ms to apply one edit of
+50,000 payees, and once the shard changed its leader. What remains is spread over four passes of SHA-256, the parse, and the
+copies in replication. Bounding it needs the request split over several entries, or lower limits.

@@ -146,3 +146,86 @@ One run each, with 32 shards.
 | `overload.json --rate 45000`: 135,000/s for 15 s | 44,400/s signed before it, then 42,900, 36,000 and 38,700 in its three 5 s windows: 81% at worst. The rest got 429, and shedding had ended 5 s after it. The run was stopped before its history was checked. |
 | A runaway at 25,000/s from the same generator as the others | The others' p99 rose from 31 to 901 ms, and that generator lagged by 1.9 s. |
 | The same, with the others on their own generator | Their p99 was 73 ms, 2.4 times its normal value, and none was shed. The bound of 2 is still missed. |
+
+## The second controller
+
+The first had one queue for a node, three detection rules, a learned base latency and Go's scheduling delay. It missed a
+runaway that filled one shard but not the CPUs, limited all shards when one was the bottleneck, and stayed on for as long
+as the CPUs were saturated, which they are at 90% of capacity.
+
+**Method.** Each node was pinned to its own cores of one 32-core virtual machine, and two generators to the rest; 4,000
+wallets in 600 businesses. Other jobs used eight further cores and the disk, and the same run's CPU a request varied by 30%.
+Runs lasted 10 to 17 s, and their histories were not checked. None of this ran on 8-core nodes.
+
+**Design.** The queueing delay is the calls in flight over the peak rate of completions, less four round trips to a quorum.
+A queue that does not shrink is an overload above 500 ms, or above 200 ms for 0.6 s, and the limit is then 120 ms of work until
+at most 5% is shed. The same controller runs for the node and for each shard. A shard whose calls are fast is exempt
+from the node's limit. A runaway is defined by its rate alone, with a leaky bucket.
+
+### A runaway at 25,000/s beside 3,000/s
+
+Three cores a node. The others' p99 for each second was 9 to 13 ms without it, apart from three seconds of 21 to 43 ms. The runs alternated.
+
+| Others' p99 | First controller | Second |
+| --- | --- | --- |
+| Median of the seconds after the first two | 40, 45 ms | 18, 18, 16 ms |
+| The runaway's first second | 71, 57 ms | **78, 270, 77 ms** |
+| The runaway's signed payments a second | 3,300 to 9,700 | 700 to 1,100 |
+
+None of the others' payments was shed. The settled p99 is within twice the normal one, and **the onset is not**. The bucket
+allows a burst of 0.3 s, because a batch of payments or a stall must not make a runaway. A client with few connections
+also hides its rate until the controller sheds, which took a second in the 270 ms run.
+
+| Tried, one or two runs each | Others' p99 in the settled seconds |
+| --- | --- |
+| 32 in flight, 429s after 50 ms | 14 to 389 ms, with 3,200 connections and a backlog of 4 s |
+| 32 in flight, 429s after 10 ms | 15 to 26 ms |
+| 8 in flight, 429s at once, data in memory (normal p99 7 ms) | 9 to 11 ms |
+| 8 in flight, 429s after 10 ms, the same, under `perf` | 9 to 18 ms |
+| 8 in flight, its shard not pinned | 93 to 266 ms: the shard kept moving, and each new leader had an empty bucket |
+
+I kept the 10 ms because without it a client that retries at once can spend all of the leader's CPU; I did not measure that case.
+
+### A gradual limit lost
+
+The first rewrite (the commit "Limit each shard's queue by its delay, and a runaway wallet by its rate") allowed 700 ms,
+lowered that in proportion to the excess of arrivals, and raised it when they fit. It passed the model, and a stall cost it less.
+On 2-core nodes at 60,000/s it never settled: p50 stayed at 2 to 3 s, against 180 to 230 ms for the first controller. Clients
+without a free connection hid their load, so it relaxed, and queues of 500 ms then held the connections and drew hedges.
+**The model misled me again.** It now has clients with bounded connections, but still no cost for a 429 or a handshake.
+
+Two other faults showed in its traces. A capacity that followed the rate downward spiralled, since 429s took the CPU. And
+at the onset four nodes gave their busiest shard to the one that was not yet shedding, whose arrivals rose from 1,400 to
+20,000/s. Operators now take turns at such transfers. I did not measure that change alone.
+
+### Three times capacity: no better
+
+Two cores a node, 19,000/s and then 60,000/s for 6 s, alternately. The peak rate was about 22,000 to 24,000/s.
+
+| | First controller | Second |
+| --- | --- | --- |
+| Signed a second in the overload | 18,400; 19,900 | 18,600; 17,400 |
+| The worst second | 6,100; 13,300 | 13,100; 6,800 |
+| Longest wait | 1.6 s; 3.5 s | 1.8 s; 1.7 s |
+| p99 in the second second after it | 43 ms; 342 ms | 38 ms; 33 ms |
+
+The worst second follows the onset. For 0.7 s the backlog grows in the clients, then all of it draws 429s, and Go's scheduler
+gives those the same priority as payments. In one profile of an onset, TLS handshakes took 9% of the nodes' CPU and first touches of memory 14%.
+FROST hedges now have a budget, in both columns; its own gain was not measured.
+
+### False shedding
+
+`capacity.json` (8 s), `hot-wallet.json` (10 s, p99 44 ms), `wide-area.json` (8 s) and `failover.json` (80 s) shed nothing, in one
+run each. In the model, a stall of 400 ms at 90% of capacity sheds nothing, and a saturated shard costs the others nothing.
+**On real nodes near capacity I could not show a gain:** one of the two runs above shed 2,300 payments after a stall at 19,000/s, and
+the first controller's two shed none. `sustained.json` and `scale-out.json` were not run again.
+
+Without the scheduling delay, packet loss or slow disks look like a standing queue. In the model, 600/s at 400 ms
+lost 15%. So a short queue must now hold a second of work. A long one that is slow for such a reason is still shed.
+
+### A collapse on one core
+
+With one core a node, a load just above the capacity of about 11,000/s, and then 39,000/s, ended in 85 elections. Almost nothing was signed
+for over a minute, while the generators retried their 503s. The gate was limiting throughout, so the CPU went elsewhere. I did not profile it, and
+did not run the first controller there. One amplifier is plain from the code: each call that waits for a leader polled and resent
+every 20 ms, and a node had thousands of them. That interval now grows beyond 256 waiting calls a core.

@@ -12,6 +12,10 @@ const (
 	// holdRouteInterval how often a held long poll does.
 	routeInterval     = 20 * time.Millisecond
 	holdRouteInterval = 100 * time.Millisecond
+	// Beyond pollingCallsPerCore waiting calls, the interval grows with their number, up to
+	// maxRouteInterval. Otherwise their polls and copies would take the CPU that an election needs.
+	pollingCallsPerCore = 256
+	maxRouteInterval    = 400 * time.Millisecond
 	// relayInterval is how long a call goes without a path to the leader before it asks another peer.
 	relayInterval = 150 * time.Millisecond
 	// silenceTimeout is how long a call waits for a peer before it also asks another. A link that has
@@ -35,6 +39,8 @@ func (s *Server) dispatch(c *call) response {
 		giveUpAt: start.Add(callTimeout), relayAt: start.Add(relayInterval),
 	}
 	defer s.forwards.close(search.forward)
+	s.forwards.searchCount.Add(1)
+	defer s.forwards.searchCount.Add(-1)
 	return search.run()
 }
 
@@ -71,7 +77,7 @@ func (l *leaderSearch) run() response {
 		} else if answer := s.lead(c); answer.status != statusNotLeader {
 			return answer
 		}
-		answer, hasReply := l.forward.awaitReply(routeInterval)
+		answer, hasReply := l.forward.awaitReply(min(s.forwards.getRouteInterval(), c.deadline.Sub(now)))
 		if !hasReply {
 			continue
 		}
@@ -92,7 +98,7 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 	transferTime := time.Duration(len(c.body)) * resendTimePerByte
 	if leader != 0 && l.direct.peer == 0 && !now.Before(l.resendAt) {
 		if direct, isSent := s.sendCall(c, l.forward, leader, false); isSent {
-			l.direct, l.resendAt = direct, now.Add(routeInterval+transferTime)
+			l.direct, l.resendAt = direct, now.Add(s.forwards.getRouteInterval()+transferTime)
 			if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
 				l.lastLeader, l.relayAt = leader, now.Add(silenceTimeout+transferTime+c.getRoute().timeout)
 			}
@@ -123,9 +129,9 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 func (s *Server) forwardOnce(c *call, peer cluster.NodeID, mayRelay bool) response {
 	pending := s.forwards.open()
 	defer s.forwards.close(pending)
-	interval := routeInterval
-	if c.hold > 0 {
-		interval = holdRouteInterval
+	interval := holdRouteInterval
+	if c.hold == 0 {
+		interval = s.forwards.getRouteInterval()
 	}
 	leader := s.config.Backend.LocateLeader(c.shard)
 	path, isSent := s.sendCall(c, pending, peer, mayRelay)

@@ -23,7 +23,9 @@ type forwardTable struct {
 
 	// disconnectCounts has one element for each valid cluster.NodeID.
 	disconnectCounts [(cluster.OperatorCount + 1) << 8]atomic.Uint32
-	relayCount       atomic.Int64
+	// searchCount and relayCount are the calls that look for a leader and that this node relays.
+	searchCount, relayCount atomic.Int64
+	pollingCallCount        int64
 }
 
 // forward receives the replies to all copies of one call.
@@ -45,7 +47,8 @@ var forwardPool = sync.Pool{New: func() any {
 }}
 
 // initialize starts the IDs at random, so a reply to the node's previous process matches no call.
-func (t *forwardTable) initialize() {
+func (t *forwardTable) initialize(coreCount int) {
+	t.pollingCallCount = int64(coreCount * pollingCallsPerCore)
 	t.nextID, t.waiting = rand.Uint64(), make(map[uint64]*forward)
 }
 
@@ -79,6 +82,11 @@ func (t *forwardTable) deliver(id uint64, answer response) {
 		default:
 		}
 	}
+}
+
+func (t *forwardTable) getRouteInterval() time.Duration {
+	callCount := max(t.searchCount.Load()+t.relayCount.Load(), t.pollingCallCount)
+	return min(routeInterval*time.Duration(callCount)/time.Duration(t.pollingCallCount), maxRouteInterval)
 }
 
 func (t *forwardTable) getLink(peer cluster.NodeID) link {

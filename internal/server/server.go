@@ -115,7 +115,7 @@ func New(config Config) *Server {
 		s.gates[class].enableControl(config.Manifest.ShardCount, longQueue, config.Backend.GetQuorumRoundTrip, newRunawayDetector(coreCount, time.Now()))
 	}
 	s.metrics.responseCounts = make([][maxStatus + 1]atomic.Uint64, unknownRoute+1)
-	s.forwards.initialize()
+	s.forwards.initialize(coreCount)
 	s.initializeHTTP()
 	return s
 }
