@@ -9,8 +9,11 @@ import (
 // BenchmarkSignature measures the three signers together, with the precomputation that they consume.
 func BenchmarkSignature(b *testing.B) {
 	n := newNetwork(b, 0b00111)
-	for range maxPoolSize {
-		n.startRound(0b00111)
+	for _, engine := range n.engines[1:4] {
+		for _, p := range engine.peers {
+			p.pool.useCount = maxPoolSize * usesPerGrowth
+			engine.refillPool(p)
+		}
 	}
 	n.runUntilIdle()
 	var onlineBytes, totalBytes int

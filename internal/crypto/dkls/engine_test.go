@@ -222,7 +222,7 @@ func TestChannelRecoversFromLostMessage(t *testing.T) {
 			if kind > kindTrees {
 				n.skipBaseOTs()
 			}
-			n.engines[1].peers[getNode(2)].pool.targetSize = 2 * batchSize
+			n.engines[1].peers[getNode(2)].pool.useCount = batchSize * usesPerGrowth
 			n.engines[1].refillPool(n.engines[1].peers[getNode(2)])
 			isLost := false
 			n.intercept = func(from, _ cluster.Operator, p packet) bool {

@@ -9,8 +9,10 @@ import (
 // Bounds for each connection.
 const (
 	// maxPoolSize is the largest number of correlations that Bob keeps ready. A pool starts at one
-	// batch and grows by one with each use, so an idle connection costs little.
-	maxPoolSize = 512
+	// batch and grows by one with each usesPerGrowth uses, so an idle connection costs little, and
+	// growth adds little to a sudden load.
+	maxPoolSize   = 512
+	usesPerGrowth = 8
 	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
 	maxOutstandingBatches = 8
 	// aliceWindowSize is the number of recent correlations that Alice keeps. Bob uses them in order,
@@ -46,7 +48,7 @@ type peer struct {
 type pool struct {
 	channel          *bobChannel
 	correlations     []bobCorrelation
-	targetSize       int
+	useCount         int
 	outstandingCount int
 	progressTick     uint64
 }
@@ -66,14 +68,15 @@ func (e *Engine) newPeer(node cluster.NodeID) *peer {
 // restartPool discards Bob's correlations, which Alice may have lost, and starts a new channel.
 func (e *Engine) restartPool(p *peer) {
 	channel := &bobChannel{ends: channelEnds{alice: p.node, bob: e.self}, random: e.random.fork()}
-	p.pool = &pool{channel: channel, targetSize: batchSize}
+	p.pool = &pool{channel: channel}
 	e.refillPool(p)
 }
 
 func (e *Engine) refillPool(p *peer) {
 	pool := p.pool
+	targetSize := min(batchSize+pool.useCount/usesPerGrowth, maxPoolSize)
 	for pool.outstandingCount < maxOutstandingBatches &&
-		len(pool.correlations)+pool.outstandingCount*batchSize < pool.targetSize+len(p.waiting) {
+		len(pool.correlations)+pool.outstandingCount*batchSize < targetSize+len(p.waiting) {
 		if pool.outstandingCount == 0 {
 			pool.progressTick = e.tickCount
 		}
@@ -88,7 +91,7 @@ func (e *Engine) serveWaitingSessions(p *peer) {
 		s, correlation := p.waiting[0], pool.correlations[0]
 		p.waiting[0], pool.correlations[0] = nil, bobCorrelation{}
 		p.waiting, pool.correlations = p.waiting[1:], pool.correlations[1:]
-		pool.targetSize = min(pool.targetSize+1, maxPoolSize)
+		pool.useCount++
 		e.sendPacket(p.node, s.signing.buildCommit(s.findCounterparty(p), correlation))
 		e.advanceSession(s)
 	}
