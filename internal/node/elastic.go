@@ -3,24 +3,28 @@ package node
 import (
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/work"
 )
 
-// reservedProcessorCount is the number of processors that an elasticPool leaves idle.
-const reservedProcessorCount = 1
+// flushInterval is how long the messages of a busy worker collect, unless a pass writes them sooner.
+const flushInterval = 2 * time.Millisecond
 
 // elasticPool runs short tasks on the processors that the rest of the node leaves idle.
 //
 // The Go scheduler has no priorities, and while all its processors are busy it polls the network only
 // every 10 ms. So after each task a worker counts the idle processors. It wakes other workers if there
-// are more than reservedProcessorCount, and stops if there are fewer (journal/ecdsa-scheduling.md).
+// are more than reservedCount, and stops if there are fewer (journal/ecdsa-scheduling.md).
 type elasticPool struct {
-	// queues are in descending order of priority, and flush sends the messages of a task.
+	// queues are in descending order of priority, and flush sends the messages of their tasks.
 	queues []work.Runner
 	flush  func()
 	// minActiveCount workers never stop for lack of a processor, so that the queues cannot starve.
 	minActiveCount int
+	// reservedCount is the number of processors to leave idle, and taskCount counts the finished tasks.
+	reservedCount, taskCount atomic.Int64
 	// wakeups has room for one token for each worker.
 	wakeups chan struct{}
 
@@ -69,20 +73,26 @@ func (p *elasticPool) run(stopped <-chan struct{}) {
 }
 
 func (p *elasticPool) runTasks(stopped <-chan struct{}) {
-	for isActive := true; isActive; {
+	defer p.flush()
+	for flushedAt := time.Now(); ; {
 		for _, queue := range p.queues {
 			if process, count := queue.Take(1); count > 0 {
 				process()
+				p.taskCount.Add(1)
 				break
 			}
 		}
-		// The goroutines that flush wakes are brief, and must not count as demand for a processor.
-		isActive = p.renewWorker()
-		p.flush()
 		select {
 		case <-stopped:
 			return
 		default:
+		}
+		if !p.renewWorker() {
+			return
+		}
+		if now := time.Now(); now.Sub(flushedAt) >= flushInterval {
+			flushedAt = now
+			p.flush()
 		}
 	}
 }
@@ -91,8 +101,8 @@ func (p *elasticPool) runTasks(stopped <-chan struct{}) {
 func (p *elasticPool) wakeWorkers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if taskCount := p.countTasks(); taskCount > 0 {
-		p.addWorkers(min(taskCount, p.computeHeadroom()))
+	if queuedCount := p.countTasks(); queuedCount > 0 {
+		p.addWorkers(min(queuedCount, p.computeHeadroom()))
 	}
 }
 
@@ -100,9 +110,9 @@ func (p *elasticPool) wakeWorkers() {
 func (p *elasticPool) renewWorker() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if taskCount := p.countTasks(); taskCount > 0 {
+	if queuedCount := p.countTasks(); queuedCount > 0 {
 		if headroom := p.computeHeadroom(); headroom >= 0 {
-			p.addWorkers(min(taskCount-1, headroom))
+			p.addWorkers(min(queuedCount-1, headroom))
 			return true
 		}
 	}
@@ -119,7 +129,7 @@ func (p *elasticPool) countTasks() (count int) {
 
 // computeHeadroom returns how many more workers may run, which is negative if some must stop.
 func (p *elasticPool) computeHeadroom() int {
-	return max(p.countIdleProcessors()-reservedProcessorCount, p.minActiveCount-p.activeCount)
+	return max(p.countIdleProcessors()-int(p.reservedCount.Load()), p.minActiveCount-p.activeCount)
 }
 
 func (p *elasticPool) addWorkers(count int) {

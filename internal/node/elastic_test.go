@@ -24,6 +24,7 @@ func newElasticFixture(t *testing.T, otherCount int32) *elasticFixture {
 	f := &elasticFixture{queue: work.NewTaskQueue(1<<10, func() {}), release: make(chan struct{})}
 	f.otherCount.Store(otherCount)
 	f.elasticPool = newElasticPool(processorCount, func() {}, f.queue)
+	f.reservedCount.Store(1)
 	f.countIdleProcessors = func() int { return processorCount - int(f.otherCount.Load()) - f.activeCount }
 	stopped := make(chan struct{})
 	var workers sync.WaitGroup
@@ -77,6 +78,8 @@ func TestElasticPoolFollowsTheIdleProcessors(t *testing.T) {
 	endTasks(1, 1, 1) // the last worker continues
 	f.otherCount.Store(0)
 	endTasks(1, 3, 3)
+	f.reservedCount.Store(0)
+	endTasks(1, 2, 4)
 }
 
 func TestIdleProcessorCountIncludesWaitingGoroutines(t *testing.T) {

@@ -157,8 +157,10 @@ func (s *scheduler) stop() {
 func (s *scheduler) runTicks(set *shard.Set) {
 	ticker := time.NewTicker(shard.TickInterval)
 	defer ticker.Stop()
+	var solana solanaActivity
 	for windowStart := time.Now(); ; {
 		set.Tick()
+		s.prioritizeChains(solana.isActive(set.CountFROSTRounds(), time.Now()))
 		s.ScheduleWork() // so that tasks behind a blocked one get a worker even if all shards are among them
 		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
 			rate := float64(s.itemCount.Swap(0)) / elapsed.Seconds()

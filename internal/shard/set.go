@@ -128,6 +128,9 @@ func NewSet(config Config) *Set {
 // GetShards returns the shards in order. The caller must not modify the slice.
 func (s *Set) GetShards() []*Shard { return s.shards }
 
+// CountFROSTRounds returns the number of Solana rounds that this node has signed in.
+func (s *Set) CountFROSTRounds() uint64 { return s.signer.FROSTRoundCount.Load() }
+
 // loopbackNetwork delivers a node's messages to itself, so that its own signer is one like any other.
 type loopbackNetwork struct{ set *Set }
 

@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/alarm"
@@ -91,6 +92,8 @@ type Signer struct {
 	NonceRequests *work.Queue[nonceRequest]
 	// ECDSASteps holds the steps of ECDSA sessions and of their precomputation.
 	ECDSASteps work.Runner
+	// FROSTRoundCount counts the approved rounds of Solana payments.
+	FROSTRoundCount atomic.Uint64
 
 	config    Config
 	nonces    *nonceStore
@@ -153,6 +156,7 @@ func (s *Signer) signRounds(rounds []*Round) {
 		}
 		byGroup[round.Keys.Batch.Group] = append(byGroup[round.Keys.Batch.Group], round)
 	}
+	s.FROSTRoundCount.Add(uint64(len(byGroup[group.Ed25519])))
 	for id, approved := range byGroup {
 		if len(approved) > 0 {
 			s.protocols[group.ID(id)].sign(approved)
