@@ -24,7 +24,7 @@ var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 1
 func (s *Store) newPebbleOptions() *pebble.Options {
 	const maxMemtables = 4
 	options := &pebble.Options{
-		FS:                 pebbleFileSystem{s.fileSystem, s.failure},
+		FS:                 pebbleFileSystem{s.fileSystem, s.failure, &s.isClosed},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble charges the memtables to the cache.
@@ -48,6 +48,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = int64(s.sizes.memtable / 4)
 	options.Experimental.LevelMultiplier = 4
+	options.Experimental.CompactionDebtConcurrency = 64 * s.sizes.memtable
 	options.Experimental.L0CompactionConcurrency = options.L0CompactionThreshold
 	// Each level inherits the options of the one above. Get never reads the filters of the last one.
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}

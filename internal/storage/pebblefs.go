@@ -1,17 +1,27 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // pebbleFileSystem fails the store and halts the calling goroutine when a write, a sync or the close
 // of a written file fails. Pebble v2.1.7 panics on some of these errors, such as a failed sync of a
 // directory or of a blob file.
 type pebbleFileSystem struct {
 	vfs.FS
-	failure *failureLatch
+	failure   *failureLatch
+	isClosing *atomic.Bool
 }
 
 func (f pebbleFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.Create(name, category))
+	file, err := f.wrapFile(f.FS.Create(name, category))
+	if err == nil && category == compactionCategory {
+		file = &pacedFile{File: file, sliceStart: time.Now(), isClosing: f.isClosing}
+	}
+	return file, err
 }
 
 func (f pebbleFileSystem) OpenDir(name string) (vfs.File, error) {

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
@@ -43,7 +44,7 @@ type Store struct {
 	mutex          sync.Mutex
 	shards         map[cluster.Shard]*openedShard
 	lastGeneration generation
-	isClosed       bool
+	isClosed       atomic.Bool // compactions read it without the mutex
 }
 
 type openedShard struct {
@@ -73,7 +74,7 @@ func (s *Store) Release() { s.committer.addHolds(-1) }
 func (s *Store) runExclusive(operation func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed {
+	if s.isClosed.Load() {
 		return ErrClosed
 	}
 	return operation()
@@ -190,7 +191,7 @@ func (s *Store) registerShard(shard cluster.Shard, g generation) {
 // locked until the process exits, because Pebble cannot be stopped after a fatal error.
 func (s *Store) Close() error {
 	return s.runExclusive(func() error {
-		s.isClosed = true
+		s.isClosed.Store(true)
 		for _, opened := range s.shards {
 			opened.state.close()
 		}
