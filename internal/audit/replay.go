@@ -61,7 +61,10 @@ func (r Replay) Run(ctx context.Context) (_ *ReplayResult, err error) {
 		return nil, err
 	}
 	observer := &replayer{Replay: r, clusterID: r.Manifest.ID(), result: ReplayResult{Shard: r.Shard}}
-	observer.ledger, err = ledger.Open(ledger.Config{Manifest: r.Manifest, Shard: r.Shard, State: state, Chains: newChains(r.Manifest), Observer: observer})
+	observer.ledger, err = ledger.Open(ledger.Config{
+		Manifest: r.Manifest, Shard: r.Shard, State: state, Chains: newChains(r.Manifest), Observer: observer,
+		CacheBudget: ledger.NewCacheBudget(64 << 20),
+	})
 	if err == nil {
 		err = observer.applyArchives(ctx)
 	}

@@ -36,7 +36,7 @@ func TestBusinessMustBelongToTheShard(t *testing.T) {
 	manifest := *testManifest
 	manifest.ShardCount = 2
 	request := newEmptyFixture(t, 1).sign(platform, "PUT", "", newBusinessPolicy())
-	l := must(Open(Config{Manifest: &manifest, Shard: 1 - manifest.LocateShard("acme"), State: memorydisk.New().State(), Observer: &recorder{}}))
+	l := must(Open(Config{Manifest: &manifest, Shard: 1 - manifest.LocateShard("acme"), State: memorydisk.New().State(), Observer: &recorder{}, CacheBudget: NewCacheBudget(0)}))
 	outcome, _, _ := l.Screen(request)
 	expectEqual(t, "outcome", summarize(outcome), "forbidden")
 }

@@ -110,7 +110,7 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 //
 // Version conflicts are left to Apply, because earlier edits may be in flight.
 func (l *Ledger) Screen(request *wire.Request) (outcome Outcome, done bool, err error) {
-	l.trimCaches()
+	l.TrimCaches()
 	var a answer
 	switch request.Kind {
 	case wire.PutPayment:

@@ -1,9 +1,26 @@
 package ledger
 
-import "github.com/cuvane/cuvane/internal/hashtable"
+import (
+	"sync/atomic"
 
-// cacheUnitSize is the number of bytes that one unit of Config.CacheSize stands for.
+	"github.com/cuvane/cuvane/internal/hashtable"
+)
+
+// cacheUnitSize is the number of bytes of one unit of cost, which is about one small wallet.
 const cacheUnitSize = 2048
+
+// CacheBudget bounds the cached businesses, wallets and key batches of several ledgers together, so
+// that a shard with many busy wallets can use the memory that others leave. It affects only speed, and
+// is safe for concurrent use.
+type CacheBudget struct {
+	capacity int64
+	cost     atomic.Int64
+}
+
+// NewCacheBudget returns a budget of about size bytes.
+func NewCacheBudget(size int) *CacheBudget {
+	return &CacheBudget{capacity: int64(size / cacheUnitSize)}
+}
 
 type cacheable[K comparable] interface {
 	getCacheKey() K
@@ -14,11 +31,12 @@ type cacheable[K comparable] interface {
 // A cache evicts by the second-chance algorithm, and only when trim is called. It never evicts a
 // pinned value.
 type cache[K comparable, V cacheable[K]] struct {
-	entries        hashtable.Table[cacheEntry[V]]
-	queue          []K
-	cost, capacity int
-	// trimThreshold exceeds capacity while pinned values do, so that trim stays amortized O(1).
-	trimThreshold int
+	entries hashtable.Table[cacheEntry[V]]
+	queue   []K
+	cost    int
+	budget  *CacheBudget
+	// debt is the cost that trim has yet to evict. It is negative after a large eviction.
+	debt float64
 }
 
 type cacheEntry[V any] struct {
@@ -27,8 +45,9 @@ type cacheEntry[V any] struct {
 	wasUsed bool
 }
 
-func newCache[K comparable, V cacheable[K]](capacity int) cache[K, V] {
-	return cache[K, V]{capacity: capacity, trimThreshold: capacity}
+func (c *cache[K, V]) addCost(cost int) {
+	c.cost += cost
+	c.budget.cost.Add(int64(cost))
 }
 
 func (c *cache[K, V]) findEntry(key K) *cacheEntry[V] {
@@ -47,9 +66,9 @@ func (c *cache[K, V]) get(key K) (value V, found bool) {
 // put adds value, or replaces the one with its key. size estimates the bytes that vary between values.
 func (c *cache[K, V]) put(value V, size int) {
 	key, cost := value.getCacheKey(), int32(1+size/cacheUnitSize)
-	c.cost += int(cost)
+	c.addCost(int(cost))
 	if entry := c.findEntry(key); entry != nil {
-		c.cost -= int(entry.cost)
+		c.addCost(-int(entry.cost))
 		entry.value, entry.cost = value, cost
 		return
 	}
@@ -57,19 +76,25 @@ func (c *cache[K, V]) put(value V, size int) {
 	c.queue = append(c.queue, key)
 }
 
+// trim evicts this cache's share of the budget's excess. Its work is proportional to that share, even if
+// all values are pinned.
 func (c *cache[K, V]) trim() {
-	if c.cost <= c.trimThreshold {
+	const stepsPerUnit = 4
+	total := c.budget.cost.Load()
+	if total <= c.budget.capacity {
 		return
 	}
-	for remainingSteps := 2 * len(c.queue); remainingSteps > 0 && c.cost > c.capacity; remainingSteps-- {
+	c.debt += float64(c.cost) * float64(total-c.budget.capacity) / float64(total)
+	for remainingSteps := min(stepsPerUnit*int(c.debt), 2*len(c.queue)); remainingSteps > 0 && c.debt >= 1 && len(c.queue) > 0; remainingSteps-- {
 		key := c.queue[0]
 		c.queue = c.queue[1:]
 		if entry := c.findEntry(key); entry.wasUsed || entry.value.isPinned() {
 			entry.wasUsed, c.queue = false, append(c.queue, key)
 		} else {
-			c.cost -= int(entry.cost)
+			c.debt -= float64(entry.cost)
+			c.addCost(-int(entry.cost))
 			c.entries.Remove(hashtable.HashKey(key), func(entry cacheEntry[V]) bool { return entry.value.getCacheKey() == key })
 		}
 	}
-	c.trimThreshold = max(c.capacity, c.cost) + c.cost/16
+	c.debt = min(c.debt, 1)
 }

@@ -36,7 +36,7 @@ func (l *Ledger) NewExtensionCheck() (*ExtensionCheck, error) {
 		return nil, err
 	}
 	c := &ExtensionCheck{
-		store: newStore(l.state, l.environment, 1), businessCount: l.businessCount, missingSeals: make(map[[sha256.Size]byte]bool),
+		store: newStore(l.state, l.environment, NewCacheBudget(0)), businessCount: l.businessCount, missingSeals: make(map[[sha256.Size]byte]bool),
 	}
 	for p := range l.index.byID.All() {
 		if p.Phase == PhaseSealed {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -137,7 +138,7 @@ type fixture struct {
 }
 
 func openLedger(state disk.State, observer Observer, cacheSize int) *Ledger {
-	return must(Open(Config{Manifest: testManifest, State: state, Chains: testChains, Observer: observer, CacheSize: cacheSize}))
+	return must(Open(Config{Manifest: testManifest, State: state, Chains: testChains, Observer: observer, CacheBudget: NewCacheBudget(cmp.Or(cacheSize, 1<<20) * cacheUnitSize)}))
 }
 
 func newEmptyFixture(t testing.TB, seed uint64) *fixture {

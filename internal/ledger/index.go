@@ -76,8 +76,12 @@ func (l *Ledger) findPayment(b *business, w *wallet, key indexKey) *Payment {
 		return p
 	}
 	sequence := l.index.unflushed.Get(key.hash(), func(final finalKey) bool { return final.key == key }).sequence
-	if sequence == 0 && !l.decode(l.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
-		return nil
+	if sequence == 0 {
+		stored := l.copyIndexKey(key)
+		value, found := l.getFlushed(stored)
+		if !found || !l.decodeValue(stored, value, func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
+			return nil
+		}
 	}
 	event, _ := l.loadEvent(b, sequence)
 	if event == nil || event.Payment == nil {

@@ -248,7 +248,7 @@ func (l *Ledger) GetKeyBatch(id wire.KeyBatchID) (*KeyBatch, error) {
 	if id == 0 || id > l.lastKeyBatch {
 		return nil, fmt.Errorf("ledger: key batch %d is not in the range 1 to %d", id, l.lastKeyBatch)
 	}
-	l.trimCaches()
+	l.TrimCaches()
 	k := l.loadKeyBatch(id)
 	if k != nil {
 		k = l.loadDealings(k)

@@ -25,9 +25,6 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// DefaultCacheSize is the value of Config.CacheSize when it is zero.
-const DefaultCacheSize = 16384
-
 // maxIdleBufferSize keeps one large admin request from enlarging a ledger for good.
 const maxIdleBufferSize = 64 << 10
 
@@ -37,11 +34,9 @@ type Config struct {
 	Shard    cluster.Shard
 	State    disk.State
 	// Chains must have the same keys on all replicas.
-	Chains   map[api.Chain]chain.Chain
-	Observer Observer
-	// CacheSize bounds the cached wallets, and likewise businesses and key batches, in units of one
-	// small wallet (about 2 KiB). It affects only speed.
-	CacheSize int
+	Chains      map[api.Chain]chain.Chain
+	Observer    Observer
+	CacheBudget *CacheBudget
 }
 
 // Observer learns what Apply does. Its methods run inside Apply and must not call Apply, Flush or a
@@ -129,8 +124,7 @@ type Ledger struct {
 // Open loads a ledger from config.State, which may be empty.
 func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
-		store: newStore(config.State, environment{config.Manifest, config.Manifest.ID(), config.Shard, config.Chains},
-			cmp.Or(config.CacheSize, DefaultCacheSize)),
+		store:    newStore(config.State, environment{config.Manifest, config.Manifest.ID(), config.Shard, config.Chains}, config.CacheBudget),
 		state:    config.State,
 		observer: config.Observer,
 		hasher:   sha256.New(),
@@ -157,7 +151,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	if err := wire.CheckVersion(entry); err != nil {
 		return fmt.Errorf("ledger: apply index %d: %w", index, err)
 	}
-	l.trimCaches()
+	l.TrimCaches()
 	l.head.Index, l.verdicts, l.isApplying = index, l.verdicts[:0], true
 	if stamp, ok := wire.ReadStamp(entry); ok {
 		l.head.Time = max(l.head.Time, stamp)
@@ -261,8 +255,15 @@ func (l *Ledger) IsCurrent(p *Payment) bool {
 	return p.record.PolicyVersion == getPolicyVersion(p.business, p.wallet)
 }
 
-// trimCaches evicts only between entries, because Apply holds objects that it has not marked dirty yet.
-func (l *Ledger) trimCaches() {
+// Close returns the ledger's share of the cache budget. The ledger must not be used afterwards.
+func (l *Ledger) Close() {
+	l.wallets.budget.cost.Add(-int64(l.businesses.cost + l.wallets.cost + l.keyBatches.cost))
+}
+
+// TrimCaches evicts the ledger's share of any excess over the cache budget. Its other methods do so too,
+// so only an idle ledger needs the call. Inside Apply it does nothing, because Apply holds objects that
+// it has not marked dirty yet.
+func (l *Ledger) TrimCaches() {
 	if !l.isApplying {
 		l.businesses.trim()
 		l.wallets.trim()
@@ -301,7 +302,7 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 
 // ReadAppliedIndex returns the log index that a flushed state reflects.
 func ReadAppliedIndex(state disk.Reader) (uint64, error) {
-	l := &Ledger{store: newStore(state, environment{}, 1)}
+	l := &Ledger{store: newStore(state, environment{}, nil)}
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
 	return l.head.Index, l.err
 }

@@ -52,7 +52,7 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	}
 	snapshot := l.state.NewSnapshot()
 	return &Lister{
-		store: newStore(snapshot, l.environment, api.MaxPageSize), snapshot: snapshot,
+		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
 		caller: caller, businessID: businessID, now: max(now, l.head.Time),
 	}, nil
 }

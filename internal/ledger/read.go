@@ -11,7 +11,7 @@ import (
 
 // startRead returns the time as of which a read answers.
 func (l *Ledger) startRead(now int64) int64 {
-	l.trimCaches()
+	l.TrimCaches()
 	return max(now, l.head.Time)
 }
 

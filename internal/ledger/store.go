@@ -49,15 +49,15 @@ type store struct {
 	keyBatches cache[wire.KeyBatchID, *KeyBatch]
 }
 
-func newStore(reader disk.Reader, environment environment, cacheSize int) store {
+func newStore(reader disk.Reader, environment environment, budget *CacheBudget) store {
 	return store{
 		environment: environment,
 		reader:      reader,
 		writes:      make(map[string][]byte),
 		keyBuffer:   make([]byte, 0, 2*api.MaxIDLength),
-		businesses:  newCache[string, *business](cacheSize),
-		wallets:     newCache[walletKey, *wallet](cacheSize),
-		keyBatches:  newCache[wire.KeyBatchID, *KeyBatch](cacheSize / 4),
+		businesses:  cache[string, *business]{budget: budget},
+		wallets:     cache[walletKey, *wallet]{budget: budget},
+		keyBatches:  cache[wire.KeyBatchID, *KeyBatch]{budget: budget},
 	}
 }
 
@@ -72,6 +72,11 @@ func (s *store) get(key []byte) ([]byte, bool) {
 	if value, isBuffered := s.writes[string(key)]; isBuffered {
 		return value, value != nil
 	}
+	return s.getFlushed(key)
+}
+
+// getFlushed is get for a key that is never in writes.
+func (s *store) getFlushed(key []byte) ([]byte, bool) {
 	value, found, err := s.reader.Get(key)
 	if err != nil {
 		s.fail(fmt.Errorf("read key %x: %w", key, err))

@@ -43,6 +43,7 @@ var tuning = shard.Tuning{
 	NoncePoolSize:       2048, // 100 ms of one signer's rounds at 100,000 payments/s on five nodes
 	CheckpointThreshold: 4096,
 	ChunkSize:           1 << 20,
+	CacheSize:           1 << 30, // half a million small wallets
 }
 
 // Options holds what a configuration file cannot set.

@@ -44,6 +44,8 @@ type Tuning struct {
 	CheckpointThreshold uint64
 	// ChunkSize is the number of checkpoint bytes in one message.
 	ChunkSize int
+	// CacheSize is the number of bytes that the ledgers of all shards may cache.
+	CacheSize int
 }
 
 // Config holds all that a Set uses.

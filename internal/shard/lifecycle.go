@@ -217,6 +217,7 @@ func (s *Shard) replaceDisk(change func() error, finish func()) {
 	})
 	if s.isBusy && s.member != nil {
 		s.member.stopCoordinator()
+		s.member.ledger.Close()
 		s.member = nil
 	}
 }

@@ -84,7 +84,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		return nil, err
 	}
 	m.ledger, err = ledger.Open(ledger.Config{
-		Manifest: config.Manifest, Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m},
+		Manifest: config.Manifest, Shard: shard.id, State: m.state, Chains: config.Chains, Observer: observer{m}, CacheBudget: set.cacheBudget,
 	})
 	if err != nil {
 		return nil, err
@@ -213,6 +213,7 @@ func (m *member) tick() {
 		m.replica.MarkUnstable()
 	}
 	m.tickHeads()
+	m.ledger.TrimCaches()
 	m.noteError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	// Without a quorum of clocks the leader cannot propose, and with a wrong clock it cannot sign (I9).

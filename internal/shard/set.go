@@ -72,6 +72,7 @@ type Set struct {
 	network     peers.Network
 	signer      *signer.Signer
 	shards      []*Shard
+	cacheBudget *ledger.CacheBudget
 	submissions *work.Queue[submission]
 	background  *work.Queue[func()]
 	throttle    throttle
@@ -92,6 +93,7 @@ type Set struct {
 // NewSet returns a node's shards. Each opens its stored replica in its first Run.
 func NewSet(config Config) *Set {
 	s := &Set{config: config, clusterID: config.Manifest.ID(), Alarms: alarm.NewList(config.Logger)}
+	s.cacheBudget = ledger.NewCacheBudget(config.Tuning.CacheSize)
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork
 	s.Peers = peers.NewTable(config.Self, config.Manifest.ShardCount, config.Clock, s.network)

@@ -29,7 +29,10 @@ func newReference(w *world, id cluster.Shard) *reference {
 		world: w, shard: id, state: memorydisk.New().State(), evaluations: map[[32]byte]*trackedEvaluation{},
 		seals: map[wire.PaymentID]*wire.Seal{}, batches: map[wire.KeyBatchID]*ledger.KeyBatch{},
 	}
-	r.ledger = must(ledger.Open(ledger.Config{Manifest: w.credentials.manifest, Shard: id, State: r.state, Chains: w.newChains(), Observer: r}))
+	r.ledger = must(ledger.Open(ledger.Config{
+		Manifest: w.credentials.manifest, Shard: id, State: r.state, Chains: w.newChains(), Observer: r,
+		CacheBudget: ledger.NewCacheBudget(1 << 20),
+	}))
 	return r
 }
 

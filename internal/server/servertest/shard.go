@@ -52,7 +52,8 @@ func newShard(platformKey [32]byte) *shard {
 	}
 	s.clusterID = s.manifest.ID()
 	s.ledger = must(ledger.Open(ledger.Config{
-		Manifest: s.manifest, State: memorydisk.New().State(), Observer: s,
+		CacheBudget: ledger.NewCacheBudget(32 << 20),
+		Manifest:    s.manifest, State: memorydisk.New().State(), Observer: s,
 		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
 	}))
 	return s
