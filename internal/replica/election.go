@@ -146,8 +146,10 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 		return
 	}
 	if !r.hasPaused {
-		// Without its own vote, the pre-vote cannot succeed until it is repeated.
-		r.grants, r.hasPaused, r.preVoteTicks = r.grants[:0], true, yieldTicks+r.getCampaignRank()
+		// Without its own vote, the pre-vote cannot succeed until it is repeated. If the peer's succeeds, its
+		// vote request follows after a round trip.
+		roundTripTicks := min(int(r.host.GetRoundTrip(preVote.from.Node())/TickInterval)+2, yieldTicks)
+		r.grants, r.hasPaused, r.preVoteTicks = r.grants[:0], true, roundTripTicks+r.getCampaignRank()
 	}
 	if r.hasYielded {
 		return
