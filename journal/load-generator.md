@@ -56,3 +56,4 @@ hung attempt failed, they retried at once, 796 ms before `Retry-After` in the Go
 In an overload, a profile showed 9% in stack growth, 13% in page faults and 10% in the scheduler: each call had a
 goroutine for its attempt, two channels and a timer. A call now writes on an idle connection itself and waits for the
 first byte until the hedge delay; only then does it hand the connection to another goroutine. A 429 is no longer parsed.
+Sending a runaway's 25,000/s took 154 to 220 µs a request before and 112 to 158 µs after, in runs that did not alternate.

@@ -96,6 +96,8 @@ other work of the same day, on new processes and 24 quiet cores. Milliseconds.
 | --- | --- | --- | --- |
 | Create 1,000 wallets with 59 payees | Other payments' p99 | 112, 112, 108 | 84, 82, 84 |
 | | Their longest | 325, 311, 257 | 201, 124, 103 |
+| Edit a list of 50,000 payees, one run | Other payments' p99 | 76 | 66 |
+| | Their longest | 81 | 74 |
 
 The stall is shorter, not gone. On eight cores shared with other jobs, new processes still took 80 to 160 ms to apply one edit of
 50,000 payees, and once the shard changed its leader. What remains is spread over four passes of SHA-256, the parse, and the

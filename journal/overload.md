@@ -226,6 +226,13 @@ lost 15%. So a short queue must now hold a second of work. A long one that is sl
 ### A collapse on one core
 
 With one core a node, a load just above the capacity of about 11,000/s, and then 39,000/s, ended in 85 elections. Almost nothing was signed
-for over a minute, while the generators retried their 503s. The gate was limiting throughout, so the CPU went elsewhere. I did not profile it, and
-did not run the first controller there. One amplifier is plain from the code: each call that waits for a leader polled and resent
+for over a minute, while the generators retried their 503s. The gate was limiting throughout, so the CPU went elsewhere. I did not profile that run, and
+have no run of the first controller there. One amplifier is plain from the code: each call that waits for a leader polled and resent
 every 20 ms, and a node had thousands of them. That interval now grows beyond 256 waiting calls a core.
+
+**It did not cure the collapse:** the next run had 107 elections. In its trace, nodes with short queues admitted and completed nothing for
+0.6 s and more, so I suspect that the workers starve the network's goroutines when they have the only thread. On two cores the same
+code took 60,000/s with no election that the balancer had not asked for, 17,800 signed a second, and a longest wait of 1.8 s.
+
+These runs also showed a cold node that took its first 0.4 s for its capacity, and held a limit of 128 for seconds. An overload now needs
+0.7 s of completions, and the capacity rises with the rate of 0.6 s instead of 1.2 s. Only the model has tested that.

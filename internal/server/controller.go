@@ -171,7 +171,7 @@ func (c *controller) updateLimit() {
 		c.limit = noLimit
 		return
 	}
-	c.capacity = max(c.capacity, measureRate(c.history[:]))
+	c.capacity = max(c.capacity, measureRate(c.history[:standingIntervals]))
 	c.limit = max(c.computeQueueLength(c.capacity, targetDelay), min(c.computeQueueLength(peakRate, burstDelay), batchLimit), minLimit)
 }
 
@@ -192,7 +192,9 @@ func (c *controller) isOverloaded(capacity float64) bool {
 	recent := c.history[:rateIntervals]
 	// The few completions of a failover are not work at capacity, and its backlog will drain.
 	isWorking := isSlow(recent[:half]) && isSlow(recent[half:]) && measureRate(recent) >= capacity/4
-	if !isWorking || c.inFlight < max(c.history[half].inFlight, minLimit) {
+	// The first completions after an idle period wait for cold caches, and understate the capacity.
+	earlier := c.history[standingIntervals]
+	if !isWorking || earlier.fastCount+earlier.slowCount == 0 || c.inFlight < max(c.history[half].inFlight, minLimit) {
 		return false
 	}
 	if c.inFlight < c.longQueue {

@@ -185,6 +185,7 @@ func TestGateShedsNothingWithoutOverload(t *testing.T) {
 		"one wallet at 10,000 a second": {6000, during(2000, 2200, 0, 15000), constant(60), constant(100), constant(10000), modelOptions{}},
 		"95% of capacity":               {6000, constant(20000), constant(50), constant(19000), none, modelOptions{}},
 		"stalls at 90% of capacity":     {9000, func(now int) int { return during(4000, 4400, 2000, 10000)(now % 5000) }, constant(50), constant(9000), none, modelOptions{}},
+		"cold start":                    {4000, during(0, 500, 700, 6000), constant(20), constant(2500), none, modelOptions{}},
 		"slow disks":                    {8000, constant(20000), during(0, 2000, 10, 400), constant(600), none, modelOptions{isDelayLocal: true}},
 	} {
 		if actual := summarize(m.run(), 0, m.duration); actual.shed > 0 || actual.timeouts > 0 {
