@@ -52,12 +52,18 @@ payments offered. Each cell lists the seconds measured:
 | Elastic, two kept idle | 7/15, 7/19, 8/21, 7/14 | 1,115 to 1,267 |
 | Elastic, one kept idle, counted in the pace | 14/22, 14/21 | 1,388 to 1,425 |
 
-**The price is Base's peak rate on small nodes:** one of four cores stays idle, and the passes batch less. An 8-core node
-gives up one of eight, and ECDSA may use seven instead of four. Keeping no processor idle while a node sees no Solana payments
-was not built: it would help only a cluster that has none.
+**The price is Base's peak rate:** a core stays idle, and the passes batch less.
 
-With Base alone at 1,300/s, neither the pace nor a flush every 2 ms instead of after each task changed the CPU
-(12.2 to 12.7 cores), so both were removed.
+At first that price was paid always. Base alone at 1,300/s showed no gain from the pace or from fewer flushes (12.2 to 12.7 cores),
+so I removed both. That was wrong at the limit. With five threads a node on 24 shared cores and 2,800/s offered, signed a second:
+
+| | One processor kept idle | None |
+| --- | --- | --- |
+| No pace, a flush after each task | 1,083 to 1,554 | 1,332 to 1,499 |
+| A pace of 1 ms, and no flush by a busy worker | 1,361 to 1,664 | 1,849 to 2,047 |
+
+So a node keeps the processor idle, and ECDSA out of the pace, only for 10 s after it has signed a Solana round. One Solana
+payment in that time therefore lowers Base's peak rate by about a quarter on such nodes, and by less on larger ones.
 
 ## Garbage
 
@@ -73,10 +79,14 @@ A new cluster at 1,300/s, with five threads a node on 24 shared cores. The p99 o
 | Variant | p99 |
 | --- | --- |
 | Base OTs on demand | 298, 570 |
-| On demand, and pools grow by one for eight uses (not kept) | 494, 420 |
+| On demand, and pools grow by one for eight uses | 494, 420 |
 | Base OTs ahead of the load, with that growth | 37, 51 |
 
-So a node now starts the base OTs on all its connections when it learns of a Base wallet, and on each new connection
+The slower growth shows no gain by itself here. It was kept because growing by one for each use computes 10,000 extra
+correlations, about 5 s of CPU, in the first second: at 1,500/s, with the base OTs done, a new cluster had a p99 of 309 and 382 ms
+with that, and 37 and 59 ms with the slower growth and the change above together.
+
+A node now starts the base OTs on all its connections when it learns of a Base wallet, and on each new connection
 afterwards. After a restart of the whole cluster, the first payment still starts them.
 
 A channel restarted after 5 s without progress, so one whose peer needed longer never finished. The timeout now doubles, up to 40 s.
@@ -87,3 +97,17 @@ The independent check suspected that an empty hedge budget leaves a round to its
 showed that a signer's power loss or wipe does not: the coordinator sees those, and hedges without the budget. A lost message
 between two signers did, and missed P5. A round now counts as lost, and is hedged without the budget, once a round that started 500 ms
 later has finished. A plain age limit was not tried, because it would hedge every round of an overloaded node.
+
+## Result
+
+Five threads a node on 24 shared cores, alternating runs of 3 to 7 s. The new build also has other changes of the same day, among them the admission controller.
+
+| | Before | After |
+| --- | --- | --- |
+| Base at 1,500/s, warm: p99; CPU a payment | 120, 225; 12.0, 12.6 ms | 35, 47; 10.1, 10.7 ms |
+| The same on a new cluster: p99 | 1,130, 1,473 | 37, 59 |
+| Base at 3,500/s offered: signed a second; p50 | 1,258; 608 | 1,977, 2,081; 292, 274 |
+| Solana at 2,000/s beside a Base overload; alone it has 6/11 | 29/72 | 10/19, 12/52 |
+
+Solana's p99 still rises by about 10 ms, and its median doubles. The cores are then busy, and Base's ledger, HTTP and TLS work has the same priority as Solana's.
+Five 8-core machines were not measured. There, each bulk connection must carry about 47 MB/s each way at 3,000/s, which may bind before the CPU does.

@@ -60,7 +60,8 @@ from 1,859 to 471 ms and its maximum from 4.2 to 1.3 s.
 That is one run of each, and **the cause is not proved**. The first 76 s of faults were the same, and later ones hit other
 nodes. Other machines of the same pool were busy during run 3, and Solana's median also fell, from 63 to 37 ms. Some slow calls
 came after the rebuilds had ended. If it recurs, look at the ECDSA hedge budget, which can leave a stuck round to
-its 5 s timeout, and at cold pools when exactly three signers remain. What the change costs key generation was not measured.
+its 5 s timeout, and at cold pools when exactly three signers remain
+([ecdsa-scheduling.md](ecdsa-scheduling.md) has since examined both). What the change costs key generation was not measured.
 
 **A backlog takes more than 2 s to clear (run 2).** After a 16 s outage, about 50,000 requests were waiting, and 8,477 of
 them missed the 2 s. The generator itself lagged by up to 7 s. Not fixed; `docs/promises.md` states it. Outages of 5 s passed.
