@@ -231,8 +231,18 @@ have no run of the first controller there. One amplifier is plain from the code:
 every 20 ms, and a node had thousands of them. That interval now grows beyond 256 waiting calls a core.
 
 **It did not cure the collapse:** the next run had 107 elections. In its trace, nodes with short queues admitted and completed nothing for
-0.6 s and more, so I suspect that the workers starve the network's goroutines when they have the only thread. On two cores the same
+0.6 s and more, so I suspected that the workers starve the network's goroutines. A yield after each task made it worse, and the
+cause is unknown. On two cores the same
 code took 60,000/s with no election that the balancer had not asked for, 17,800 signed a second, and a longest wait of 1.8 s.
 
 These runs also showed a cold node that took its first 0.4 s for its capacity, and held a limit of 128 for seconds. An overload now needs
-0.7 s of completions, and the capacity rises with the rate of 0.6 s instead of 1.2 s. Only the model has tested that.
+0.7 s of completions, and the capacity rises with the rate of 0.6 s instead of 1.2 s.
+A cold start at 60,000/s on two cores then signed 17,600/s or more in each second, with a longest wait of 1.6 s.
+
+### The round trip hides the onset
+
+One of the last runs noticed the overload only after 1.5 to 3.5 s. The measured round trip had risen from 8 to 55 ms with the load,
+which doubled the thresholds. The standing queue is now judged by the mean rate instead of the peak, and the limit uses the lowest round trip of
+the last 1.2 s. In two more runs most nodes noticed it after 0.5 to 1.5 s, and the last after 3 s in one. All three runs were cut off before their
+reports, with a backlog that outlasted the phases, so **some calls almost certainly waited over 2 s.** A round trip that load does not
+lengthen, such as the kernel's minimum for the peer's socket, would remove this cause.

@@ -43,8 +43,9 @@ type interval struct {
 	arrivals, admissions, completions int
 	// A call is slow if its queueing delay exceeds targetDelay. slowCount includes timeouts.
 	fastCount, slowCount int
-	// inFlight is the count at the interval's end.
-	inFlight int
+	// inFlight and networkLatency are the values at the interval's end.
+	inFlight       int
+	networkLatency time.Duration
 }
 
 func sumIntervals(intervals []interval) (total interval) {
@@ -146,7 +147,7 @@ func (c *controller) advance(now time.Time) {
 		c.startedAt = oldest
 	}
 	for ; now.Sub(c.startedAt) >= intervalDuration; c.startedAt = c.startedAt.Add(intervalDuration) {
-		c.current.inFlight = c.inFlight
+		c.current.inFlight, c.current.networkLatency = c.inFlight, c.networkLatency
 		copy(c.history[1:], c.history[:])
 		c.history[0], c.current = c.current, interval{}
 		c.updateLimit()
@@ -164,6 +165,9 @@ func (c *controller) updateLimit() {
 			return
 		}
 		c.capacity, c.overloadIntervalCount = peakRate, 0
+		for _, past := range c.history { // The onset has already lengthened the round trip.
+			c.networkLatency = min(c.networkLatency, past.networkLatency)
+		}
 	}
 	c.overloadIntervalCount++
 	total := sumIntervals(c.history[:])
@@ -204,7 +208,8 @@ func (c *controller) isOverloaded(capacity float64) bool {
 	for _, past := range c.history[:standingIntervals] {
 		shortestQueue = min(shortestQueue, past.inFlight)
 	}
-	return c.inFlight > c.computeQueueLength(capacity, burstDelay) || shortestQueue > c.computeQueueLength(capacity, standingDelay)
+	return c.inFlight > c.computeQueueLength(capacity, burstDelay) ||
+		shortestQueue > c.computeQueueLength(measureRate(c.history[:standingIntervals]), standingDelay)
 }
 
 // computeQueueLength returns the calls in flight at the given rate of completions and queueing delay.
