@@ -185,3 +185,10 @@ filter after 32 misses instead of 256, which can save at most the 0.6 µs of mis
 A run with 310 payments grew the disk by 50.5 MB. That was the set-up's 40,000 wallets, which were still in memory
 at the first measurement: 274 bytes for each of 184,000 payments. The store now flushes when a burst ends, which also
 spares a restart from applying it again, and the benchmark waits for that. A 30 s run then read 691. Payments are no smaller than before.
+
+## Pacing compactions
+
+Five minutes at 50,000/s on five machines had a median p99 of 104 to 115 ms for two minutes, and of 141 to 187 ms from the first level 0 compaction on.
+Compactions averaged only 0.2 cores, but came in bursts on up to three, and on all nodes at once, since all receive the same writes. A compaction now
+sleeps 3 ms after each 2 ms, and a second one starts at 4 GiB of debt instead of 1 GiB. The next run, of four minutes, had no such step: 146 to 191 ms
+throughout, on hosts that had meanwhile become slower for the earlier build too. So the step is gone, but the gain is not cleanly measured.

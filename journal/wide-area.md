@@ -17,7 +17,7 @@ The first class is 0.4% of all payments and one round trip slower than the rest.
 
 ## Changes
 
-Both apply only where the minimum round trip to a quorum is 15 ms or more (`peers.View.IsWideArea`). A LAN sends no more messages, and one more byte in each signing request.
+Both apply only where the minimum round trip to a quorum is 15 ms or more (`peers.View.SavesRoundTrip`), or on a busy node (`scheduling.md`). An idle LAN sends no more messages, and one more byte in each signing request.
 
 1. **Broadcast acknowledgements** (`replica/peerack.go`). Followers apply the seal when the leader does, so mask shares leave half a trip sooner: 8 one-way delays become 7. It takes 16 more small messages for each append. The roofline promised three round trips from this alone, which was wrong: a signer that knows the commit still waits for the leader's request.
 2. **Early rounds** (`coordinator/early.go`). The request leaves with the log entry: 7 become 6. A payment's ID is a serial number that is unknown before apply, so the request names the agent's signature and the entry's index. A refused payment wastes three nonces. ECDSA has no early rounds, since its sessions are costly.
