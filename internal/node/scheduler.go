@@ -21,9 +21,9 @@ const (
 	inputCost  = 8 * time.Microsecond
 
 	// These are the parameters of computePace (journal/scheduling.md).
-	unpacedRate   = 3000
-	pacePerRate   = 300 * time.Nanosecond
-	fullPassItems = 80
+	unpacedRate   = 4000
+	pacePerRate   = 500 * time.Nanosecond
+	fullPassItems = 130
 	// rateWindow is the period over which the rate of items is measured.
 	rateWindow = 100 * time.Millisecond
 	// passTimeout is how long an unfinished pass delays the next, unless the pace is longer.
