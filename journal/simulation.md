@@ -186,6 +186,9 @@ lost another half second, probably to a paused node that it drew twice. Shorter 
     waited for three peers while only two were up. The shard stayed down for good. The bug was old, and the reshuffle found it.
 24. **A congested leader resigned right after its election** (seeds 2178 and 2233 of 9c0ab41), before any successor had its log. In 2233 it was the only one
     of three that could be elected, seemed congested because it had just been paused, and did so twice. It now commits an entry first.
+25. **A healthy replica paused 240 ms for a rival with lossy links** (2178 again), which won and then lost its quorum. The pause now lasts one round trip to the rival.
+    That was chosen on this seed: the harness's seeds from 20,001 gave 90, 13 and 5 after 24 and 25, against 88, 11 and 4. Three other ideas did not fix the
+    seed and were dropped: a longer timeout for a candidate, delaying every campaign of an unstable replica, and not yielding to a congested peer.
 
 ## Full runs of seeds 1 to 10,000
 
@@ -195,3 +198,5 @@ lost another half second, probably to a paused node that it drew twice. Shorter 
 | 669ab8d | all pass |
 | 03e8237 | 1 fails: bug 22 |
 | 4848a27 | all pass, in 5 min 21 s on 14 cores |
+| 9a3fbc9 | 1 to 4,800 pass |
+| bc6d8bf | 4,801 to 10,000 pass |
