@@ -27,8 +27,7 @@ type payeeAccount struct {
 // makeTransfer returns the transfer that intent describes.
 func (w *wallet) makeTransfer(intent *api.Intent) chain.Transfer {
 	transfer := chain.Transfer{Wallet: w.address, Payee: intent.Payee, Amount: intent.Amount}
-	// The check of the payee's chain also rules out a wallet that has no address yet.
-	if intent.Payee.Chain == w.address.Chain {
+	if w.isReady() && intent.Payee.Chain == w.address.Chain {
 		if w.accounts.own == (chain.Account{}) {
 			w.accounts.own = w.chain.DeriveAccount(w.address)
 		}

@@ -10,12 +10,6 @@ var AppendSignedPayment = appendSignedPayment
 
 const MaxLargeBodyBytes = maxLargeBodyBytes
 
-// With the race detector on a busy machine, a policy of api.MaxBodySize takes longer than callTimeout to parse.
-func init() {
-	index, _, _ := matchRoute("PUT", "/v1/businesses/acme/wallets/travel/policy")
-	routes[index].timeout = keyGenerationTimeout
-}
-
 // ListRoutes returns each route as its method and path.
 func ListRoutes() (names []string) {
 	for i := range routes {
