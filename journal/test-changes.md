@@ -70,3 +70,27 @@ the run with exactly one successful bootstrap. Its scenario cannot occur in the 
 
 The second test writes its pending key file by hand, so no test of the two reaches that state through an interruption. Neither they nor the old test
 cover a crash directly after the bootstrap. `node.Bootstrap` skips a shard that already has metadata, so a second call is harmless.
+
+# Independent check of six more changed tests
+
+The verdicts come from reading each change since 068bbbc. Three tests were weaker, and were repaired or supplemented.
+
+| Test | Verdict |
+| --- | --- |
+| `storage.TestAppendOrder` | As strict. Segments now use `WriteAt` like the anchor, so the path tells them apart. The expected order is unchanged. |
+| `storage`'s "truncated segment" | As strict about truncation: it still cuts into the last record. See below for what padding hides. |
+| `server.TestSizeLimits` | Its assertions are unchanged, but the longer timeout for a policy's `PUT` applied to every test and build of the package. It now applies only with the race detector. Without it, the test passed 8 of 8 runs on two cores. |
+| `client.TestHedgesPastHungNodesAndAvoidsThem` | As strict: three copies of one signature, one payment, and a next call that avoids both hung nodes. |
+| `node.TestBlockedTasksDoNotHoldUpTheirStage` | It was weaker: the test itself called `ScheduleWork`, so it passed without the call in `runTicks` that a node depends on. It now uses `runTicks`, and fails without that call. |
+| `solana.TestCacheIsBounded` (removed with its cache) | `ledger.TestCachedAccountsEqualDerivedOnes` checks the new cache's bound, and also its values and its hits. |
+
+**Padding hides lost appends from the size check.** If a disk loses appends that it reported as synced, and the catalog already covers
+them, the segment keeps its size. A read then finds the damage, as it finds a flipped bit, where `Open` used to find a short file.
+`TestRecordsThatRevertedToPaddingAreFound` checks that. `TestTornAppendIsAtomicAndKeepsEarlierRecords` checks power losses that keep any
+subset of an append's 512-byte sectors. Like writes through the page cache, the log assumes that a power loss leaves each sector either old or new.
+
+**A blocked task costs more than it did.** On a node with no other input, the tasks behind it wait for the next tick, up to 20 ms.
+The former timer took 10 ms.
+
+The new account tests found one latent fault. For a wallet without an address and an intent without a chain, `makeTransfer` cached the
+account of the zero address for good. Each of its callers rejects that input first, so no ledger could reach it.

@@ -154,7 +154,13 @@ func (s *scheduler) stop() {
 	s.running.Wait()
 }
 
-func (s *scheduler) runTicks(set *shard.Set) {
+// tickTarget is the part of a shard.Set that runTicks uses.
+type tickTarget interface {
+	Tick()
+	CountFROSTRounds() uint64
+}
+
+func (s *scheduler) runTicks(set tickTarget) {
 	ticker := time.NewTicker(shard.TickInterval)
 	defer ticker.Stop()
 	var solana solanaActivity

@@ -117,6 +117,12 @@ func TestBlockedPassDoesNotStopLaterOnes(t *testing.T) {
 	waitForGroup(t, "the later task has run", &finished)
 }
 
+// scheduledSet is a set whose shards are all scheduled already, so that its Tick asks for no pass.
+type scheduledSet struct{}
+
+func (scheduledSet) Tick()                    {}
+func (scheduledSet) CountFROSTRounds() uint64 { return 0 }
+
 // Each tick puts all shards in one cheap stage, so one that waits for the disk must not hold up the rest.
 func TestBlockedTasksDoNotHoldUpTheirStage(t *testing.T) {
 	const blockedCount = 3
@@ -131,20 +137,18 @@ func TestBlockedTasksDoNotHoldUpTheirStage(t *testing.T) {
 			finishedCount.Add(1)
 		})
 	}
-	tasks.add(shardCost, func() { close(unblocked) })
+	unblock := sync.OnceFunc(func() { close(unblocked) })
+	tasks.add(shardCost, unblock)
 	ended := make(chan int64, 1)
 	s.workers.start(func() { s.workers.runStage(tasks, func() { ended <- finishedCount.Load() }) })
-	for ticks, timeout := time.Tick(time.Millisecond), time.After(waitTimeout); ; {
-		select {
-		case <-ticks:
-			s.ScheduleWork()
-		case <-timeout:
-			t.Fatal("timeout while waiting until the stage has ended")
-		case count := <-ended:
-			if count != blockedCount {
-				t.Errorf("the stage ended with %d tasks finished, expected %d", count, blockedCount)
-			}
-			return
+	s.running.Go(func() { s.runTicks(scheduledSet{}) })
+	select {
+	case <-time.After(waitTimeout):
+		t.Error("timeout while waiting until the stage has ended")
+		unblock()
+	case count := <-ended:
+		if count != blockedCount {
+			t.Errorf("the stage ended with %d tasks finished, expected %d", count, blockedCount)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestTornAppendIsAtomicAndKeepsEarlierRecords(t *testing.T) {
 						copy(torn[offset:], written[offset:][:sectorSize])
 					}
 				}
-				return torn
+				return slices.Clone(torn) // with the race detector, MemFS overwrites the argument of Write
 			})
 			expectedIndex := index - 1
 			if bytes.Equal(torn, written) {
