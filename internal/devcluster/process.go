@@ -130,7 +130,6 @@ func (p *process) readLogTail() string {
 	return fmt.Sprintf("; %s ends with:\n%s", p.logFile, strings.TrimSpace(string(tail)))
 }
 
-// getCoresPerProcess divides the machine between the five operators and their clients, which get
-// two parts. A Go process that believes it has every core spends the idle ones on spinning and garbage
-// collection, at its neighbors' expense.
-func getCoresPerProcess() int { return max(2, runtime.NumCPU()/(cluster.OperatorCount+2)) }
+// getCoresPerProcess divides the machine between the five operators. A Go process that believes it
+// has every core spends the idle ones on spinning and garbage collection, at its neighbors' expense.
+func getCoresPerProcess() int { return max(2, runtime.NumCPU()/cluster.OperatorCount) }

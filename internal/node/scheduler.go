@@ -21,9 +21,8 @@ const (
 	inputCost  = 8 * time.Microsecond
 
 	// These are the parameters of computePace (journal/scheduling.md).
-	unpacedRate   = 4000
-	pacePerRate   = 500 * time.Nanosecond
-	fullPassItems = 130
+	unpacedRate, maxPaceRate = 4000, 20_000
+	maxPace                  = 7500 * time.Microsecond
 	// rateWindow is the period over which the rate of items is measured.
 	rateWindow = 100 * time.Millisecond
 	// passTimeout is how long an unfinished pass delays the next, unless the pace is longer.
@@ -33,13 +32,14 @@ const (
 )
 
 // computePace returns the time between the starts of two passes, for a node that computes rate
-// signatures or shares a second. A lightly loaded node never waits. A busy one trades a few
-// milliseconds for larger batches, but only until a pass has enough items to pay for its fixed costs.
+// signatures or shares a second. A lightly loaded node never waits. A busier one trades a few
+// milliseconds for larger batches. Beyond maxPaceRate the passes grow long by themselves, and waiting
+// adds latency but saves little.
 func computePace(rate float64) time.Duration {
-	if rate <= unpacedRate {
-		return 0
+	if rate > maxPaceRate {
+		return time.Duration(float64(maxPace) * (maxPaceRate / rate) * (maxPaceRate / rate))
 	}
-	return min(time.Duration(rate-unpacedRate)*pacePerRate, time.Duration(fullPassItems/rate*float64(time.Second)))
+	return time.Duration(float64(maxPace) * max(0, rate-unpacedRate) / (maxPaceRate - unpacedRate))
 }
 
 // scheduler drives a shard.Set with goroutines. It works in passes of three stages: verify new
