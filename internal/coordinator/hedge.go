@@ -3,6 +3,8 @@ package coordinator
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/cluster"
 )
 
 const (
@@ -29,13 +31,18 @@ type hedgeBudget struct {
 	repaidAt atomic.Int64
 	// finishedStart is the start of the round that finished last.
 	finishedStart atomic.Int64
+	// lastRounds holds the start and the end of the round that each set of signers finished last.
+	lastRounds [cluster.AllOperators + 1]struct{ startedAt, finishedAt atomic.Int64 }
 }
 
-// isRoundLost reports whether the round that started at startedAt is stuck rather than slow, so that its
-// hedge needs no budget. Signers work in order of arrival, so a lack of CPU delays later rounds as well.
-// A round is stuck if a message between two of its signers was lost, which the coordinator cannot see.
-func (b *hedgeBudget) isRoundLost(startedAt time.Duration) bool {
-	return time.Duration(b.finishedStart.Load())-startedAt >= lossMargin
+// isRoundLost reports whether r is stuck rather than slow, so that its hedge needs no budget. A round is
+// stuck if a message between two of its signers was lost, which the coordinator cannot see. Signers and
+// links work in order of arrival, so a lack of CPU delays later rounds as well, and the signers at a slow
+// link keep finishing earlier ones.
+func (b *hedgeBudget) isRoundLost(r *round, now time.Duration) bool {
+	last := &b.lastRounds[r.requests[0].Signers]
+	areSignersBehind := time.Duration(last.startedAt.Load())-r.startedAt < lossMargin && now-time.Duration(last.finishedAt.Load()) < lossMargin
+	return time.Duration(b.finishedStart.Load())-r.startedAt >= lossMargin && !areSignersBehind
 }
 
 func (b *hedgeBudget) hasHedge(now time.Duration) bool {
@@ -50,7 +57,10 @@ func (b *hedgeBudget) spendHedge(now time.Duration) {
 	}
 }
 
-func (b *hedgeBudget) recordFinishedRound(startedAt time.Duration) {
+func (b *hedgeBudget) recordFinishedRound(r *round, now time.Duration) {
 	b.repaidAt.Add(-int64(b.interval / roundsPerHedge))
-	b.finishedStart.Store(int64(startedAt))
+	b.finishedStart.Store(int64(r.startedAt))
+	last := &b.lastRounds[r.requests[0].Signers]
+	last.startedAt.Store(int64(r.startedAt))
+	last.finishedAt.Store(int64(now))
 }

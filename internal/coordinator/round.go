@@ -64,7 +64,7 @@ func (c *Coordinator) startRound(p *payment) {
 	budget, needsBudget := &c.service.hedgeBudgets[signer.GetGroup(p.evaluation.Chain)], false
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
-		needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !budget.isRoundLost(latest.startedAt)
+		needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !budget.isRoundLost(latest, c.now)
 		if needsBudget && !budget.hasHedge(c.now) {
 			return // the next tick tries again
 		}
@@ -200,7 +200,7 @@ func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
 	} else {
 		*average += (c.now - finished.startedAt - *average) / 8
 	}
-	c.service.hedgeBudgets[id].recordFinishedRound(finished.startedAt)
+	c.service.hedgeBudgets[id].recordFinishedRound(finished, c.now)
 	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
 	c.setPhase(p, phaseProposed)
 	p.rounds = append(p.rounds[:0], finished)
