@@ -111,3 +111,18 @@ Five threads a node on 24 shared cores, alternating runs of 3 to 7 s. The new bu
 
 Solana's p99 still rises by about 10 ms, and its median doubles. The cores are then busy, and Base's ledger, HTTP and TLS work has the same priority as Solana's.
 Five 8-core machines were not measured. There, each bulk connection must carry about 47 MB/s each way at 3,000/s, which may bind before the CPU does.
+
+## On five 8-core machines
+
+The tunnelled network binds, at 100 to 115 MB/s from each node, with about a third of the cores idle. One run each, of 18 to 25 s:
+
+| Build | Offered | Signed a second | Waits over 2 s |
+| --- | --- | --- | --- |
+| Before this entry's changes | 3,000 | 1,550 | 292 |
+| With them | 3,000, and twice 2,300 to 3,000 | 1,050, 1,180 and 1,300 | 4, 3 and 13 |
+| A round is not lost while its signers finish earlier ones | 2,300 | 1,540 | 0 |
+
+The rule for lost rounds assumed one queue. With one slow link, other signers finished later rounds first, so every round behind that link was hedged
+without the budget, at 324 KB each. Asking only whether the *same* signers had finished a later round failed the simulation's test of lost messages.
+
+Solana's p99 beside that overload is 153 ms instead of 36 ms. Both share the saturated network, where no scheduler in the node can help. Not tried: limiting the bulk connections' rate.

@@ -246,3 +246,11 @@ which doubled the thresholds. The standing queue is now judged by the mean rate 
 the last 1.2 s. In two more runs most nodes noticed it after 0.5 to 1.5 s, and the last after 3 s in one. All three runs were cut off before their
 reports, with a backlog that outlasted the phases, so **some calls almost certainly waited over 2 s.** A round trip that load does not
 lengthen, such as the kernel's minimum for the peer's socket, would remove this cause.
+
+## The queueing-delay controller on five 8-core machines
+
+| Check, one run each | Result |
+| --- | --- |
+| `overload.json --rate 50000`, five generators | 50,700/s before the overload, then 61,300, 51,900 and 51,800 in its three 5 s windows. The generators could send only about 130,000 of the 150,000 calls a second and lagged by up to 5 s, so many calls waited over 2 s. The last of them was back to normal after 9 s. P1 to P4 held. |
+| A runaway at 25,000/s on its own generator | The others' p99 was 70 ms over 20 s, against 36 ms without it, and about 41 ms from the ninth second on. None of theirs was shed. |
+| 50,000/s for ten minutes | Nothing was shed; the earlier controller shed 2.5% on slower code. |

@@ -23,9 +23,9 @@ So CPU binds first. The table leaves out what a batch costs whatever its size, a
 2. **A few event loops, each with a share of the shards and its own cryptography.** No locks, but the loop with the busiest shard would need more than one core at 100,000/s. Not built.
 3. **Passes.** Each stage takes all the work that has collected in the whole node, on as many goroutines as its estimated cost justifies. Built.
 
-A pass touches each payment about eleven times on its way, so one millisecond between passes costs about ten of latency. The pace is therefore zero up to 3,000 items/s on a node, and at most 3 ms.
+A pass touches each payment about eleven times on its way, so one millisecond between passes costs about ten of latency. The pace is therefore zero on a lightly loaded node. It was first at most 3 ms; the second round below changed that.
 
-## Changes, each with its gain
+## First round: changes, each with its gain
 
 Five separate 8-core machines unless noted. These are single runs of 12 to 24 s on hosts whose speed varied by a factor of two, and some runs changed two things, so only the large differences mean much. CPU is for the whole cluster.
 
@@ -53,7 +53,7 @@ Five separate 8-core machines unless noted. These are single runs of 12 to 24 s 
 - **Huge pages are not cleanly measured.** One pair on a busy machine gave 668 µs with them and 849 µs without, but later runs with them gave 830 to 850 µs.
 - **A quieter machine costs more CPU a payment,** because idle threads spin and are woken more often. That is why `capacity.json` at 20,000/s on 32 cores takes twice the units that 47,000/s takes on five saturated machines.
 
-## Where the CPU goes now
+## Where the CPU went after the first round
 
 One node during `capacity.json`, by call stack, in percent:
 
@@ -62,3 +62,49 @@ One node during `capacity.json`, by call stack, in percent:
 | 18 | 9 | 15 | 12 | 6 | 10 | 9 | 6 | 10 |
 
 Nothing dominates. Not tried: a batch call, which would remove most of the HTTP share and many packets; profile-guided builds, whose one run was lost in the noise; pinning a shard to a core; and prefetching the wallets of an entry before applying it.
+
+## Second round
+
+It began at 752 µs a payment on `capacity.json` (10.8 units, four threads a node), and a median p99 of 160 ms at 40,000/s on five machines. The
+changes to the [ledger](cache-misses.md), [cryptography](cold-cryptography.md), [sockets](http.md) and [log](storage.md) have their own entries.
+Runs on five machines lasted 18 to 60 s and give the median of the warm seconds' p50/p99, in ms. Most rows are one run a side, on hosts whose speed drifts.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The ledger's tables and the first changes to cryptography; 40,000/s | 99/162, 525 µs | 66/103, 465 µs |
+| Early rounds and broadcast acknowledgements on a busy node; 40,000/s, three pairs | 99/162, 86/165, 66/103 | 73/150, 67/135, 52/91, for up to 4% more CPU |
+| The same at 20,000/s | 52/72 | 38/59 |
+| Stages without barriers, with batches of 64 and the direct log; 50,000/s | 62/151 | 43/90, 48/114, 44/125 |
+| The heap grows for 4 s between collections (measured as `GOGC=200`); 50,000/s | 43/84 | 40/67, but slower while the heap first grows |
+| A pace of 1.2 ms instead of 2.6 ms; 50,000/s, two pairs | 66/131, 48/98 | 47/86, 33/61 |
+| `capacity.json` with a pace of 5.5 ms instead of 6.5 ms | 570 µs, 49/72 | 590 µs, 42/61 |
+| `capacity.json` with four threads instead of six | 622 µs | 534 µs |
+| `hot-wallet.json` with 4 to 6 threads by load, instead of always four | p99 183 and 190 | 58 |
+| Without huge pages (**kept**): `capacity.json`, and 50,000/s twice | 579 µs; 422 and 410 µs | 610 µs; 427 and 422 µs |
+| One cache budget for all shards: the generator with the largest business, on 40 nodes | 2,300/s of 8,000 offered | 15,000/s with none shed |
+
+**Barriers.** A trace at 40,000/s showed that a stage's helpers waited about 0.8 ms for a processor, and that the stage waited for them even when
+its tasks were done. Now the worker that ends a stage starts the next. One task queue also replaced both guards against a blocked shard. My
+first version queued the start of a pass behind the leftover tasks, so the worker that it woke could block before it began; the existing test caught that.
+
+**Threads.** Three threads cost 111 µs a node, four 123 to 130, and six about 150. A fixed four suited `capacity.json` but starved the leader of
+`hot-wallet.json`, so a node now follows its load. Thresholds of 80 and 90% instead of 70 and 80% saved nothing, and `hot-wallet.json` had a p99 of 185 ms again.
+
+**The pace** peaks at 7.5 ms at 20,000 items/s, where `capacity.json` runs, and that choice was made on that workload. It buys about a tenth of the CPU for
+17 ms of median latency, compared with 4 ms. Beyond 6.5 ms it gains almost nothing.
+
+Not built or dropped:
+
+- **Sending a follower's acknowledgement from the log's thread** would save two passes of eleven, but adds a third write to each peer. I estimated the two as equal.
+- **16 shards** instead of 32 saved about 3% of the CPU at 40,000/s, and had a worse tail in one of two runs.
+- **Starting collections early,** to avoid assists, halved them but left the tail as it was.
+- My first three comparisons of pass sizes compared nothing: the switch was parsed as a duration and silently ignored. Their spread, a p99 of 90 to 125 ms, is the noise.
+- One series showed head conflicts and lost leaders. My script had reset some nodes to the same empty cluster ten seconds after the others, which is more lost disks than the design allows.
+
+One node during `capacity.json` now, in µs a payment:
+
+| Apply and flush | HTTP and handlers | Cryptography | Go scheduler and collector | Coordinator and signer | Storage | Raft | Peer links | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 22 | 19 | 21 | 15 | 10 | 10 | 9 | 8 | 4 |
+
+Still not tried: a batch call, and a poller of our own for API sockets, whose prototype saved 4.5 µs.
