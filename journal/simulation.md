@@ -200,3 +200,8 @@ lost another half second, probably to a paused node that it drew twice. Shorter 
 | 4848a27 | all pass, in 5 min 21 s on 14 cores |
 | 9a3fbc9 | 1 to 4,800 pass |
 | bc6d8bf | 4,801 to 10,000 pass |
+| 06a51a6 | 1 fails: bug 26 |
+
+26. **Two fast clocks moved log time two minutes ahead** (seed 178), because their leader heard only one more, and took the median of three. That expired a valid payment,
+    and delayed the expiry of others. I first took it for a fault of the test and lengthened its wait, which only uncovered the wrong refusal; that change is undone. The leader now
+    takes the third-fastest clock, which is the median of five. The price: with only three operators connected, one slow clock holds log time back until a fourth returns.

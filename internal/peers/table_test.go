@@ -60,7 +60,8 @@ func TestTwoWrongClocksCannotMoveClusterTime(t *testing.T) {
 		clusterTime, hasQuorum := table.GetClusterTime()
 		isAmongCorrect := correctCount > 0 && clusterTime >= slices.Min(correctTimes) && clusterTime <= slices.Max(correctTimes)
 		isNearCorrect := slices.ContainsFunc(correctTimes, func(correct int64) bool { return IsClockNear(correct, clusterTime) })
-		if correctCount == cluster.Threshold && (!hasQuorum || !isAmongCorrect) || hasQuorum && !isNearCorrect {
+		isAhead := correctCount > 0 && clusterTime > slices.Max(correctTimes)
+		if correctCount == cluster.Threshold && (!hasQuorum || !isAmongCorrect) || hasQuorum && (!isNearCorrect || isAhead) {
 			t.Fatalf("seed %d: cluster time is %d with hasQuorum = %v, and the correct clocks are %v", seed, clusterTime, hasQuorum, correctTimes)
 		}
 	}

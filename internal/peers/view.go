@@ -148,8 +148,9 @@ func (v *View) HasCorrectClock(peer *Peer) bool {
 	return !v.hasClockQuorum || IsClockNear(peer.Status.WallTime, v.clockOffset+peer.receivedAt.Milliseconds())
 }
 
-// computeClockOffset takes one clock from each operator and returns the offset of their median. It
-// reports whether three clocks are near the median, so that at least one honest clock is (I9).
+// computeClockOffset takes one clock from each operator and returns the offset of their median, in
+// which a missing clock counts as the slowest. Two fast clocks therefore never move log time, which cannot
+// go back. It reports whether three clocks are near the median, so that at least one honest clock is (I9).
 func computeClockOffset(peers []Peer) (median int64, hasQuorum bool) {
 	var latest [cluster.OperatorCount]*Peer
 	for i := range peers {
@@ -168,7 +169,7 @@ func computeClockOffset(peers []Peer) (median int64, hasQuorum bool) {
 		return 0, false
 	}
 	slices.Sort(offsets)
-	median = offsets[(len(offsets)-1)/2]
+	median = offsets[len(offsets)-cluster.Threshold]
 	offsets = slices.DeleteFunc(offsets, func(offset int64) bool { return !IsClockNear(offset, median) })
 	return median, len(offsets) >= cluster.Threshold
 }
