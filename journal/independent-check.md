@@ -4,7 +4,9 @@ A model that wrote none of the product listed its promises, recorded what client
 nodes failed, and checked the record. This is a model's check, not an audit. The recorder and checker were
 written for it, share no code with `internal/history`, and are not in the repository.
 
-**Result.** No run broke P1 to P4. Runs 2 and 3 missed P5. The last run, on `6078b65`, found nothing.
+**Result.** No run lost a payment, exceeded a cap or returned a wrong signature. Runs 2, 3, 7 and 8 missed P5, and run 8 got wrong 401s
+and wrong budget reads from nodes with fast clocks.
+Another model, which also wrote none of the product, made [runs 6 to 8](#the-repeat-after-the-second-round-of-speed-work) on `cf3c954`. All verdicts are model-labelled.
 
 ## Promises and checks
 
@@ -83,4 +85,51 @@ Since [fixed](readiness.md).
 - Ten valid payments seemed to get 401. I searched the batch verifier first. The cause was a data race in the recorder: a late
   hedge sent an empty body. It also recorded some attempts as whole calls, so run 1's record is incomplete.
 - 26 late edits got 409, and in run 4 a late freeze returned a later version. All were correct: the checker judged them before it had
-  read the later edits. It now does so in a second pass, and run 4's record then passes. Nobody else has reviewed these corrections.
+  read the later edits. It now does so in a second pass, and run 4's record then passes. The second model has since reviewed both corrections.
+
+## The repeat after the second round of speed work
+
+That round changed the log's writes, the ledger's indexes, elections, admission, the scheduler and the cluster's time.
+
+**Review of the checker.** Its rules still match the README and `docs/promises.md`. The correction for late edits is right: it accepts a 409 only
+if a later version was sent before the attempt ended. The one for late freezes was too loose, because it also accepted an *earlier* frozen
+version as the acknowledgement. That is now a violation. All ten corruptions of run 6's record were detected.
+
+The recorder retries a 429 and counts the wait, while the generator counts it as shed. Neither can see which signing mode a node used.
+
+**Method.** As before, for 190 s each, but the recorder and the two generators each had their own machine. The replaced machine of schedule A was
+the same machine with only its key file and configuration left.
+
+| Schedule | Faults |
+| --- | --- |
+| A | As above, with two clocks at +1 day at once. |
+| D | `sustained.json` at 12,000/s, above the roughly 8,000/s from which nodes start rounds early and broadcast acknowledgements. Power loss of one; two killed; a pause; two-way, one-way and partial partitions; a disk at 20 IOPS; two clocks at +1 day; power loss of all five; a wipe. |
+| C | 28 random faults in 160 s, as above and with clocks at +1 day. Eight were wipes. Then two clocks at +1 day for 14 s, during which those two nodes and a third were partitioned from the others for 5 s. |
+
+| Run | Seed | Schedule | Recorder's payments (signed Solana, Base) | Generator's signed (Solana, Base) | Longest wait outside outages | Recorder | Generator |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 80601 | A | 54,929 (19,348; 6,524) | 556,887; 53,747 | 1.7 s | none | none |
+| 7 | 80702 | D | 54,655 (17,627; 7,845) | 2,229,260; 52,793 | 1.6 s | none | P5: 15,473 on Solana |
+| 8 | 80803 | C | 54,016 (18,447; 7,222) | 544,328; 50,957 | 9.1 s | 1,458 wrong 401s; 18 wrong budget reads; P5: 404 | P5: 11,303 and 1,150; 10 failed admin calls each |
+
+**Without a clock quorum, a node answers by its own clock (run 8).** The random faults passed. In the final partition, the two fast nodes heard only one
+correct clock. For 3.6 s they refused valid requests with 401, where `docs/promises.md` says 503, and a client does not retry a 401: the generators lost about 12,400
+requests. Eighteen wallet reads returned the next day's budget, with nothing signed. `backend.Now` ignores the second result of `GetClusterTime`, which
+is then the node's own clock. Log time did not move, and the final budgets equal the record. The checker also reported 779 payments as missing: each had got
+401, and none had been acknowledged. Not fixed in `cf3c954`.
+
+**Base payments waited up to 9 s after that partition (run 8),** although the three nodes with correct clocks were ready. All 404 slow calls of the recorder were Base
+payments, and the Base generator got 429 for most requests for 8 s. Solana recovered within 2 s. The waits ended about 3 s after the clocks were corrected.
+**The cause is not known.** Two fast clocks without a partition (runs 6 and 7) and the same kind of partition with correct clocks caused no such wait.
+
+**The backlog of a 7 s outage at 12,000/s took another 7 s to clear (run 7).** All five lost power, were restarted after 2 s, and three were ready
+4.4 s later. The generator then lagged by up to 4.9 s, 13,981 of its requests got 429, and 15,473 missed the 2 s. All of them were scheduled
+within 12 s of the power loss or were in flight at it. In every other second, through all other faults, its longest Solana wait was under 1.2 s and nothing was shed.
+This is the limit that run 2 found, and it is not fixed. At 3,000/s, the 4 s outage of run 6 passed.
+
+**Base sheds its backlog.** 1,019 and 1,248 Base requests got 429 in runs 6 and 7. All but two were scheduled during the total outage or within a second or two of its end.
+
+**Less time is excused.** In runs 6 and 7, only the power loss of all five was excused: 4.1 and 6.7 s. Fewer than three nodes were ready at just one other
+point in each, for 0.7 and 0.5 s, during a partial partition. A wiped node was ready after 4 s in run 6, and after 14 s in run 7.
+
+**No node raised an alarm.** The only error in the logs was the expected one: a node set aside a data directory that was older than its anchor.

@@ -94,3 +94,21 @@ The former timer took 10 ms.
 
 The new account tests found one latent fault. For a wallet without an address and an intent without a chain, `makeTransfer` cached the
 account of the zero address for good. Each of its callers rejects that input first, so no ledger could reach it.
+
+# Independent check of two changes to the cluster simulation
+
+Both came with 36bc593. The verdicts are model-labelled, and come from reading the change and running the fork tests, which pass.
+
+| Change | Verdict |
+| --- | --- |
+| A new link replaces one to a clone with the same node ID | As strict. It removes only a state that the transport cannot reach. |
+| `hasConverged` checks for a leader itself | As strict, and stricter about staleness. |
+
+**Links.** `Transport.runLink` ends a lane's previous link before it announces the next, and the simulation now reports the two events in that
+order too. Only `fork_test.go` creates two nodes with one ID, so the random runs are unaffected. No existing assertion in that file changed, and
+the forks still occur: the tests require the exact multiple of the cap, and the alarms. No test lets a node reach two clones at once, before or after.
+
+**Convergence.** `CheckCaughtUp` used to require a leader for each hosted replica. It now accepts one that was current within the last second, so
+`hasConverged` alone would have become weaker. Its new `Leader == 0` test restores the condition. It also inherits two new ones: no replica
+is stale, and two other operators respond. The timeout is unchanged. The new test skips an honest sibling of a dishonest node, which the
+old one covered. That node must still be trusted and current, and its applied index was never compared.
