@@ -20,7 +20,10 @@ const archiveRunsPerRetention = 8
 // is an age and not a length, because shards share their segment files: a segment is freed only when
 // every shard has archived its part of it, however few entries an idle shard has.
 func (n *Node) archiveOldEntries(ctx context.Context) error {
-	clusterTime, _ := n.set.Peers.GetClusterTime()
+	clusterTime, hasClockQuorum := n.set.Peers.GetClusterTime()
+	if !hasClockQuorum {
+		return nil
+	}
 	cutoff := clusterTime - n.settings.GetLogRetention().Milliseconds()
 	for _, id := range n.store.ListShards() {
 		if status := n.set.GetShards()[id].GetStatus(); ctx.Err() != nil || !status.IsTrusted() {

@@ -19,10 +19,7 @@ import (
 // backend implements server.Backend: it turns the core's callbacks into blocking calls.
 type backend struct{ node *Node }
 
-func (b backend) Now() time.Time {
-	clusterTime, _ := b.node.set.Peers.GetClusterTime()
-	return time.UnixMilli(clusterTime)
-}
+func (b backend) GetClusterTime() (int64, bool) { return b.node.set.Peers.GetClusterTime() }
 
 func (b backend) LocateLeader(id cluster.Shard) cluster.NodeID { return b.node.set.LocateLeader(id) }
 

@@ -78,6 +78,19 @@ func TestUnavailableWithoutQuorum(t *testing.T) {
 	calls.Wait()
 }
 
+func TestNoFinalAnswerRestsOnOneClock(t *testing.T) {
+	f := newFixture(t, 1)
+	f.expect(200, admin, "GET", businessPath+"/budget", nil)
+	for _, node := range f.Nodes {
+		node.LoseClockQuorum(24 * time.Hour)
+	}
+	f.pay(503, "order", api.Dollar, "unavailable")
+	for _, node := range f.Nodes {
+		node.LoseClockQuorum(time.Minute) // The timestamps pass, but the clock could be beyond midnight.
+	}
+	f.expect(503, admin, "GET", businessPath+"/budget", nil)
+}
+
 func TestWalletCreationOutlastsCallTimeout(t *testing.T) {
 	f := newFixture(t, 1)
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {

@@ -74,8 +74,13 @@ func (s *Server) parseCredentials(c *call, request *httpRequest) *api.Problem {
 		return api.NewProblem(api.ProblemUnauthenticated,
 			"header %s %.40q must be Unix time in milliseconds", api.HeaderTimestamp, string(request.timestamp))
 	}
-	now, maxSkew := s.config.Backend.Now().UnixMilli(), api.MaxClockSkew.Milliseconds()
-	if c.timestamp < now-maxSkew || c.timestamp > now+maxSkew {
+	now, hasClockQuorum := s.config.Backend.GetClusterTime()
+	if maxSkew := api.MaxClockSkew.Milliseconds(); c.timestamp < now-maxSkew || c.timestamp > now+maxSkew {
+		if !hasClockQuorum {
+			return api.NewProblem(api.ProblemUnavailable,
+				"header %s %d is more than %v from this node's clock, and it hears no three clocks that agree",
+				api.HeaderTimestamp, c.timestamp, api.MaxClockSkew)
+		}
 		return api.NewProblem(api.ProblemUnauthenticated,
 			"header %s %d is more than %v from the cluster's time %d", api.HeaderTimestamp, c.timestamp, api.MaxClockSkew, now)
 	}

@@ -92,7 +92,8 @@ func (s *Server) checkRole(c *call) (bool, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
 	defer cancel()
 	// The read may outlast the call, so it must not refer to c.
-	caller, business, wallet, now := c.key, c.business, c.wallet, s.config.Backend.Now().UnixMilli()
+	caller, business, wallet := c.key, c.business, c.wallet
+	now, _ := s.config.Backend.GetClusterTime()
 	var hasRole atomic.Bool
 	err := s.config.Backend.ReadReplica(ctx, c.shard, func(l *ledger.Ledger) {
 		hasRole.Store(l.CheckAnyRole(caller, business, wallet, now) == nil)

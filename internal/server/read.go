@@ -113,10 +113,12 @@ func readLedger[T any](ctx context.Context, s *Server, c *call, get func(*ledger
 	var getErr error
 	// isSettled is set by the callback when it has a result, or by this goroutine when it gives up.
 	var isSettled atomic.Bool
-	now := s.config.Backend.Now().UnixMilli()
+	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	read := s.config.Backend.Read
 	if c.getRoute().isLocal {
 		read = s.config.Backend.ReadReplica
+	} else if !hasClockQuorum {
+		return result, ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
 	}
 	err := read(ctx, c.shard, func(l *ledger.Ledger) {
 		if result, getErr = get(l, now); isSettled.Swap(true) && getErr == nil {

@@ -31,8 +31,9 @@ var (
 
 // Backend is the node behind the server. Its methods are safe for concurrent use.
 type Backend interface {
-	// Now returns the median of the operators' clocks.
-	Now() time.Time
+	// GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Without a quorum
+	// of clocks it returns the node's own, on which no final answer may rest.
+	GetClusterTime() (now int64, hasQuorum bool)
 	// LocateLeader returns the shard's leader, or 0 if it is unknown. Waiting calls poll it.
 	LocateLeader(cluster.Shard) cluster.NodeID
 	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators, without queueing.

@@ -57,9 +57,10 @@ type Cluster struct {
 
 // Node is one server. It is that server's Backend and Peers.
 type Node struct {
-	ID     cluster.NodeID
-	URL    string
-	Server *server.Server
+	clockError atomic.Pointer[time.Duration]
+	ID         cluster.NodeID
+	URL        string
+	Server     *server.Server
 
 	cluster *Cluster
 	leader  atomic.Uint32
@@ -166,8 +167,16 @@ func (n *Node) Stop() {
 	_ = n.Server.Shutdown(ctx)
 }
 
-// Now implements server.Backend.
-func (n *Node) Now() time.Time { return time.Now() }
+// GetClusterTime implements server.Backend.
+func (n *Node) GetClusterTime() (int64, bool) {
+	if clockError := n.clockError.Load(); clockError != nil {
+		return time.Now().Add(*clockError).UnixMilli(), false
+	}
+	return time.Now().UnixMilli(), true
+}
+
+// LoseClockQuorum leaves the node with its own clock, which is wrong by clockError.
+func (n *Node) LoseClockQuorum(clockError time.Duration) { n.clockError.Store(&clockError) }
 
 // LocateLeader implements server.Backend.
 func (n *Node) LocateLeader(cluster.Shard) cluster.NodeID { return cluster.NodeID(n.leader.Load()) }
