@@ -4,9 +4,11 @@ A model that wrote none of the product listed its promises, recorded what client
 nodes failed, and checked the record. This is a model's check, not an audit. The recorder and checker were
 written for it, share no code with `internal/history`, and are not in the repository.
 
-**Result.** No run lost a payment, exceeded a cap or returned a wrong signature. Runs 2, 3, 7 and 8 missed P5, and run 8 got wrong 401s
-and wrong budget reads from nodes with fast clocks.
-Another model, which also wrote none of the product, made [runs 6 to 8](#the-repeat-after-the-second-round-of-speed-work) on `cf3c954`. All verdicts are model-labelled.
+**Result.** No run lost a payment, exceeded a cap or returned a wrong signature. Runs 2, 3, 7, 8 and 9 missed P5. Run 8 got wrong 401s
+and wrong budget reads from nodes with fast clocks; `780a750` fixed that, and run 9 got none. **In run 9, Base signed nothing for 55 s after a
+partition had healed.** That is not fixed.
+Another model, which also wrote none of the product, made [runs 6 to 8](#the-repeat-after-the-second-round-of-speed-work) on `cf3c954`, and a third made
+[run 9](#the-repeat-after-the-clock-fix) on `780a750`. All verdicts are model-labelled.
 
 ## Promises and checks
 
@@ -116,11 +118,11 @@ the same machine with only its key file and configuration left.
 correct clock. For 3.6 s they refused valid requests with 401, where `docs/promises.md` says 503, and a client does not retry a 401: the generators lost about 12,400
 requests. Eighteen wallet reads returned the next day's budget, with nothing signed. `backend.Now` ignores the second result of `GetClusterTime`, which
 is then the node's own clock. Log time did not move, and the final budgets equal the record. The checker also reported 779 payments as missing: each had got
-401, and none had been acknowledged. Not fixed in `cf3c954`.
+401, and none had been acknowledged. Fixed in `780a750`, and checked by run 9.
 
 **Base payments waited up to 9 s after that partition (run 8),** although the three nodes with correct clocks were ready. All 404 slow calls of the recorder were Base
 payments, and the Base generator got 429 for most requests for 8 s. Solana recovered within 2 s. The waits ended about 3 s after the clocks were corrected.
-**The cause is not known.** Two fast clocks without a partition (runs 6 and 7) and the same kind of partition with correct clocks caused no such wait.
+**The cause is not known,** and run 9 had a longer stall. Two fast clocks without a partition (runs 6 and 7) and the same kind of partition with correct clocks caused no such wait.
 
 **The backlog of a 7 s outage at 12,000/s took another 7 s to clear (run 7).** All five lost power, were restarted after 2 s, and three were ready
 4.4 s later. The generator then lagged by up to 4.9 s, 13,981 of its requests got 429, and 15,473 missed the 2 s. All of them were scheduled
@@ -133,3 +135,38 @@ This is the limit that run 2 found, and it is not fixed. At 3,000/s, the 4 s out
 point in each, for 0.7 and 0.5 s, during a partial partition. A wiped node was ready after 4 s in run 6, and after 14 s in run 7.
 
 **No node raised an alarm.** The only error in the logs was the expected one: a node set aside a data directory that was older than its anchor.
+
+## The repeat after the clock fix
+
+Run 9 used `780a750`, seed 80904 and the same method, for 100 s, with 3,000 Solana and 250 Base payments a second. It is one run.
+
+| Second | Event |
+| --- | --- |
+| 10 to 15 | Operator 4 loses power and is restarted. |
+| 28 | Operator 3 is wiped. It is ready at second 31. |
+| 61 | The clocks of operators 1 and 2 are set to +1 day. |
+| 64 to 69 | Operators 1, 2 and 3 are partitioned from 4 and 5. These 5.1 s are excused, because fewer than three correct clocks are connected. |
+| 84 | The clocks are corrected. All five nodes are ready within 1 s. |
+
+| Recorder's payments (signed Solana, Base) | Generator's signed (Solana, Base) | Longest wait outside outages | Recorder | Generator |
+| --- | --- | --- | --- | --- |
+| 28,664 (9,661; 3,495) | 283,681; 18,406 | 56 s | P5: 2,635 slow calls, 601 expired payments, 73 cap refusals | Solana: none. P5: 907 on Base |
+
+**The fix holds, and so do P1 to P4.** The recorder got no 401, and all 2,380 wallet reads were within their bounds. The generators had no rejected request.
+
+**Base signed nothing from second 65 to second 124.** That is 55 s after the heal, 40 s after the clocks were corrected, and 24 s after the last new
+request. The clients were still retrying or resolving their backlog. Signing resumed without intervention, about when the Base generator
+had resolved its backlog and the recorder's oldest calls reached their 60 s timeout. Solana met P5 in the generator's check.
+
+- Leaders answered Base payments with 429: the generator had 10,425 shed, and the recorder's retries got 552,785 such answers.
+- Accepted Base payments expired after 30 s: 601 of the recorder's and 1,176 of the generator's. Their reservations explain all 73 cap refusals
+  that the checker reported.
+- **The logs show no connection problem.** All three lanes of each partitioned pair timed out about 1.4 s into the partition. All five nodes
+  logged every peer as connected within 0.1 s of the heal, and no later disconnection. Only the consensus lane logs a connection.
+- After the run, each node had all 12 peer connections. One new connection of each partitioned pair, by its volume the bulk lane, had carried
+  at least 0.4 GB each way, although the clients got only about 1,250 Base signatures after the heal. So precomputation seems to have run, and to have been wasted.
+- No node raised an alarm or logged an error. The nodes counted 49,000 to 142,000 abstentions each over the whole run.
+
+**The cause is not known.** A reconnection discards the pair's precomputed correlations, and only three operators had correct clocks, so the one
+preferred set of signers started with empty pools and a backlog. One untested hypothesis is congestion collapse: sessions time out or fail before all
+three signers serve them, and their retries consume the new correlations. The stall outlasted the wrong clocks, so they are at most its trigger.
