@@ -18,7 +18,6 @@ type task struct {
 
 func (n *Node) listTasks() []*task {
 	tasks := []*task{
-		{name: "threads", interval: threadTuningInterval, run: newThreadTuner()},
 		{name: "heap", interval: heapTuningInterval, run: newHeapTuner()},
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
 		{name: "certificate", interval: certificatePollInterval, run: func(context.Context) error { return n.loadCertificate() }},
