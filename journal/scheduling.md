@@ -79,7 +79,7 @@ Runs on five machines lasted 18 to 60 s and give the median of the warm seconds'
 | A pace of 1.2 ms instead of 2.6 ms; 50,000/s, two pairs | 66/131, 48/98 | 47/86, 33/61 |
 | `capacity.json` with a pace of 5.5 ms instead of 6.5 ms | 570 µs, 49/72 | 590 µs, 42/61 |
 | `capacity.json` with four threads instead of six | 622 µs | 534 µs |
-| `hot-wallet.json` with 4 to 6 threads by load, instead of always four | p99 183 and 190 | 58 |
+| 4 to 6 threads by load instead of always six (**dropped**): `capacity.json`; `hot-wallet.json` | 634, 649 µs; p99 63, 70, 77, 119 | 571, 582, 561 µs; p99 193, 206, 80 |
 | Without huge pages (**kept**): `capacity.json`, and 50,000/s twice | 579 µs; 422 and 410 µs | 610 µs; 427 and 422 µs |
 | One cache budget for all shards: the generator with the largest business, on 40 nodes | 2,300/s of 8,000 offered | 15,000/s with none shed |
 
@@ -88,7 +88,9 @@ its tasks were done. Now the worker that ends a stage starts the next. One task 
 first version queued the start of a pass behind the leftover tasks, so the worker that it woke could block before it began; the existing test caught that.
 
 **Threads.** Three threads cost 111 µs a node, four 123 to 130, and six about 150. A fixed four suited `capacity.json` but starved the leader of
-`hot-wallet.json`, so a node now follows its load. Thresholds of 80 and 90% instead of 70 and 80% saved nothing, and `hot-wallet.json` had a p99 of 185 ms again.
+`hot-wallet.json`, so I fitted `GOMAXPROCS` to the load four times a second (`cf3c954` has it). One run had a p99 of 58 ms, and I believed it. Eight more, with three
+sets of thresholds, had 80 to 206 ms, seven of them 140 or more: a mean over 250 ms does not show bursts. It reached 8.2 to 8.6 units, still short of 8, so it is removed.
+The ten-minute runs, and the one-machine runs other than `capacity` and `hot-wallet`, were made with it.
 
 **The pace** peaks at 7.5 ms at 20,000 items/s, where `capacity.json` runs, and that choice was made on that workload. It buys about a tenth of the CPU for
 17 ms of median latency, compared with 4 ms. Beyond 6.5 ms it gains almost nothing.
@@ -101,7 +103,9 @@ Not built or dropped:
 - My first three comparisons of pass sizes compared nothing: the switch was parsed as a duration and silently ignored. Their spread, a p99 of 90 to 125 ms, is the noise.
 - One series showed head conflicts and lost leaders. My script had reset some nodes to the same empty cluster ten seconds after the others, which is more lost disks than the design allows.
 
-One node during `capacity.json` now, in µs a payment:
+Alternately on a quiet machine, `capacity.json` took 863, 869 and 855 µs before this round, and 571, 582 and 561 µs with the fitted threads, at a p99 of 58 against 68 to 75 ms.
+
+One node during `capacity.json`, with the fitted threads, in µs a payment:
 
 | Apply and flush | HTTP and handlers | Cryptography | Go scheduler and collector | Coordinator and signer | Storage | Raft | Peer links | Other |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -201,6 +201,7 @@ lost another half second, probably to a paused node that it drew twice. Shorter 
 | 9a3fbc9 | 1 to 4,800 pass |
 | bc6d8bf | 4,801 to 10,000 pass |
 | 06a51a6 | 1 fails: bug 26 |
+| cf3c954 | all pass |
 
 26. **Two fast clocks moved log time two minutes ahead** (seed 178), because their leader heard only one more, and took the median of three. That expired a valid payment,
     and delayed the expiry of others. I first took it for a fault of the test and lengthened its wait, which only uncovered the wrong refusal; that change is undone. The leader now
