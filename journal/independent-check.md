@@ -170,3 +170,9 @@ had resolved its backlog and the recorder's oldest calls reached their 60 s time
 **The cause is not known.** A reconnection discards the pair's precomputed correlations, and only three operators had correct clocks, so the one
 preferred set of signers started with empty pools and a backlog. One untested hypothesis is congestion collapse: sessions time out or fail before all
 three signers serve them, and their retries consume the new correlations. The stall outlasted the wrong clocks, so they are at most its trigger.
+
+From reading the code afterwards, not from a test: the nodes counted 490,000 abstentions but only 7,800 hedges. An abstention removes its round, so the
+retry in `coordinator.startRound` needs no hedge budget. The round's other two signers keep their sessions for `dkls.Timeout`, 5 s. A payment stays open for 30 s
+after its call has left admission, so a few thousand of them, each retried every 600 ms, can keep all 4,096 sessions of every signer orphaned, and every new round
+then meets an abstention. A fix would end the sessions of an abandoned round, and bound a leader's live ECDSA rounds rather than its calls. It needs a
+simulation with a small `MaxSessions` first. **Not fixed.**
