@@ -101,6 +101,3 @@ func (r *RecordReader) DescribePayment(record *PaymentRecord, address api.Addres
 	}
 	return payment.Describe(), nil
 }
-
-// Encode returns the stored form of an event. It inverts DecodeEvent.
-func (e *Event) Encode() []byte { return e.append(nil) }

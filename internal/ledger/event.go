@@ -62,6 +62,9 @@ func (e *Event) read(d *wire.Decoder) {
 	}
 }
 
+// Encode returns the stored form of an event. It inverts DecodeEvent.
+func (e *Event) Encode() []byte { return e.append(nil) }
+
 // DecodeEvent decodes a stored event, without need for a ledger. The result aliases data.
 func DecodeEvent(data []byte) (*Event, error) {
 	d, event := wire.NewDecoder(data), new(Event)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,24 @@ func (b backend) Read(ctx context.Context, id cluster.Shard, read func(*ledger.L
 	}
 }
 
+func (b backend) ReadReplica(ctx context.Context, id cluster.Shard, read func(*ledger.Ledger)) error {
+	results := make(chan error, 1)
+	b.node.set.GetShards()[id].ReadReplica(func(state *ledger.Ledger) {
+		if state == nil {
+			results <- api.NewProblem(api.ProblemUnavailable, "node %s has no caught-up replica of shard %d", b.node.id, id)
+			return
+		}
+		read(state)
+		results <- nil
+	})
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 func convertError(err error) error {
 	switch {
 	case errors.Is(err, coordinator.ErrNotLeader):
@@ -105,3 +124,8 @@ func (b backend) WatchBusiness(id cluster.Shard, business string) <-chan struct{
 func (b backend) IsReady() bool { return b.node.set.IsReady() }
 
 func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }
+
+func (b backend) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {
+	statement := api.AppendAuditStatement(nil, api.Hash(b.node.clusterID), business, head)
+	return api.OperatorSignature{Operator: int(b.node.id.Operator()), Signature: ed25519.Sign(b.node.keys.Identity, statement)}
+}

@@ -181,3 +181,11 @@ func (s *logStore) LastIndex() (uint64, error) { return s.lastIndex, nil }
 func (s *logStore) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
+
+// GetPayload returns the data that the ledger applies for entry. It is nil for Raft's own entries.
+func GetPayload(entry disk.Entry) []byte {
+	if entry.Type != uint8(raftpb.EntryNormal) || len(entry.Data) == 0 {
+		return nil
+	}
+	return entry.Data
+}

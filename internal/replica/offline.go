@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 )
@@ -135,12 +133,4 @@ func (m *membership) applyRecovery(scope Scope, body []byte) error {
 		m.generations[slot] = plan.Index
 	}
 	return nil
-}
-
-// GetPayload returns the data that the ledger applies for entry. It is nil for Raft's own entries.
-func GetPayload(entry disk.Entry) []byte {
-	if entry.Type != uint8(raftpb.EntryNormal) || len(entry.Data) == 0 {
-		return nil
-	}
-	return entry.Data
 }

@@ -149,6 +149,18 @@ func (s *Shard) Read(read func(*ledger.Ledger, error)) {
 	})
 }
 
+// ReadReplica calls read on the event loop with this node's own ledger, which may be behind the
+// leader's, or with nil unless the replica is trusted. read must be quick and must not keep the ledger.
+func (s *Shard) ReadReplica(read func(*ledger.Ledger)) {
+	s.call(func() {
+		if m := s.member; m != nil && m.status.IsTrusted() {
+			read(m.ledger)
+		} else {
+			read(nil)
+		}
+	})
+}
+
 // GetInputCount returns the number of queued inputs, as an estimate of the next Run's cost.
 func (s *Shard) GetInputCount() int {
 	s.mutex.Lock()

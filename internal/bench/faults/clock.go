@@ -34,3 +34,14 @@ func WatchClock(ctx context.Context, path string) func() time.Time {
 	// Round(0) drops the monotonic reading, which Add would otherwise shift along with the wall clock.
 	return func() time.Time { return time.Now().Round(0).Add(time.Duration(offset.Load())) }
 }
+
+// SleepUntil returns at deadline, or earlier with the error of ctx.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
+	if remaining := time.Until(deadline); remaining > 0 {
+		select {
+		case <-time.After(remaining):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

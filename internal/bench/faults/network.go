@@ -161,14 +161,3 @@ func (n *Network) relay(ctx context.Context, destination, source net.Conn, from,
 		window.Release(int64(len(next.data)))
 	}
 }
-
-// SleepUntil returns at deadline, or earlier with the error of ctx.
-func SleepUntil(ctx context.Context, deadline time.Time) error {
-	if remaining := time.Until(deadline); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}

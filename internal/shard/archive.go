@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/cuvane/cuvane/internal/cluster"
-	"github.com/cuvane/cuvane/internal/ledger"
 )
 
 // GetArchivableIndex returns the index up to which no replica of shard needs this node's log: all five
@@ -23,17 +22,5 @@ func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
 			return
 		}
 		done(s.member.replica.ReleaseLog(index))
-	})
-}
-
-// ReadReplica calls read on the event loop with this node's own ledger, which may be behind the
-// leader's, or with nil unless the replica is trusted. read must be quick and must not keep the ledger.
-func (s *Shard) ReadReplica(read func(*ledger.Ledger)) {
-	s.call(func() {
-		if m := s.member; m != nil && m.status.IsTrusted() {
-			read(m.ledger)
-		} else {
-			read(nil)
-		}
 	})
 }

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// admitLearner starts to replicate to id. Each operator has at most one learner, which only a
+// later replica on the same node displaces.
+func (r *Replica) admitLearner(id ID) {
+	if r.role != raft.StateLeader || r.membership.isJoint() || r.findFollower(id) != nil {
+		return
+	}
+	if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.id.getSlot() == id.getSlot() }); i >= 0 {
+		if r.followers[i].id.Node() != id.Node() {
+			return
+		}
+		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
+	}
+	r.changeLearner(raftpb.ConfChangeAddLearnerNode, id)
+}
+
+func (r *Replica) changeLearner(changeType raftpb.ConfChangeType, id ID) {
+	r.applySimpleChange(newLibraryChange(changeType, id))
+	r.refreshFollowers()
+}
+
+func (r *Replica) handlePromote(m *message) error {
+	f := r.findFollower(m.from)
+	if f == nil || !f.isLearner || r.isChangePending || r.membership.isJoint() || m.index != r.membership.generations[m.from.getSlot()] {
+		return nil
+	}
+	change := encodeChange(changeEnterJoint, append(appendWords(nil, uint64(m.from)), m.payload...))
+	if _, err := r.membership.applyChange(r.getScope(), position{}, change); err != nil {
+		return err
+	}
+	// Other operators' moves go first. Their voters would otherwise pass the leadership back and forth.
+	isOtherLearner := func(other follower) bool { return other.isLearner && other.id != m.from }
+	isDeferred := r.leadingTicks < minLeadingTicks && slices.ContainsFunc(r.followers, isOtherLearner)
+	if removesSelf := m.from.getSlot() == r.id.getSlot(); !removesSelf || !isDeferred {
+		r.proposeOrTransfer(change, removesSelf)
+	}
+	return nil
+}
+
+// proposeOrTransfer leaves a change that removes this replica to a successor. A leader that removed
+// itself would leave the shard without one for an election timeout.
+func (r *Replica) proposeOrTransfer(change []byte, removesSelf bool) {
+	switch {
+	case !removesSelf || r.chooseSuccessor() == nil:
+		r.proposeChange(change)
+	case r.node.BasicStatus().LeadTransferee == 0: // A second successor would split the vote.
+		r.node.TransferLeader(uint64(r.drawSuccessor().id))
+	}
+}
+
+// proposeChange proposes a change only if all earlier ones are applied, as Raft requires of a
+// replica that switches configurations when it applies them. Callers retry.
+func (r *Replica) proposeChange(change []byte) {
+	if r.isEstablishedLeader() && !r.isChangePending {
+		r.isChangePending = r.node.Step(&raftpb.Message{
+			Type:    raftpb.MsgProp.Enum(),
+			Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum(), Data: change}},
+		}) == nil
+	}
+}
