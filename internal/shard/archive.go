@@ -16,7 +16,7 @@ func (s *Set) GetArchivableIndex(shard cluster.Shard) uint64 {
 // ReleaseLog makes the replica stop reading its log up to index, and then calls done on the event
 // loop with the index up to which the log may be archived.
 func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
-	s.call(func() {
+	s.post(func() {
 		if s.member == nil {
 			done(0)
 			return

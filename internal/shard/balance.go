@@ -31,7 +31,7 @@ func (s *Set) balanceLeaders(now time.Duration) {
 	}
 	s.imbalanceCount = 0
 	for _, transfer := range transfers {
-		s.shards[transfer.Shard].post(func(m *member) {
+		s.shards[transfer.Shard].postToMember(func(m *member) {
 			if view.IsCongested {
 				m.replica.Resign(transfer.To.Operator())
 			} else {

@@ -58,7 +58,7 @@ func (i checkedInstallation) Set(key, value []byte) error {
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
 		Manifest: s.set.config.Manifest, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
-		Network: s.set.network, StartTask: s.set.throttle.addTask, Post: s.call,
+		Network: s.set.network, StartTask: s.set.throttle.addTask, Post: s.post,
 	}
 }
 
@@ -209,7 +209,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 func (s *Shard) replaceDisk(change func() error, finish func()) {
 	s.isBusy = s.set.background.Push(func() {
 		err := change()
-		s.call(func() {
+		s.post(func() {
 			if s.isBusy, s.err = false, err; err == nil {
 				finish()
 			}

@@ -101,14 +101,14 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	notePersisted := func() { m.replica.HandlePersisted(1) }
 	m.handleAppended = func(err error) {
 		if err == nil {
-			shard.call(notePersisted)
+			shard.post(notePersisted)
 		} else {
-			shard.call(func() { m.noteError(err) })
+			shard.post(func() { m.noteError(err) })
 		}
 	}
 	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment(), config.Secrets.Identity)
 	m.approver = set.signer.NewApprover(shard.id, m.ledger)
-	m.keeper, err = set.signer.NewKeeper(shard.id, m.ledger, set.background, shard.call)
+	m.keeper, err = set.signer.NewKeeper(shard.id, m.ledger, set.background, shard.post)
 	return m, err
 }
 
@@ -253,7 +253,7 @@ func (m *member) advance() (hasMore bool, err error) {
 	}
 	if m.coordinator == nil && shouldLead {
 		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
-			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.call,
+			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
 		})
 		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
 		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own

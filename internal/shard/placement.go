@@ -65,7 +65,7 @@ func (s *Set) claimReplicas(now time.Duration, view *peers.View, siblings *peers
 		isOrphaned := voter == 0 || isAbandoned || now-*since >= takeoverDelay
 		isLeftToSibling := isAbandoned && (successor != 0 || now-*since < siblingTimeout)
 		if voter == self && !isLeftToSibling || isOrphaned && successor == self {
-			shard.call(shard.join)
+			shard.post(shard.join)
 		}
 	}
 }

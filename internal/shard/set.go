@@ -154,7 +154,7 @@ func (s *Set) HandleDisconnect(link peers.Link) {
 	s.signer.HandleDisconnect(link)
 	s.Pool.HandleDisconnect(link)
 	for _, shard := range s.shards {
-		shard.post(func(m *member) { m.handleDisconnect(link.Peer) })
+		shard.postToMember(func(m *member) { m.handleDisconnect(link.Peer) })
 	}
 }
 

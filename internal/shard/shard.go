@@ -120,16 +120,16 @@ func (s *Shard) tick() {
 	s.unlockAndSchedule()
 }
 
-// call schedules function on the event loop.
-func (s *Shard) call(function func()) {
+// post schedules function on the event loop.
+func (s *Shard) post(function func()) {
 	s.mutex.Lock()
 	s.inbox.calls = append(s.inbox.calls, function)
 	s.unlockAndSchedule()
 }
 
-// post schedules function on the event loop, if the node then holds a replica.
-func (s *Shard) post(function func(*member)) {
-	s.call(func() {
+// postToMember schedules function on the event loop, if the node then holds a replica.
+func (s *Shard) postToMember(function func(*member)) {
+	s.post(func() {
 		if s.member != nil {
 			function(s.member)
 		}
@@ -139,7 +139,7 @@ func (s *Shard) post(function func(*member)) {
 // Read calls read on the event loop, either with a ledger that reflects every answer that any client
 // has received so far, or with coordinator.ErrNotLeader. read must be quick and must not keep the ledger.
 func (s *Shard) Read(read func(*ledger.Ledger, error)) {
-	s.call(func() {
+	s.post(func() {
 		m := s.member
 		if m == nil || m.coordinator == nil {
 			read(nil, coordinator.ErrNotLeader)
@@ -152,7 +152,7 @@ func (s *Shard) Read(read func(*ledger.Ledger, error)) {
 // ReadReplica calls read on the event loop with this node's own ledger, which may be behind the
 // leader's, or with nil unless the replica is trusted. read must be quick and must not keep the ledger.
 func (s *Shard) ReadReplica(read func(*ledger.Ledger)) {
-	s.call(func() {
+	s.post(func() {
 		if m := s.member; m != nil && m.status.IsTrusted() {
 			read(m.ledger)
 		} else {
