@@ -75,10 +75,13 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	return c
 }
 
-// Stop fails every waiting call with ErrNotLeader. The coordinator must not be used afterwards.
+// Stop ends all rounds, and fails every waiting call with ErrNotLeader. The coordinator must not be used afterwards.
 func (c *Coordinator) Stop() {
 	for _, submission := range c.intake.waiting {
 		submission.finish(ledger.Outcome{}, ErrNotLeader)
+	}
+	for _, p := range c.ordered {
+		c.stopSigning(p)
 	}
 	c.failBarriers()
 }

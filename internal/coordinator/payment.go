@@ -46,6 +46,8 @@ type payment struct {
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
 	rounds       []*round
 	attemptCount int
+	// permit is granted while a payment has rounds of an interactive scheme.
+	permit permit
 	// failureCounts holds, up to maxFailureCount, the rounds that each operator did not answer with a share.
 	failureCounts [cluster.OperatorCount]uint8
 	// earlyRound is set from the outcome of the payment's request until the next Process.
@@ -105,6 +107,9 @@ func (c *Coordinator) markChanged(p *payment) {
 }
 
 func (c *Coordinator) setPhase(p *payment, next phase) {
+	if p.phase == phaseSigning {
+		c.stopSigning(p)
+	}
 	if p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, -1)
 	}
@@ -121,9 +126,9 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	switch open.Phase {
 	case ledger.PhaseSigning:
 		if p := c.track(open); p.evaluation != open.Evaluation {
-			p.evaluation, p.rounds, p.attemptCount = open.Evaluation, nil, 0
+			p.evaluation = open.Evaluation
 			c.setPhase(p, phaseSigning)
-			p.deadline = c.now
+			p.rounds, p.attemptCount, p.deadline = nil, 0, c.now
 			c.markChanged(p)
 		}
 	case ledger.PhaseSealed:

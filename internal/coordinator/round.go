@@ -61,12 +61,15 @@ func (p *payment) getBackoffFactor() (factor int) {
 
 // startRound starts a payment's first round, or hedges its latest one.
 func (c *Coordinator) startRound(p *payment) {
+	if c.getScheme(p).isInteractive() && !c.service.ecdsaWindow.tryAcquire(&p.permit) {
+		return // the deadline has passed, so the next tick tries again
+	}
 	budget, needsBudget := &c.service.hedgeBudgets[signer.GetGroup(p.evaluation.Chain)], false
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
 		needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !budget.isRoundLost(latest, c.now)
 		if needsBudget && !budget.hasHedge(c.now) {
-			return // the next tick tries again
+			return
 		}
 		for i, node := range latest.signers {
 			if latest.replies[i] == nil {
@@ -81,7 +84,8 @@ func (c *Coordinator) startRound(p *payment) {
 	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	if !isReady {
-		return // the deadline has passed, so the next tick tries again
+		c.releaseIdlePermit(p)
+		return
 	}
 	if needsBudget {
 		budget.spendHedge(c.now)
@@ -97,7 +101,10 @@ func (c *Coordinator) addRound(p *payment, next *round) {
 	if len(p.rounds) > 0 {
 		c.service.Counters.Hedges.Add(1)
 	}
-	p.rounds = append(p.rounds[max(0, len(p.rounds)-maxLiveRounds+1):], next)
+	if len(p.rounds) == maxLiveRounds {
+		c.dropRound(p, 0)
+	}
+	p.rounds = append(p.rounds, next)
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
 }
@@ -129,10 +136,39 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 
 // abandonRound drops a round that cannot finish, and replaces it at once if it was the latest.
 func (c *Coordinator) abandonRound(p *payment, index int) {
-	p.rounds = slices.Delete(p.rounds, index, index+1)
+	c.dropRound(p, index)
 	if index == len(p.rounds) && p.attemptCount < immediateRetryLimit {
 		p.deadline = c.now
 		c.markChanged(p)
+	} else {
+		c.releaseIdlePermit(p)
+	}
+}
+
+// dropRound stops accepting a round's replies. The signers of an interactive scheme are told, because each
+// would otherwise keep its session, and spend precomputed material on it, until a timeout.
+func (c *Coordinator) dropRound(p *payment, index int) {
+	dropped := p.rounds[index]
+	p.rounds = slices.Delete(p.rounds, index, index+1)
+	for rank, node := range dropped.signers {
+		if request := &dropped.requests[rank]; dropped.replies[rank] == nil && c.getScheme(p).isInteractive() {
+			c.service.config.Network.Send(node, c.config.Shard, &wire.CancelRequest{Payment: request.Payment, Index: request.Index, Round: request.Round})
+		}
+	}
+}
+
+// stopSigning drops all of a payment's rounds.
+func (c *Coordinator) stopSigning(p *payment) {
+	for len(p.rounds) > 0 {
+		c.dropRound(p, 0)
+	}
+	c.releaseIdlePermit(p)
+}
+
+// releaseIdlePermit keeps a payment that has no round, and may never get one, from blocking others.
+func (c *Coordinator) releaseIdlePermit(p *payment) {
+	if len(p.rounds) == 0 {
+		c.service.ecdsaWindow.release(&p.permit)
 	}
 }
 
@@ -178,7 +214,6 @@ func (c *Coordinator) proposeAbort(p *payment, objector cluster.Operator, object
 	abort := wire.Abort{Payment: p.open.ID, Digest: p.evaluation.Digest, Objector: objector, Message: objection}
 	c.proposer.add(wire.AppendAbort(c.proposer.commands, abort))
 	c.setPhase(p, phaseProposed)
-	p.rounds = nil
 }
 
 // proposeSeal appends the seal of a round that all three signers approved. It reports false if their
@@ -203,6 +238,6 @@ func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
 	c.service.hedgeBudgets[id].recordFinishedRound(finished, c.now)
 	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
 	c.setPhase(p, phaseProposed)
-	p.rounds = append(p.rounds[:0], finished)
+	p.rounds = append(p.rounds, finished)
 	return true
 }

@@ -36,6 +36,7 @@ type Service struct {
 	config       ServiceConfig
 	schemes      map[group.ID]scheme
 	hedgeBudgets [group.Secp256k1 + 1]hedgeBudget
+	ecdsaWindow  window
 }
 
 // NewService returns a node's Service.
@@ -43,6 +44,7 @@ func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}, group.Secp256k1: ecdsaScheme{}}}
 	service.hedgeBudgets[group.Ed25519] = hedgeBudget{interval: frostHedgeInterval, maxSaved: maxSavedFROSTHedges}
 	service.hedgeBudgets[group.Secp256k1] = hedgeBudget{interval: ecdsaHedgeInterval, maxSaved: maxSavedECDSAHedges}
+	service.ecdsaWindow.freeCount = ecdsaWindowSize
 	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	service.ECDSAOpenings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	return service

@@ -174,6 +174,8 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.M
 		s.signer.HandleNonceRequest(link, message)
 	case *wire.ECDSAMessage:
 		s.signer.HandleECDSAMessage(link.Peer, message)
+	case *wire.CancelRequest:
+		s.signer.HandleCancelRequest(link.Peer, shard, message)
 	case *wire.Commitments:
 		s.Pool.HandleCommitments(link, message)
 	default:

@@ -80,17 +80,29 @@ func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 // HandleECDSAMessage takes a message from another signer, and does not retain it. The protocol recovers
 // from a dropped one.
 func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMessage) {
-	p, size := s.ecdsa, int64(len(message.Data)+ecdsaMessageOverhead)
-	queuedBytes := &p.queuedBytes[from.Operator()-1]
+	data := dkls.CloneMessage(message.Data)
+	s.ecdsa.postMessage(from, len(data), func(engine *dkls.Engine) {
+		_ = engine.HandleMessage(from, data) // an error means that the message had no effect
+	})
+}
+
+// HandleCancelRequest ends the session of a round that from coordinates.
+func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, request *wire.CancelRequest) {
+	id := deriveSessionID(from, shard, request.Payment, request.Index, request.Round)
+	s.ecdsa.postMessage(from, 0, func(engine *dkls.Engine) { engine.Cancel(id) })
+}
+
+// postMessage schedules handle, unless too many bytes from the sender's operator are queued.
+func (p *ecdsaProtocol) postMessage(from cluster.NodeID, payloadSize int, handle func(*dkls.Engine)) {
+	size, queuedBytes := int64(payloadSize+ecdsaMessageOverhead), &p.queuedBytes[from.Operator()-1]
 	if queuedBytes.Add(size) > maxQueuedECDSABytes {
 		queuedBytes.Add(-size)
 		return
 	}
-	data := dkls.CloneMessage(message.Data)
 	p.mailbox.post(func() {
 		queuedBytes.Add(-size)
 		if p.prepareEngine() {
-			_ = p.engine.HandleMessage(from, data) // an error means that the message had no effect
+			handle(p.engine)
 		}
 	})
 }
@@ -162,8 +174,9 @@ func (p *ecdsaProtocol) startSession(round *Round) bool {
 		return false
 	}
 	request := dkls.Request{
-		SessionID: deriveSessionID(round), PublicKey: [33]byte(round.Keys.PublicKeys[evaluation.Key.Index]),
-		KeyShare: round.getKeyShare(), Hash: [32]byte(evaluation.Payload), Digest: evaluation.Digest,
+		SessionID: deriveSessionID(round.Link.Peer, round.Shard, round.Request.Payment, round.Request.Index, round.Request.Round),
+		PublicKey: [33]byte(round.Keys.PublicKeys[evaluation.Key.Index]), KeyShare: round.getKeyShare(),
+		Hash: [32]byte(evaluation.Payload), Digest: evaluation.Digest,
 	}
 	for operator := range signers.All() {
 		rank := signers.Rank(operator)
@@ -177,11 +190,9 @@ func (p *ecdsaProtocol) startSession(round *Round) bool {
 }
 
 // deriveSessionID includes the coordinator, so that no node can disturb the sessions of another's rounds.
-func deriveSessionID(round *Round) dkls.SessionID {
+func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, payment wire.PaymentID, index, round uint64) dkls.SessionID {
 	input := []byte("cuvane-ecdsa-session-v1\n")
-	for _, value := range [...]uint64{
-		uint64(round.Link.Peer), uint64(round.Shard), uint64(round.Request.Payment), round.Request.Index, round.Request.Round,
-	} {
+	for _, value := range [...]uint64{uint64(coordinator), uint64(shard), uint64(payment), index, round} {
 		input = binary.BigEndian.AppendUint64(input, value)
 	}
 	return sha256.Sum256(input)

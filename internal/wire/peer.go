@@ -10,7 +10,7 @@ import (
 
 // PeerVersion is the version of the encodings of all messages, those of packages replica and server
 // included. Nodes connect only if theirs are equal, so every change of an encoding must raise it.
-const PeerVersion = 6
+const PeerVersion = 7
 
 // Message is a message from one node to another. The link's handshake carries PeerVersion.
 type Message interface {
@@ -38,6 +38,7 @@ const (
 	kindChunkRequest
 	kindChunk
 	kindECDSA
+	kindCancelRequest
 )
 
 func newMessage(kind messageKind) Message {
@@ -54,6 +55,8 @@ func newMessage(kind messageKind) Message {
 		return new(SignRequest)
 	case kindSignReply:
 		return new(SignReply)
+	case kindCancelRequest:
+		return new(CancelRequest)
 	case kindOpenRequest:
 		return new(OpenRequest)
 	case kindMaskShare:

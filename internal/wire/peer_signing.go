@@ -160,6 +160,28 @@ func (m *SignReply) readFrom(decoder *Decoder) {
 	}
 }
 
+// CancelRequest withdraws the sender's SignRequest with the same fields. It is sent only for ECDSA, whose
+// signers keep a session for each round.
+type CancelRequest struct {
+	Payment      PaymentID
+	Index, Round uint64
+}
+
+func (*CancelRequest) getKind() messageKind { return kindCancelRequest }
+
+func (m *CancelRequest) appendTo(data []byte) []byte {
+	for _, value := range [...]uint64{uint64(m.Payment), m.Index, m.Round} {
+		data = binary.AppendUvarint(data, value)
+	}
+	return data
+}
+
+func (m *CancelRequest) readFrom(decoder *Decoder) {
+	m.Payment = PaymentID(decoder.ReadUvarint())
+	m.Index = decoder.ReadUvarint()
+	m.Round = decoder.ReadUvarint()
+}
+
 // OpenRequest asks a replica for its mask share of a sealed payment.
 type OpenRequest struct{ Payment PaymentID }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
@@ -73,7 +75,9 @@ type Engine struct {
 	banned    cluster.OperatorSet
 	peers     map[cluster.NodeID]*peer
 	sessions  map[SessionID]*session
-	output    Output
+	// earlyCancellations holds the IDs that were canceled while they had no session.
+	earlyCancellations *simplelru.LRU[SessionID, struct{}]
+	output             Output
 }
 
 // NewEngine returns the Engine of node self, whose operator holds seeds. It derives all its secrets
@@ -84,7 +88,7 @@ func NewEngine(self cluster.NodeID, seeds *mask.Seeds, random io.Reader) (*Engin
 	}
 	e := &Engine{
 		self: self, seeds: seeds, random: new(generator),
-		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*session{},
+		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*session{}, earlyCancellations: newEarlyStore[struct{}](),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
@@ -137,7 +141,8 @@ func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
 	}
 	switch p.getKind() {
 	case kindCommit:
-		return e.handleCommit(from, SessionID(p.getID()), decodeBody[commitBody](p))
+		e.handleCommit(from, SessionID(p.getID()), decodeBody[commitBody](p))
+		return nil
 	case kindReveal:
 		e.handleReveal(from, SessionID(p.getID()), decodeBody[revealBody](p))
 		return nil
@@ -149,10 +154,9 @@ func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
 // Tick advances the Engine's time by TickInterval.
 func (e *Engine) Tick() {
 	e.tickCount++
-	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *session) bool { return e.hasExpired(s.startTick) })
+	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *session) bool { return e.tickCount-s.startTick > timeoutTicks })
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
-		maps.DeleteFunc(p.earlyCommits, func(_ SessionID, early earlyCommit) bool { return e.hasExpired(early.arrivalTick) })
 		// While steps are queued, the delay is local and a restart would only add work.
 		if p.pool.outstandingCount > 0 && len(p.bobSteps) == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
 			p.restartCount = min(p.restartCount+1, maxTimeoutDoublings)
@@ -160,8 +164,6 @@ func (e *Engine) Tick() {
 		}
 	}
 }
-
-func (e *Engine) hasExpired(startTick uint64) bool { return e.tickCount-startTick > timeoutTicks }
 
 func (e *Engine) findPeer(node cluster.NodeID) (*peer, error) {
 	if p := e.peers[node]; p != nil {

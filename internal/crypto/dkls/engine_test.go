@@ -94,7 +94,7 @@ func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
 	}
 	for _, engine := range n.engines[1:4] {
 		for node, p := range engine.peers {
-			if len(engine.sessions)+len(p.earlyCommits)+len(p.waiting)+p.pool.outstandingCount != 0 ||
+			if len(engine.sessions)+p.earlyCommits.Len()+len(p.waiting)+p.pool.outstandingCount != 0 ||
 				len(p.pool.correlations) != len(n.engines[node.Operator()].peers[engine.self].aliceCorrelations) {
 				t.Errorf("node %v retains session state for node %v", engine.self, node)
 			}
@@ -126,9 +126,34 @@ func TestJobsRunConcurrentlyWithTheEngine(t *testing.T) {
 		}
 	}
 	n.assertSigned(kept)
-	if len(canceled.results[1]) != 0 {
-		t.Error("a canceled session has a result")
+	n.collectOutput()
+	n.assertFailed(canceled, 1, ErrCanceled)
+}
+
+func TestCancelBeforeStartOpensNoSession(t *testing.T) {
+	n := newConnectedNetwork(t)
+	engine, request := n.engines[1], n.newRound(firstThree).requests[1]
+	engine.Cancel(request.SessionID)
+	if err := engine.Start(request); !errors.Is(err, ErrCanceled) || len(engine.sessions) != 0 {
+		t.Errorf("got error %v and %d sessions, expected ErrCanceled and none", err, len(engine.sessions))
 	}
+}
+
+func TestCommitsOfSessionsThatNeverStartBlockNoLaterOne(t *testing.T) {
+	n := newConnectedNetwork(t)
+	for range MaxSessions + 1 {
+		if err := n.engines[3].HandleMessage(getNode(1), newPacket(kindCommit, n.random.generateBytes(), nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != MaxSessions {
+		t.Errorf("%d commits are stored, expected %d", count, MaxSessions)
+	}
+	r := n.startSigners(n.newRound(firstThree), 0b00011)
+	n.runUntilIdle()
+	n.startSigners(r, 0b00100)
+	n.runUntilIdle()
+	n.assertSigned(r)
 }
 
 func TestEqualSeedsGiveEqualSignatures(t *testing.T) {
@@ -153,8 +178,8 @@ func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
 	n.advancePastTimeout()
 	n.assertFailed(r, 1, ErrTimeout)
 	n.assertFailed(r, 2, ErrTimeout)
-	if len(n.engines[3].peers[getNode(1)].earlyCommits) != 0 || s.signing.inputs[nonceInput].Encode() != (group.Scalar{}) {
-		t.Error("the timeout left an early commit or a nonce")
+	if s.signing.inputs[nonceInput].Encode() != (group.Scalar{}) {
+		t.Error("the timeout left a nonce")
 	}
 
 	for name, edit := range map[string]func(*Request){
@@ -303,9 +328,6 @@ func TestQueuesAreBounded(t *testing.T) {
 		}
 	}
 	assertBound(maxQueuedSteps, func() error { return engine.HandleMessage(getNode(2), newPacket(kindTrees, digest{}, nil)) })
-	assertBound(MaxSessions, func() error {
-		return engine.HandleMessage(getNode(2), newPacket(kindCommit, n.random.generateBytes(), nil))
-	})
 	assertBound(MaxSessions, func() error {
 		request.SessionID = n.random.generateBytes()
 		return engine.Start(request)

@@ -43,6 +43,7 @@ var (
 	ErrNotConnected = errors.New("signer is not connected")
 	ErrBanned       = errors.New("signer is banned")
 	ErrTimeout      = errors.New("session timed out")
+	ErrCanceled     = errors.New("session was canceled")
 	ErrOverloaded   = errors.New("queue is full")
 )
 

@@ -3,6 +3,8 @@ package dkls
 import (
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/cuvane/cuvane/internal/cluster"
 )
 
@@ -39,8 +41,8 @@ type peer struct {
 	// restartCount counts the timeouts since the pool last received a batch.
 	restartCount int
 
-	// earlyCommits holds at most MaxSessions messages for sessions that have not started here yet.
-	earlyCommits map[SessionID]earlyCommit
+	// earlyCommits holds the messages for sessions that have not started here yet.
+	earlyCommits *simplelru.LRU[SessionID, *commitBody]
 }
 
 // pool holds Bob's correlations. Bob chooses the correlation for a session because he finishes the
@@ -61,7 +63,7 @@ func (e *Engine) newPeer(node cluster.NodeID) *peer {
 		node:              node,
 		aliceChannel:      &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
 		aliceCorrelations: map[digest]aliceCorrelation{},
-		earlyCommits:      map[SessionID]earlyCommit{},
+		earlyCommits:      newEarlyStore[*commitBody](),
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // session schedules the rounds of one signing.
@@ -19,13 +21,8 @@ type session struct {
 	isBusy, hasRevealed, isClosed bool
 }
 
-type earlyCommit struct {
-	body        *commitBody
-	arrivalTick uint64
-}
-
-// Start begins a session. Unless it returns an error or the session is canceled, exactly one Result
-// follows. An empty pool delays the session and does not fail it.
+// Start begins a session. Unless it returns an error, exactly one Result follows. An empty pool
+// delays the session and does not fail it.
 func (e *Engine) Start(request Request) error {
 	s, err := e.newSession(request)
 	if err != nil {
@@ -37,19 +34,31 @@ func (e *Engine) Start(request Request) error {
 		e.serveWaitingSessions(p)
 	}
 	for _, p := range s.peers {
-		if early, isPresent := p.earlyCommits[s.id]; isPresent {
-			delete(p.earlyCommits, s.id)
-			e.acceptCommit(s, p, early.body)
+		if commit, isPresent := p.earlyCommits.Peek(s.id); isPresent {
+			p.earlyCommits.Remove(s.id)
+			e.acceptCommit(s, p, commit)
 		}
 	}
 	return nil
 }
 
-// Cancel ends a session without a Result. It ignores an unknown ID.
+// Cancel fails a session with ErrCanceled. If the session is not open yet, Start will return that error.
 func (e *Engine) Cancel(id SessionID) {
 	if s := e.sessions[id]; s != nil {
-		e.closeSession(s)
+		e.finishSession(s, Share{}, ErrCanceled)
+	} else {
+		e.earlyCancellations.Add(id, struct{}{})
 	}
+}
+
+// newEarlyStore returns a store of input for sessions that have not started. Some never will, so a full
+// store drops its oldest entry: refusing the newest would let those block every later session.
+func newEarlyStore[Input any]() *simplelru.LRU[SessionID, Input] {
+	store, err := simplelru.NewLRU[SessionID, Input](MaxSessions, nil)
+	if err != nil {
+		panic(err) // MaxSessions is positive.
+	}
+	return store
 }
 
 func (e *Engine) newSession(request Request) (*session, error) {
@@ -62,6 +71,9 @@ func (e *Engine) newSession(request Request) (*session, error) {
 	}
 	if e.sessions[request.SessionID] != nil {
 		return nil, fmt.Errorf("dkls: session %x is already open", request.SessionID)
+	}
+	if e.earlyCancellations.Remove(request.SessionID) {
+		return nil, ErrCanceled
 	}
 	if len(e.sessions) >= MaxSessions {
 		return nil, fmt.Errorf("dkls: %d sessions are open: %w", len(e.sessions), ErrOverloaded)
@@ -83,16 +95,12 @@ func (s *session) findCounterparty(p *peer) *counterparty {
 	return &s.signing.counterparties[slices.Index(s.peers[:], p)]
 }
 
-func (e *Engine) handleCommit(from *peer, id SessionID, commit *commitBody) error {
+func (e *Engine) handleCommit(from *peer, id SessionID, commit *commitBody) {
 	if s := e.sessions[id]; s != nil {
 		e.acceptCommit(s, from, commit)
-		return nil
+	} else {
+		from.earlyCommits.Add(id, commit)
 	}
-	if len(from.earlyCommits) >= MaxSessions {
-		return wrapPeerError(from.node, ErrOverloaded)
-	}
-	from.earlyCommits[id] = earlyCommit{commit, e.tickCount}
-	return nil
 }
 
 func (e *Engine) acceptCommit(s *session, from *peer, commit *commitBody) {

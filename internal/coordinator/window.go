@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"container/list"
+	"sync"
+)
+
+// ecdsaWindowSize is the number of Base payments for which one node runs rounds at a time. It allows about
+// 900 a second at a 70 ms round trip. Five nodes' windows, with maxLiveRounds for each payment, fit into
+// one signer's dkls.MaxSessions (journal/ecdsa-stall.md).
+const ecdsaWindowSize = 128
+
+// window is a first-in, first-out semaphore that never blocks. It keeps a backlog at the coordinator,
+// where waiting is free. At the signers, a long queue would time out sessions that have done half their work.
+//
+// It is safe for concurrent use.
+type window struct {
+	mutex     sync.Mutex
+	freeCount int
+	waiting   list.List // of *permit
+}
+
+// permit is one payment's claim on a window. Its zero value claims nothing.
+type permit struct {
+	// isRequested belongs to the payment's event loop. The window's mutex guards the other fields.
+	isRequested bool
+	isGranted   bool
+	element     *list.Element
+}
+
+// tryAcquire queues p on the first call, and reports whether p has been granted.
+func (w *window) tryAcquire(p *permit) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !p.isRequested {
+		p.isRequested, p.element = true, w.waiting.PushBack(p)
+		w.grantNext()
+	}
+	return p.isGranted
+}
+
+// release ends p's claim, whether or not it has been granted.
+func (w *window) release(p *permit) {
+	if !p.isRequested {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if p.isGranted {
+		w.freeCount++
+		w.grantNext()
+	} else {
+		w.waiting.Remove(p.element)
+	}
+	*p = permit{}
+}
+
+func (w *window) grantNext() {
+	if w.freeCount > 0 && w.waiting.Len() > 0 {
+		w.freeCount--
+		w.waiting.Remove(w.waiting.Front()).(*permit).isGranted = true
+	}
+}

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
+	"github.com/cuvane/cuvane/internal/history"
+)
+
+// The only two followers cannot reach each other, so they abstain from every round, while the leader opens
+// a session for each. The payments' retries add up to more rounds than a signer has room for.
+func TestBaseBacklogIsSignedAfterAbstentions(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("the backlog takes minutes under the race detector")
+	}
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		_, followers := w.startBaseCluster(api.ChainBase)
+		followers[2].kill()
+		followers[3].kill()
+		w.network.partition(followers[:1], followers[1:2])
+		w.runFor(2 * deadLinkTimeout)
+		for range dkls.MaxSessions / 6 {
+			w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
+		}
+		w.runFor(time.Second)
+		w.network.heal()
+		w.waitUntil(history.MaxWait, "the backlog is signed", w.arePaymentsFinal)
+	})
+}
