@@ -523,7 +523,7 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, too_large, overloaded, unavailable]
+          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, overloaded, unavailable]
         detail: {type: string, description: Names the field and the value.}
 
     Cluster:

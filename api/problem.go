@@ -18,18 +18,21 @@ const (
 	ProblemTooLarge          ProblemCode = "too_large"
 	ProblemOverloaded        ProblemCode = "overloaded"
 	ProblemUnavailable       ProblemCode = "unavailable"
+	// ProblemReconciliationRequired follows a loss of data: the request ID may have been signed before it.
+	ProblemReconciliationRequired ProblemCode = "reconciliation_required"
 )
 
 var problemStatuses = map[ProblemCode]int{
-	ProblemInvalidRequest:    400,
-	ProblemUnauthenticated:   401,
-	ProblemForbidden:         403,
-	ProblemNotFound:          404,
-	ProblemRequestIDConflict: 409,
-	ProblemVersionConflict:   409,
-	ProblemTooLarge:          413,
-	ProblemOverloaded:        429,
-	ProblemUnavailable:       503,
+	ProblemInvalidRequest:         400,
+	ProblemUnauthenticated:        401,
+	ProblemForbidden:              403,
+	ProblemNotFound:               404,
+	ProblemRequestIDConflict:      409,
+	ProblemVersionConflict:        409,
+	ProblemReconciliationRequired: 409,
+	ProblemTooLarge:               413,
+	ProblemOverloaded:             429,
+	ProblemUnavailable:            503,
 }
 
 // Problem is an RFC 9457 problem document.

@@ -40,7 +40,7 @@ another. That key has no power over the business afterwards.`,
 	addConnectionFlags(create)
 	cobra.CheckErr(flags.MarkHidden("business"))
 	defineLocal(create, func(s *session, arguments []string) error { return s.createBusiness(create, arguments[0], &options) })
-	return newParentCommand("business", "Create a business", create)
+	return newParentCommand("business", "Create a business, or reconcile one after a recovery", create, newReconcileCommand())
 }
 
 func (s *session) createBusiness(command *cobra.Command, id string, options *businessOptions) error {

@@ -24,18 +24,20 @@ const (
 	exitUnavailable    = 9
 	exitFailed         = 10
 	exitNotExecuted    = 11
+	exitUnreconciled   = 12
 )
 
 var problemExitCodes = map[api.ProblemCode]int{
-	api.ProblemInvalidRequest:    exitInvalid,
-	api.ProblemTooLarge:          exitInvalid,
-	api.ProblemRequestIDConflict: exitConflict,
-	api.ProblemVersionConflict:   exitConflict,
-	api.ProblemUnauthenticated:   exitForbidden,
-	api.ProblemForbidden:         exitForbidden,
-	api.ProblemNotFound:          exitNotFound,
-	api.ProblemOverloaded:        exitUnavailable,
-	api.ProblemUnavailable:       exitUnavailable,
+	api.ProblemInvalidRequest:         exitInvalid,
+	api.ProblemTooLarge:               exitInvalid,
+	api.ProblemRequestIDConflict:      exitConflict,
+	api.ProblemVersionConflict:        exitConflict,
+	api.ProblemReconciliationRequired: exitUnreconciled,
+	api.ProblemUnauthenticated:        exitForbidden,
+	api.ProblemForbidden:              exitForbidden,
+	api.ProblemNotFound:               exitNotFound,
+	api.ProblemOverloaded:             exitUnavailable,
+	api.ProblemUnavailable:            exitUnavailable,
 }
 
 // exitError carries an exit code to main. Its message is safe to print on a terminal.

@@ -36,7 +36,8 @@ Without --transaction, the command builds a Solana transfer with a fresh blockha
 EIP-3009 authorization that is valid for 10 minutes.
 
 Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repeat the command),
-6 the ID belongs to another payment, 10 failed, 11 signed but not executed.`,
+6 the ID belongs to another payment, 10 failed, 11 signed but not executed, 12 the cluster lost data
+(check the chain).`,
 		Example: `  cuvane pay purchasing order-1 --key agent --to ADDRESS --amount 12.50 --fund --submit
   cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,

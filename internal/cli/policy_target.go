@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cli/policyfile"
-	"github.com/cuvane/cuvane/internal/cli/review"
 	"github.com/cuvane/cuvane/internal/policy"
 )
 
@@ -181,11 +180,4 @@ func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
 		return err
 	}
 	return t.putNextVersion(current)
-}
-
-// warnOfRecovery prints a warning if the business is frozen because its operators lost data.
-func (s *session) warnOfRecovery() error {
-	warning, err := review.FormatRecoveryWarning(s.ctx, s.client, s.business)
-	s.printContext(warning)
-	return err
 }

@@ -41,6 +41,27 @@ func (f *fixture) expectRefusal(err error, code api.ReasonCode) {
 	}
 }
 
+// reconcileBusinesses checks that no business takes a payment or an unfreeze before its admin reconciles it.
+func (f *fixture) reconcileBusinesses() {
+	f.Helper()
+	expectProblem := func(call string, err error) {
+		f.Helper()
+		if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Code != api.ProblemReconciliationRequired {
+			f.Fatalf("%s returned %v, expected %s", call, err, api.ProblemReconciliationRequired)
+		}
+	}
+	for shard, business := range f.businesses {
+		_, err := f.wallets[shard].Pay(f.Context(), "lost", newIntent(api.Dollar), builder)
+		expectProblem("the payment", err)
+		lifted := *must(f.admin.GetBusiness(f.Context(), business))
+		lifted.Version, lifted.Frozen = lifted.Version+1, false
+		_, err = f.admin.PutBusiness(f.Context(), business, lifted)
+		expectProblem("the unfreeze", err)
+		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes")
+		f.runAdminCommand(business, "needs no reconciliation", "business", "reconcile", "--yes")
+	}
+}
+
 // liftFreezes checks that each business is frozen, and that its wallet's key still signs after an admin lifts that.
 func (f *fixture) liftFreezes() {
 	f.Helper()
@@ -87,8 +108,9 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
 
-	// A lost request ID that is sent during the freeze stays refused after it.
+	// A lost request ID that is sent between the reconciliation and the unfreeze stays refused.
 	expectLostPaymentsRefused := func() {
 		for _, wallet := range f.wallets {
 			_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
@@ -119,6 +141,7 @@ func TestRecoveryFromOneArchivedLog(t *testing.T) {
 		f.runRecoveryStep(0, "4 will rejoin", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
 	f.liftFreezes()
 }
 

@@ -215,10 +215,10 @@ func (f *fixture) sign(caller actor, method, path string, document any) *wire.Re
 	return must(wire.ParseRequest(method, businessPath+path, caller.key, f.timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
 }
 
-// submit always applies request. If Screen had an answer, it must be the one that Apply gives.
+// submit always applies request. If predictOutcome had an answer, it must be the one that Apply gives.
 func (f *fixture) submit(request *wire.Request) Outcome {
 	f.t.Helper()
-	screened, done, err := f.Screen(request)
+	screened, done, err := f.predictOutcome(request)
 	f.check(err)
 	isSameTime := f.now == f.GetHead().Time
 	f.apply(f.AppendRequest(nil, request))
@@ -227,7 +227,7 @@ func (f *fixture) submit(request *wire.Request) Outcome {
 		screened.Payment = outcome.Payment
 	}
 	if done && isSameTime && summarize(outcome) != "unauthenticated" && !reflect.DeepEqual(screened, outcome) {
-		f.t.Fatalf("Screen gave %+v, and Apply %+v", screened, outcome)
+		f.t.Fatalf("predictOutcome gave %+v, and Apply %+v", screened, outcome)
 	}
 	return outcome
 }

@@ -49,6 +49,15 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 //
 // Version conflicts are left to Apply, because earlier edits may be in flight.
 func (l *Ledger) Screen(request *wire.Request) (outcome Outcome, done bool, err error) {
+	if outcome, done, err = l.predictOutcome(request); done || err != nil {
+		return outcome, done, err
+	}
+	problem := l.checkReconciliation(request)
+	return Outcome{Problem: problem}, problem != nil, l.err
+}
+
+// predictOutcome returns done and the answer of Apply, if that needs no log entry.
+func (l *Ledger) predictOutcome(request *wire.Request) (outcome Outcome, done bool, err error) {
 	l.TrimCaches()
 	var a answer
 	switch request.Kind {

@@ -17,16 +17,21 @@ See "Recovery after three lost voters" in docs/operations.md.
 
 `
 
-// FormatRecoveryWarning returns a warning if the business has been frozen ever since a recovery, whose
-// freeze is the only change without a sender. Otherwise it returns the empty string.
-func FormatRecoveryWarning(ctx context.Context, c *client.Client, business string) (string, error) {
+// FindRecoveryFreeze returns the freeze of a recovery, which is the only change without a sender, if
+// the business has been frozen ever since. Otherwise it returns nil.
+func FindRecoveryFreeze(ctx context.Context, c *client.Client, business string) (*api.Change, error) {
 	for change, err := range c.ListHistoryOfKind(business, api.ChangeBusinessPolicy).All(ctx) {
 		if err != nil || change.BusinessPolicy == nil || !change.BusinessPolicy.Frozen {
-			return "", err
+			return nil, err
 		}
 		if len(change.SentBy) == 0 {
-			return fmt.Sprintf(recoveryWarning, display.FormatTime(change.Time)), nil
+			return &change, nil
 		}
 	}
-	return "", nil
+	return nil, nil
+}
+
+// FormatRecoveryWarning describes what may have been lost before freeze.
+func FormatRecoveryWarning(freeze *api.Change) string {
+	return fmt.Sprintf(recoveryWarning, display.FormatTime(freeze.Time))
 }

@@ -198,6 +198,7 @@ export type ProblemCode =
   | "not_found"
   | "request_id_conflict"
   | "version_conflict"
+  | "reconciliation_required"
   | "too_large"
   | "overloaded"
   | "unavailable";
