@@ -7,8 +7,8 @@ import (
 	"github.com/cuvane/cuvane/internal/cluster"
 )
 
-// Bans is the set of operators that this node has caught cheating and no longer signs with. It is
-// safe for concurrent use.
+// Bans is the set of operators that this node no longer signs with, because a node of its operator has
+// caught them cheating. It is safe for concurrent use.
 type Bans struct {
 	save      func(cluster.OperatorSet)
 	mutex     sync.Mutex // serializes Add
@@ -32,5 +32,12 @@ func (b *Bans) Add(operator cluster.Operator) {
 	if operators := b.Get(); !operators.Contains(operator) {
 		b.operators.Store(uint32(operators.With(operator)))
 		b.save(operators.With(operator))
+	}
+}
+
+// AddAll calls Add for each valid operator that is not banned yet. If there is none, it does not block.
+func (b *Bans) AddAll(operators cluster.OperatorSet) {
+	for operator := range (operators & cluster.AllOperators &^ b.Get()).All() {
+		b.Add(operator)
 	}
 }

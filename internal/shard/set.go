@@ -170,6 +170,10 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.M
 	switch message := message.(type) {
 	case *wire.NodeStatus:
 		s.Peers.HandleStatus(link.Peer, message)
+		if own := s.config.Self.Operator(); link.Peer.Operator() == own {
+			// A node that has banned its own signer says nothing about the operator's other nodes.
+			s.config.Bans.AddAll(message.Banned.Without(own))
+		}
 	case *wire.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)
 	case *wire.ECDSAMessage:
@@ -227,7 +231,9 @@ func (s *Set) Tick() {
 }
 
 func (s *Set) broadcastStatus() {
-	own := wire.NodeStatus{Delay: s.delay.update(), IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load()}
+	own := wire.NodeStatus{
+		Delay: s.delay.update(), IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(), Banned: s.config.Bans.Get(),
+	}
 	if s.hasPinnedShard() {
 		own.Delay = peers.MaxDelay
 	} else if time.Duration(s.overloadedUntil.Load()) > s.config.Clock.GetMonotonicTime() {

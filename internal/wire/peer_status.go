@@ -25,7 +25,9 @@ type NodeStatus struct {
 	IsStopping bool
 	// IsDraining says that the sender is handing its replicas to its operator's other nodes.
 	IsDraining bool
-	Shards     []ShardStatus
+	// Banned holds the operators that the sender has banned. Only its operator's other nodes adopt them.
+	Banned cluster.OperatorSet
+	Shards []ShardStatus
 	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
 	Responsive []cluster.NodeID
 }
@@ -53,7 +55,8 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, node := range m.Responsive {
 		data = binary.AppendUvarint(data, uint64(node))
 	}
-	data = binary.AppendUvarint(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), uint64(len(m.Shards)))
+	data = append(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
+	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied} {
 			data = binary.AppendUvarint(data, value)
@@ -81,6 +84,7 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
 	}
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
+	m.Banned = cluster.OperatorSet(decoder.ReadUint8())
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")
