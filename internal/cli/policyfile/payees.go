@@ -19,8 +19,6 @@ var (
 	// only mean the payees.
 	addressHeader = regexp.MustCompile(`(?i)ad+ress|payee|wallet|account|recipient`)
 	payeeHeader   = regexp.MustCompile(`(?i)^(payee|address|payee[ _-]?address)$`)
-	// statusHeader matches the header of a column that may mark a row as not to be paid.
-	statusHeader = regexp.MustCompile(`(?i)status|active|enabled|disabled|allowed|approved|blocked|suspended`)
 	// addressShape matches an address with a typo, which must not pass for a title or a header.
 	addressShape = regexp.MustCompile(`^0[xX]|[0-9A-Za-z]{24}`)
 	totalLabel   = regexp.MustCompile(`(?i)^(grand |sub)?total:?$`)
@@ -189,16 +187,4 @@ func (t *table) readColumn(column int) (payees []api.Address, _ error) {
 		}
 	}
 	return payees, nil
-}
-
-// checkStatus rejects a payee whose status differs from the first one's. Every listed address becomes
-// allowed, so the file must not tell some apart as blocked.
-func checkStatus(header, first, r row, payeeColumn int) error {
-	for column, name := range header.cells {
-		if column != payeeColumn && statusHeader.MatchString(name) && !strings.EqualFold(r.getCell(column), first.getCell(column)) {
-			return fmt.Errorf("line %d: column %.40q is %.40q, but %.40q in line %d: every listed address would be allowed, "+
-				"so delete the rows that must not be paid, or the column", r.line, name, r.getCell(column), first.getCell(column), first.line)
-		}
-	}
-	return nil
 }

@@ -179,3 +179,21 @@ func TestPayeesWithDifferentStatusesAreRejected(t *testing.T) {
 		t.Errorf("different statuses: error = %v", err)
 	}
 }
+
+func TestPayeesThatAreAllMarkedAsBlockedAreRejected(t *testing.T) {
+	for _, test := range []struct {
+		header, value string
+		isAllowed     bool
+	}{
+		{"Status", "Active", true}, {"is_active", "TRUE", true}, {"Blocked", "no", true}, {"Blocked", "", true},
+		{"Approved by", "finance", true}, {"Approved on", "2027-01-05", true}, {"Inactive", "0", true},
+		{"Status", "Blocked", false}, {"Status", "inactive", false}, {"Status", "not approved", false},
+		{"is_active", "FALSE", false}, {"Approved", "no", false}, {"Blocked", "yes", false},
+		{"Suspended since", "2027-01-05", false}, {"Inactive", "1", false},
+	} {
+		_, err := policyfile.ParsePayees("address," + test.header + "\n0x000000000000000000000000000000000000dead," + test.value)
+		if (err == nil) != test.isAllowed || err != nil && !strings.Contains(err.Error(), "line 2: column") {
+			t.Errorf("%+v: error = %v", test, err)
+		}
+	}
+}
