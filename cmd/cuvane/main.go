@@ -14,10 +14,11 @@ import (
 )
 
 var rootCommand = &cobra.Command{
-	Use:           "cuvane",
-	Short:         "Policy-checked 3-of-5 threshold signing for agent payments",
-	SilenceUsage:  true,
-	SilenceErrors: true,
+	Use:               "cuvane",
+	Short:             "Policy-checked 3-of-5 threshold signing for agent payments",
+	SilenceUsage:      true,
+	SilenceErrors:     true,
+	PersistentPreRunE: rejectEmptyFlags,
 }
 
 // register adds top-level commands. Each file of this package calls it from init.

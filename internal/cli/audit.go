@@ -4,9 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/internal/audit"
@@ -18,23 +16,6 @@ import (
 func newAuditCommand() *cobra.Command {
 	return newParentCommand("audit", "Export a business's signed history, and verify it offline",
 		newAuditExportCommand(), newAuditVerifyCommand(), newAuditReplayCommand())
-}
-
-// writeAtomically creates the file at path only if write succeeds.
-func writeAtomically(path string, write func(*bufio.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("--output %q is not a regular file, and the export would replace it", path)
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
-	output := bufio.NewWriter(file)
-	if err := errors.Join(write(output), output.Flush()); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
 }
 
 func newAuditExportCommand() *cobra.Command {
@@ -79,6 +60,9 @@ func newAuditVerifyCommand() *cobra.Command {
 	}
 	eventsPath := command.Flags().String("events", "", "also write the decoded events to this `file`, if the export is valid")
 	return defineOffline(command, func(s *session, manifest *cluster.Manifest, path string) (err error) {
+		if isSameFile(*eventsPath, path) {
+			return fmt.Errorf("--events %q is the export itself, and the events would replace it", *eventsPath)
+		}
 		var summary *audit.Summary
 		if *eventsPath == "" {
 			summary, err = audit.VerifyFile(manifest, path, nil)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -77,6 +78,11 @@ func newProfileSetCommand() *cobra.Command {
 
 func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Profile) (err error) {
 	flags := command.Flags()
+	isOtherCluster := flags.Changed("cluster-id") && !strings.EqualFold(getFlag(command, "cluster-id"), settings.ClusterID.String())
+	if isOtherCluster && settings.VerifierURL != "" {
+		// The development verifier would supply blockhashes that no chain accepts, and report payments as executed.
+		settings.VerifierURL, settings.CAFile, settings.PlatformKey = "", "", ""
+	}
 	flags.Visit(func(flag *pflag.Flag) {
 		var flagError error
 		switch value := flag.Value.String(); flag.Name {

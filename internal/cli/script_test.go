@@ -47,6 +47,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("CUVANE_CONFIG_DIR", filepath.Join(env.WorkDir, "config"))
 			env.Setenv("DEV", filepath.Join(directory, "dev.json"))
+			env.Setenv("MANIFEST", cluster.Description().ManifestFile)
 			env.Setenv("RPC_URL", rpcServer.URL)
 			env.Setenv("CLOSED_URL", closedServer.URL)
 			env.Setenv("PAYEE", "9xQeWvG816bUx9EPjHmaT23yvVM2ZWbrrpZb9PusVFin")

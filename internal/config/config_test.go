@@ -69,6 +69,7 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`payees =`, `payee =`, "unknown key deny.payee"},
 		{`payees =`, "Payees = []\npayees =", "unknown key deny.Payees"},
 		{`"100.50"`, `100.50`, "`amount_above = 100.50`"},
+		{`"100.50"`, `""`, `deny.amount_above: amount ""`},
 		{`"100.50"`, `"1,000"`, `deny.amount_above: amount "1,000"`},
 		{`manifest_file`, "node_number = 0\nmanifest_file", "node_number = 0: expected 1 to 64"},
 		{`manifest_file`, "node_number = 300\nmanifest_file", "`node_number = 300`"},

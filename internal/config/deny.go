@@ -15,8 +15,8 @@ type Deny struct {
 	Businesses []string `toml:"businesses,omitempty"`
 	// Wallets have the form "business/wallet".
 	Wallets []string `toml:"wallets,omitempty"`
-	// AmountAbove is a dollar amount, or empty for no limit.
-	AmountAbove string `toml:"amount_above,omitempty"`
+	// AmountAbove is a dollar amount, or nil for no limit.
+	AmountAbove *string `toml:"amount_above,omitempty"`
 }
 
 // DenyRules is the parsed form of Deny. It is safe for concurrent use.
@@ -57,9 +57,9 @@ func (d Deny) Compile() (*DenyRules, error) {
 		}
 		rules.wallets[walletName{business, wallet}] = true
 	}
-	if d.AmountAbove != "" {
+	if d.AmountAbove != nil {
 		var err error
-		if rules.amountAbove, err = api.ParseAmount(d.AmountAbove); err != nil {
+		if rules.amountAbove, err = api.ParseAmount(*d.AmountAbove); err != nil {
 			return nil, fmt.Errorf("deny.amount_above: %w", err)
 		}
 	}

@@ -67,7 +67,7 @@ func TestVouchedNodeRejoinsWithTwoOperatorsDown(t *testing.T) {
 func TestDenyRuleRefusesPayment(t *testing.T) {
 	f := startFixture(t, devcluster.Options{EditConfig: func(node cluster.NodeID, settings *config.Node) {
 		if node.Operator() == 1 {
-			settings.Deny.AmountAbove = "50.00"
+			settings.Deny.AmountAbove = new("50.00")
 		}
 	}})
 	f.check(errors.Join(f.Kill(4), f.Kill(5)))

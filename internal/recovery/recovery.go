@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/google/renameio/v2"
 
@@ -94,11 +95,21 @@ func ReadFiles[T Report | Approval](paths []string) ([]*T, error) {
 	return values, nil
 }
 
-// WriteFile atomically writes a report or an approval.
+// WriteFile atomically writes a report or an approval. It replaces no content of another kind, because
+// a mistyped path could name the key file.
 func WriteFile[T Report | Approval](path string, value *T) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 && !isRecoveryFile(path) {
+		return fmt.Errorf("%s already exists with other content: remove it or choose another path", path)
+	}
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+func isRecoveryFile(path string) bool {
+	var stored header
+	data, err := config.ReadTextFile(path)
+	return err == nil && json.Unmarshal(data, &stored) == nil && (stored.Format == reportFormat || stored.Format == approvalFormat)
 }

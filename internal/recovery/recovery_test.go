@@ -3,11 +3,13 @@ package recovery
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/cluster"
+	"github.com/cuvane/cuvane/internal/keyfile"
 	"github.com/cuvane/cuvane/internal/keyfile/keyfiletest"
 )
 
@@ -87,4 +89,23 @@ func FuzzFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestWriteFileDoesNotReplaceAKeyFile(t *testing.T) {
+	p, directory := newParticipants()[0], t.TempDir()
+	keyPath := filepath.Join(directory, "operator.key")
+	if err := keyfile.Create(keyPath, "", p.keys); err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteFile(keyPath, newReport(p, 1)); err == nil || !strings.Contains(err.Error(), "already exists") {
+		t.Errorf("error = %v, expected that the file exists", err)
+	}
+	if _, err := keyfile.Load(keyPath, ""); err != nil {
+		t.Error(err)
+	}
+	for lastIndex := range uint64(2) {
+		if err := WriteFile(filepath.Join(directory, "report.json"), newReport(p, lastIndex)); err != nil {
+			t.Error(err)
+		}
+	}
 }
