@@ -1,11 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -67,41 +67,26 @@ func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Req
 }
 
 func (b backend) Read(ctx context.Context, id cluster.Shard, read func(*ledger.Ledger)) error {
-	// Whichever side claims the call first decides, so read never runs after Read has returned.
-	var isClaimed atomic.Bool
-	results := make(chan error, 1)
-	b.node.set.GetShards()[id].Read(func(state *ledger.Ledger, err error) {
-		if isClaimed.CompareAndSwap(false, true) {
-			if err == nil {
-				read(state)
-			}
-			results <- convertError(err)
-		}
-	})
-	select {
-	case err := <-results:
-		return err
-	case <-ctx.Done():
-		if isClaimed.CompareAndSwap(false, true) {
-			return ctx.Err()
-		}
-		return <-results
-	}
+	return awaitRead(ctx, b.node.set.GetShards()[id].Read, read)
 }
 
 func (b backend) ReadReplica(ctx context.Context, id cluster.Shard, read func(*ledger.Ledger)) error {
+	return awaitRead(ctx, b.node.set.GetShards()[id].ReadReplica, read)
+}
+
+// awaitRead has schedule call read on a shard's event loop, unless ctx has ended by then. It returns at
+// the end of ctx even if read is running, because read may be waiting for the disk.
+func awaitRead(ctx context.Context, schedule func(func(*ledger.Ledger, error)), read func(*ledger.Ledger)) error {
 	results := make(chan error, 1)
-	b.node.set.GetShards()[id].ReadReplica(func(state *ledger.Ledger) {
-		if state == nil {
-			results <- api.NewProblem(api.ProblemUnavailable, "node %s has no caught-up replica of shard %d", b.node.id, id)
-			return
+	schedule(func(state *ledger.Ledger, err error) {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			read(state)
 		}
-		read(state)
-		results <- nil
+		results <- err
 	})
 	select {
 	case err := <-results:
-		return err
+		return convertError(err)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/coordinator"
 	"github.com/cuvane/cuvane/internal/ledger"
@@ -149,14 +150,14 @@ func (s *Shard) Read(read func(*ledger.Ledger, error)) {
 	})
 }
 
-// ReadReplica calls read on the event loop with this node's own ledger, which may be behind the
-// leader's, or with nil unless the replica is trusted. read must be quick and must not keep the ledger.
-func (s *Shard) ReadReplica(read func(*ledger.Ledger)) {
+// ReadReplica is like Read, but passes this node's own ledger, which may be behind the leader's. Unless
+// the replica is trusted, it passes an *api.Problem.
+func (s *Shard) ReadReplica(read func(*ledger.Ledger, error)) {
 	s.post(func() {
 		if m := s.member; m != nil && m.status.IsTrusted() {
-			read(m.ledger)
+			read(m.ledger, nil)
 		} else {
-			read(nil)
+			read(nil, api.NewProblem(api.ProblemUnavailable, "node %s has no caught-up replica of shard %d", s.set.config.Self, s.id))
 		}
 	})
 }
