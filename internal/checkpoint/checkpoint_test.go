@@ -148,6 +148,37 @@ func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	}
 }
 
+func TestSlowWriteDoesNotShortenTheChunkTimeout(t *testing.T) {
+	state := drawState(1, 10)
+	x := newTransfer(64, state, state, state)
+	var writeChunk func()
+	x.fetcher.environment.StartTask = func(task func()) { writeChunk = task }
+	secondChunkCount := 0
+	x.rewrite = func(_ cluster.NodeID, message wire.Message) bool {
+		if chunk, isChunk := message.(*wire.Chunk); isChunk && chunk.Offset > 0 {
+			secondChunkCount++
+			return false
+		}
+		return true
+	}
+	tickAfter := func(delay time.Duration) {
+		x.drainTasks()
+		x.now += delay
+		_, err := x.fetcher.Tick(x.now, x.nodes)
+		mustSucceed(err)
+		x.drainTasks()
+	}
+
+	tickAfter(0)
+	tickAfter(2 * chunkTimeout)
+	writeChunk()
+	tickAfter(0)
+	tickAfter(chunkTimeout - 1)
+	if secondChunkCount != 1 {
+		t.Errorf("the second chunk was requested %d times within chunkTimeout, expected once", secondChunkCount)
+	}
+}
+
 func TestUnusedSnapshotsMakeRoomForANewOne(t *testing.T) {
 	state := drawState(1, 6)
 	x := newTransfer(64, state, state, state)

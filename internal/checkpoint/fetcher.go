@@ -131,7 +131,7 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wir
 	if f.state != Fetching || f.isWriting || from != f.source || chunk.Index != f.request.Index || chunk.Offset != f.request.Offset {
 		return
 	}
-	// A source must send whole chunks, so it cannot hold the fetcher with a trickle of bytes.
+	// A source must send whole chunks, so it cannot prolong the fetch with small ones.
 	if remaining := f.receiver.offer.Size - chunk.Offset; uint64(len(chunk.Data)) != min(remaining, uint64(f.environment.ChunkSize)) {
 		f.state = Failed
 		return
@@ -150,7 +150,7 @@ func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wir
 				f.state = Verified
 			default:
 				f.request.Offset, f.request.Cursor, f.attemptCount = chunk.Offset+uint64(len(chunk.Data)), chunk.Next, 0
-				f.requestChunk(now)
+				f.deadline = now // Tick sends the request, so that its timeout excludes this write.
 			}
 		})
 	})
