@@ -92,7 +92,7 @@ func (v *verifier) checkChange(record *ledger.ChangeRecord, logTime int64) (*api
 
 func (v *verifier) checkRecoveryFreeze(freeze *wire.FreezeAll, change *api.Change) error {
 	statement := freeze.AppendStatement(nil, cluster.ID(v.header.ClusterID), v.manifest.LocateShard(v.header.Business))
-	if !freeze.Operator.IsValid() || !v.manifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
+	if !v.manifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
 		return fmt.Errorf("the freeze by operator %d has an invalid signature", freeze.Operator)
 	}
 	if ledger.ComputeChangeID(v.header.Business, v.policies.deriveFreeze("")) != change.ID {

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/chain"
-	"github.com/cuvane/cuvane/internal/evm"
 	"github.com/cuvane/cuvane/internal/ledger"
 	"github.com/cuvane/cuvane/internal/policy"
 	"github.com/cuvane/cuvane/internal/wire"
@@ -58,19 +56,12 @@ type signedPayment struct {
 	*api.Payment
 }
 
-func (p *signedPayment) hasValidSignature() bool {
-	if p.address.Chain == api.ChainBase {
-		return evm.VerifySignature(p.address, p.Transaction, p.Signature)
-	}
-	return ed25519.Verify(p.address.Bytes[:], p.Transaction, p.Signature)
-}
-
 func (v *verifier) startSignatureChecks() {
 	batch := v.unverified
 	v.unverified = nil
 	v.signatureChecks.Go(func() error {
 		for _, payment := range batch {
-			if !payment.hasValidSignature() {
+			if !v.chains[payment.address.Chain].VerifySignature(payment.address, payment.Transaction, payment.Signature) {
 				return fmt.Errorf("record %d: the signature of payment %.160q is not one by wallet %s", payment.sequence, payment.RequestID, payment.address)
 			}
 		}

@@ -150,10 +150,7 @@ func (v *verifier) checkQuorum(statement []byte, signatures []api.OperatorSignat
 		}
 		signers = signers.With(operator)
 	}
-	for operator := range signers.All() {
-		operators = append(operators, int(operator))
-	}
-	if len(operators) < cluster.Threshold {
+	if operators = signers.ListNumbers(); len(operators) < cluster.Threshold {
 		return nil, fmt.Errorf("operators %v signed, expected at least %d", operators, cluster.Threshold)
 	}
 	return operators, nil

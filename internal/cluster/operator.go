@@ -64,6 +64,15 @@ func (s OperatorSet) All() iter.Seq[Operator] {
 	}
 }
 
+// ListNumbers returns the members in ascending order, as the API shows them. The result is never nil.
+func (s OperatorSet) ListNumbers() []int {
+	numbers := make([]int, 0, s.Len())
+	for operator := range s.All() {
+		numbers = append(numbers, int(operator))
+	}
+	return numbers
+}
+
 // NodeID identifies one process: the operator in the high byte, and the operator's own number for
 // the node, from 1, in the low byte. The zero value means no node.
 type NodeID uint16

@@ -131,7 +131,7 @@ func (l *Ledger) applyRecord(record *wire.Record) {
 	r := &p.record
 	switch {
 	case record.Signature == nil:
-		faulty := listOperators(record.Faulty & cluster.AllOperators)
+		faulty := (record.Faulty & cluster.AllOperators).ListNumbers()
 		r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonBadShare, Detail: fmt.Sprint(faulty)}
 	case record.OmitsR:
 		r.Status, r.Signature = api.StatusSigned, bytes.Join([][]byte{p.Seal.R, record.Signature}, nil)

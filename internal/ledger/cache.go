@@ -50,8 +50,12 @@ func (c *cache[K, V]) addCost(cost int) {
 	c.budget.cost.Add(int64(cost))
 }
 
+func (*cache[K, V]) matchKey(key K) func(cacheEntry[V]) bool {
+	return func(entry cacheEntry[V]) bool { return entry.value.getCacheKey() == key }
+}
+
 func (c *cache[K, V]) findEntry(key K) *cacheEntry[V] {
-	return c.entries.Find(hashtable.HashKey(key), func(entry cacheEntry[V]) bool { return entry.value.getCacheKey() == key })
+	return c.entries.Find(hashtable.HashKey(key), c.matchKey(key))
 }
 
 func (c *cache[K, V]) get(key K) (value V, found bool) {
@@ -93,7 +97,7 @@ func (c *cache[K, V]) trim() {
 		} else {
 			c.debt -= float64(entry.cost)
 			c.addCost(-int(entry.cost))
-			c.entries.Remove(hashtable.HashKey(key), func(entry cacheEntry[V]) bool { return entry.value.getCacheKey() == key })
+			c.entries.Remove(hashtable.HashKey(key), c.matchKey(key))
 		}
 	}
 	c.debt = min(c.debt, 1)

@@ -22,6 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/chain"
 	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
+	"github.com/cuvane/cuvane/internal/prefetch"
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
@@ -189,21 +190,9 @@ func (l *Ledger) Flush() error {
 		}
 	}
 	l.flushFinalKeys(batch)
-	forEachPrefetched(l.dirtyWallets, func(w *wallet) {
-		l.buffer, w.isDirty = w.appendCounters(l.buffer[:0]), false
-		batch.Set(l.makeWalletKey(prefixWalletCounters, w.walletKey), l.buffer)
-	})
+	l.flushWallets(batch)
 	for _, b := range l.dirtyBusinesses {
-		l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
-		batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
-		for i, event := range b.unflushedEvents {
-			if key := l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)); len(event) > maxArenaEventSize {
-				batch.SetShared(key, event)
-			} else {
-				batch.Set(key, event)
-			}
-		}
-		b.unflushedEvents = truncate(b.unflushedEvents)
+		l.flushBusiness(batch, b)
 	}
 	l.drainWrites(batch)
 	batch.Set(l.makeKey(prefixMetadata), l.appendMetadata(l.buffer[:0]))
@@ -215,6 +204,31 @@ func (l *Ledger) Flush() error {
 	l.dirtyBusinesses, l.eventArena = truncate(l.dirtyBusinesses), l.eventArena[:0]
 	l.flushedIndex, l.hasBatchWrites = l.head.Index, false
 	return nil
+}
+
+func (l *Ledger) flushWallets(batch disk.Batch) {
+	for window := range slices.Chunk(l.dirtyWallets, PrefetchWindow) {
+		for _, w := range window {
+			prefetch.Value(w)
+		}
+		for _, w := range window {
+			l.buffer, w.isDirty = w.appendCounters(l.buffer[:0]), false
+			batch.Set(l.makeWalletKey(prefixWalletCounters, w.walletKey), l.buffer)
+		}
+	}
+}
+
+func (l *Ledger) flushBusiness(batch disk.Batch, b *business) {
+	l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
+	batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
+	for i, event := range b.unflushedEvents {
+		if key := l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)); len(event) > maxArenaEventSize {
+			batch.SetShared(key, event)
+		} else {
+			batch.Set(key, event)
+		}
+	}
+	b.unflushedEvents = truncate(b.unflushedEvents)
 }
 
 func truncate[T any](items []T) []T {

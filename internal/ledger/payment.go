@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/cluster"
 	"github.com/cuvane/cuvane/internal/disk"
 	"github.com/cuvane/cuvane/internal/policy"
 	"github.com/cuvane/cuvane/internal/wire"
@@ -84,7 +83,7 @@ func (p *Payment) Describe() *api.Payment {
 	}
 	if r.Signers != 0 {
 		description.Day, description.ApprovalDigest = policy.FormatDay(r.DecidedAt), p.Evaluation.Digest
-		description.Signers = listOperators(r.Signers)
+		description.Signers = r.Signers.ListNumbers()
 	}
 	if r.Refusal != nil {
 		description.Reason = r.Refusal.Describe(p.wallet.chain, p.transaction, p.wallet.makeTransfer(&r.Intent))
@@ -93,14 +92,6 @@ func (p *Payment) Describe() *api.Payment {
 }
 
 func convertTime(logTime int64) time.Time { return time.UnixMilli(logTime).UTC() }
-
-func listOperators(set cluster.OperatorSet) []int {
-	operators := make([]int, 0, cluster.Threshold)
-	for operator := range set.All() {
-		operators = append(operators, int(operator))
-	}
-	return operators
-}
 
 // setEvaluation derives p.Evaluation from p's record.
 func (s *store) setEvaluation(p *Payment, request *wire.Request, payload []byte) {

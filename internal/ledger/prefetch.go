@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cuvane/cuvane/internal/hashtable"
 	"github.com/cuvane/cuvane/internal/prefetch"
 	"github.com/cuvane/cuvane/internal/wire"
@@ -128,17 +126,5 @@ func (l *Ledger) prefetchWalletFields(t *prefetchTarget) {
 func (l *Ledger) prefetchPolicyFields(t *prefetchTarget) {
 	if t.request != nil && t.wallet != nil {
 		t.wallet.policy.Prefetch()
-	}
-}
-
-// forEachPrefetched calls visit for each of items, after it has prefetched a window of them.
-func forEachPrefetched[T any](items []*T, visit func(*T)) {
-	for window := range slices.Chunk(items, PrefetchWindow) {
-		for _, item := range window {
-			prefetch.Value(item)
-		}
-		for _, item := range window {
-			visit(item)
-		}
 	}
 }

@@ -129,12 +129,7 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 }
 
 func (c collector) collectPeers(s sink, status *api.NodeStatus) {
-	var responsive cluster.OperatorSet
-	for _, peer := range c.set.Peers.GetView().Peers {
-		if peer.IsResponsive {
-			responsive = responsive.With(peer.ID.Operator())
-		}
-	}
+	responsive := c.set.Peers.GetView().GetResponsiveOperators()
 	for operator := range cluster.AllOperators.All() {
 		label := strconv.Itoa(int(operator))
 		s.addFlag("cuvane_operator_responsive", "Whether a node of the operator answers.", responsive.Contains(operator), "operator", label)

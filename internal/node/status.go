@@ -58,13 +58,10 @@ func (n *Node) buildStatus() *api.NodeStatus {
 		DiskBytes:  n.diskBytes.getOrCompute(diskBytesLifetime, func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
 		Signatures: counters.Signatures.Load(), Rounds: counters.Rounds.Load(),
 		HedgedRounds: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
-		Peers: n.listPeers(), Replicas: n.listReplicas(), BannedOperators: []int{}, Alarms: []api.Alarm{},
+		Peers: n.listPeers(), Replicas: n.listReplicas(), BannedOperators: n.bans.Get().ListNumbers(), Alarms: []api.Alarm{},
 	}
 	if clusterTime, hasQuorum := n.set.Peers.GetClusterTime(); hasQuorum {
 		status.ClockOffsetMilliseconds = new(n.clock.GetWallTime() - clusterTime)
-	}
-	for operator := range n.bans.Get().All() {
-		status.BannedOperators = append(status.BannedOperators, int(operator))
 	}
 	for _, raised := range n.set.Alarms.GetAll() {
 		status.Alarms = append(status.Alarms, api.Alarm{Kind: string(raised.Kind), Shard: int(raised.Shard), Message: raised.Message, Count: raised.Count})

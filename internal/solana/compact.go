@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/internal/chain"
 )
@@ -135,10 +136,8 @@ func matchWord(text []byte, dictionary [][]byte) int {
 }
 
 func appendLiterals(codes, literals []byte) []byte {
-	for len(literals) > 0 {
-		length := min(len(literals), firstWordCode)
-		codes = append(append(codes, byte(length-1)), literals[:length]...)
-		literals = literals[length:]
+	for run := range slices.Chunk(literals, firstWordCode) {
+		codes = append(append(codes, byte(len(run)-1)), run...)
 	}
 	return codes
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,10 +62,7 @@ func (a *Availability) setFault(node int, hasFault bool) {
 func (a *Availability) setPartition(isIsolated func(node int) bool) {
 	a.update(time.Now(), func() {
 		hadQuorum := map[bool]bool{false: a.hasQuorum(false), true: a.hasQuorum(true)}
-		wasPartitioned := false
-		for _, health := range a.nodes {
-			wasPartitioned = wasPartitioned || health.isIsolated
-		}
+		wasPartitioned := slices.ContainsFunc(a.nodes, func(health nodeHealth) bool { return health.isIsolated })
 		for i := range a.nodes {
 			health := &a.nodes[i]
 			if wasPartitioned && !hadQuorum[health.isIsolated] {
@@ -139,7 +137,7 @@ func (a *Availability) getHealth(node int) nodeHealth {
 func (a *Availability) ListOutages() []Outage {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	outages := append([]Outage{}, a.outages...)
+	outages := slices.Clone(a.outages)
 	if a.inOutage {
 		outages[len(outages)-1].End = time.Now()
 	}
