@@ -36,10 +36,10 @@ var Kinds = []Kind{HeadConflict, ReplicaHalted, ForgedRequest, BadKeyShare, Faul
 
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {
-	Kind    Kind          `json:"kind"`
-	Shard   cluster.Shard `json:"shard"`
-	Message string        `json:"message"`
-	Count   uint64        `json:"count"`
+	Kind    Kind
+	Shard   cluster.Shard
+	Message string
+	Count   uint64
 }
 
 // List holds the alarms raised since the node started. It is safe for concurrent use.

@@ -199,7 +199,7 @@ func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {
 		}
 		c.commitEntries(1, 8)
 		c.waitForConvergence()
-		if got := c.nodes[0].status.RecoveryIndex; got != plan.Index {
+		if got := c.nodes[0].replica.membership.recoveryIndex; got != plan.Index {
 			c.fail("recovery index is %d, expected %d", got, plan.Index)
 		}
 	})

@@ -44,7 +44,8 @@ func getMajority(voterCount int) int { return voterCount/2 + 1 }
 // part of it. They count in no quorum, so each leader tracks them in memory.
 type membership struct {
 	// changedAt is the entry that made this configuration.
-	changedAt     position
+	changedAt position
+	// recoveryIndex is the index of the latest offline recovery entry, or zero.
 	recoveryIndex uint64
 	voters        voterSet
 	// generations holds the index at which each slot of voters was last assigned.

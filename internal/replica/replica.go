@@ -88,9 +88,6 @@ type Status struct {
 	// so the host keeps the data until it has verified the checkpoint.
 	NeedsRebuild               bool
 	Commit, Applied, LastIndex uint64
-	// RecoveryIndex is the index of the latest offline recovery entry, or zero. Entries that were
-	// committed before that recovery may be missing from the log.
-	RecoveryIndex uint64
 	// Voters holds the node of operator i at index i-1, or zero if it has no voter.
 	Voters [cluster.OperatorCount]cluster.NodeID
 	// Match holds the last durable index of each of Voters. It is set only on the leader.
@@ -298,17 +295,16 @@ func (r *Replica) RequestReadIndex(id uint64) {
 // GetStatus returns the replica's status. It does not allocate.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		ID:            r.id,
-		Term:          r.term,
-		Leader:        r.leader.Node(),
-		IsLeader:      r.acceptsProposals(),
-		IsCaughtUp:    r.hasCaughtUp && r.membership.hasVoter(r.id) && r.isActive(),
-		IsRemoved:     r.isRemoved,
-		NeedsRebuild:  r.leaderBaseIndex > r.log.hardState.Commit,
-		Commit:        r.log.hardState.Commit,
-		Applied:       r.applied,
-		LastIndex:     r.log.lastIndex,
-		RecoveryIndex: r.membership.recoveryIndex,
+		ID:           r.id,
+		Term:         r.term,
+		Leader:       r.leader.Node(),
+		IsLeader:     r.acceptsProposals(),
+		IsCaughtUp:   r.hasCaughtUp && r.membership.hasVoter(r.id) && r.isActive(),
+		IsRemoved:    r.isRemoved,
+		NeedsRebuild: r.leaderBaseIndex > r.log.hardState.Commit,
+		Commit:       r.log.hardState.Commit,
+		Applied:      r.applied,
+		LastIndex:    r.log.lastIndex,
 	}
 	for i, voter := range r.membership.voters {
 		status.Voters[i] = voter.Node()
