@@ -17,7 +17,7 @@ const (
 	// HeadConflict means that another operator signed a hash chain head that differs from ours,
 	// or that three signed a checkpoint that does not extend our state.
 	HeadConflict Kind = "head_conflict"
-	// ReplicaHalted means that three operators did, so this replica no longer signs or opens.
+	// ReplicaHalted means that three operators' heads differ from this replica's, so it no longer signs or opens.
 	ReplicaHalted Kind = "replica_halted"
 	// ForgedRequest means that the log holds a payment that its agent did not sign.
 	ForgedRequest Kind = "forged_request"

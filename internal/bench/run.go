@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 	if r.target, err = openTarget(ctx, options, directory); err != nil {
 		return nil, err
 	}
-	if err := r.exercise(ctx); err != nil {
+	if err := r.makeCalls(ctx); err != nil {
 		return nil, errors.Join(err, errors.Join(r.listCrashes()...), r.target.close())
 	}
 	// Only a graceful stop shows the state that the nodes still held in memory. It also frees the CPU for the check.
@@ -109,8 +109,8 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 	return &Outcome{Result: r.buildResult(r.check()), generator: r.generator}, nil
 }
 
-// exercise makes all calls of the run.
-func (r *run) exercise(ctx context.Context) (err error) {
+// makeCalls makes all calls of the run.
+func (r *run) makeCalls(ctx context.Context) (err error) {
 	population := workload.NewPopulation(r.Workload, r.Part)
 	r.generator, err = traffic.New(traffic.Config{
 		Population: population, Client: r.target.client, PlatformKey: &r.target.platformKey,

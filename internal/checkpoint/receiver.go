@@ -26,7 +26,8 @@ func newReceiver(offer *wire.CheckpointOffer, installation disk.Installation) *r
 	return &receiver{offer: offer, installation: installation, hash: sha256.New()}
 }
 
-// write takes the next bytes of the stream. It returns errBadStream if the source has lied.
+// write takes the next bytes of the stream. It returns errBadStream if the stream is malformed or does not
+// match the offer's digest.
 func (r *receiver) write(data []byte) (isComplete bool, err error) {
 	r.hash.Write(data)
 	r.size += uint64(len(data))

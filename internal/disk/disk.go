@@ -59,7 +59,7 @@ type LogWrite struct {
 	Metadata []byte
 }
 
-// LogState describes a Log as it was found at start.
+// LogState describes the durable contents of a Log.
 type LogState struct {
 	HardState HardState
 	Metadata  []byte

@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// The first byte of a compact form selects its format. Logs hold these formats for ever, so none of
+// The first byte of a compact form selects its format. Logs hold these formats permanently, so none of
 // them may change: add a new one instead.
 const (
 	// formatVerbatim is followed by the transaction.

@@ -135,17 +135,17 @@ func (c *checker) checkSignature(r *record) {
 }
 
 // checkConflict checks the payments that share one request ID: the cluster holds at most one of them,
-// and a conflict needs a rival that could have arrived first.
-func (c *checker) checkConflict(rivals []*record) {
-	holder := slices.IndexFunc(rivals, (*record).isAccepted)
-	for i, r := range rivals {
+// and a conflict needs another that could have arrived first.
+func (c *checker) checkConflict(payments []*record) {
+	holder := slices.IndexFunc(payments, (*record).isAccepted)
+	for i, r := range payments {
 		if r.isAccepted() && i != holder {
-			c.report(P3, r, "is %s, but payment %d has the same request ID and is %s", r.state, rivals[holder].id, rivals[holder].state)
+			c.report(P3, r, "is %s, but payment %d has the same request ID and is %s", r.state, payments[holder].id, payments[holder].state)
 		}
-		couldHoldID := func(rival *record) bool {
-			return (rival.isAccepted() || rival.state == StateUnknown) && rival.sent <= r.finalizedBy
+		couldHoldID := func(other *record) bool {
+			return (other.isAccepted() || other.state == StateUnknown) && other.sent <= r.finalizedBy
 		}
-		if r.state == StateConflict && !slices.ContainsFunc(rivals, couldHoldID) {
+		if r.state == StateConflict && !slices.ContainsFunc(payments, couldHoldID) {
 			c.reportWrongRefusal(r, "had a request ID conflict, but no other content can hold its request ID")
 		}
 	}

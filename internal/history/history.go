@@ -2,9 +2,8 @@
 // record against the promises P1 to P5.
 //
 // The checker has its own model of the policy, and takes its signature checks from package verifier.
-// It is sound:
-// it reports a violation only if no interleaving of the recorded calls explains the answers. It does
-// no I/O and reads no clock, so a simulation can use it too.
+// It is sound: it reports a violation only if no interleaving of the recorded calls explains the
+// answers. It does no I/O and reads no clock, so a simulation can use it too.
 //
 // Two clocks appear. Client time orders calls, and must be monotonic and shared by all callers. Log
 // time is what the cluster reports as a payment's created_at and decided_at. The checker first

@@ -43,7 +43,7 @@ func (e *environment) explainMissingBusiness(caller api.Key, businessID string) 
 	return newForbidden(caller, businessID)
 }
 
-// explainMissingWallet says not_found only to the business's own people. b may be nil.
+// explainMissingWallet says not_found only to the business's admins and approvers. b may be nil.
 func (e *environment) explainMissingWallet(caller api.Key, b *business, businessID, walletID string) *api.Problem {
 	switch {
 	case b == nil:

@@ -35,8 +35,8 @@ type cache[K comparable, V cacheable[K]] struct {
 	queue   []K
 	cost    int
 	budget  *CacheBudget
-	// debt is the cost that trim has yet to evict. It is negative after a large eviction.
-	debt float64
+	// excessCost is the cost that trim has yet to evict. It is negative after a large eviction.
+	excessCost float64
 }
 
 type cacheEntry[V any] struct {
@@ -88,17 +88,17 @@ func (c *cache[K, V]) trim() {
 	if total <= c.budget.capacity {
 		return
 	}
-	c.debt += float64(c.cost) * float64(total-c.budget.capacity) / float64(total)
-	for remainingSteps := min(stepsPerUnit*int(c.debt), 2*len(c.queue)); remainingSteps > 0 && c.debt >= 1 && len(c.queue) > 0; remainingSteps-- {
+	c.excessCost += float64(c.cost) * float64(total-c.budget.capacity) / float64(total)
+	for remainingSteps := min(stepsPerUnit*int(c.excessCost), 2*len(c.queue)); remainingSteps > 0 && c.excessCost >= 1 && len(c.queue) > 0; remainingSteps-- {
 		key := c.queue[0]
 		c.queue = c.queue[1:]
 		if entry := c.findEntry(key); entry.wasUsed || entry.value.isPinned() {
 			entry.wasUsed, c.queue = false, append(c.queue, key)
 		} else {
-			c.debt -= float64(entry.cost)
+			c.excessCost -= float64(entry.cost)
 			c.addCost(-int(entry.cost))
 			c.entries.Remove(hashtable.HashKey(key), c.matchKey(key))
 		}
 	}
-	c.debt = min(c.debt, 1)
+	c.excessCost = min(c.excessCost, 1)
 }

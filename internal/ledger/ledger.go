@@ -26,7 +26,7 @@ import (
 	"github.com/cuvane/cuvane/internal/wire"
 )
 
-// maxIdleBufferSize keeps one large admin request from enlarging a ledger for good.
+// maxIdleBufferSize keeps one large admin request from enlarging Ledger.buffer permanently.
 const maxIdleBufferSize = 64 << 10
 
 // Config holds what a Ledger needs.

@@ -8,7 +8,8 @@ import (
 // RecordVerifier checks the recorded signatures of one wallet. It is safe for concurrent use.
 //
 // Apply takes a record on the leader's word, because verifying it would cost every replica one more
-// signature check for each payment. A node instead verifies the few that it returns from the log.
+// signature check for each payment. A node instead verifies the signature when a call for that one
+// payment returns it. Lists and events show it unverified.
 type RecordVerifier struct {
 	chain   chain.Chain
 	address api.Address

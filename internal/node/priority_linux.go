@@ -9,7 +9,7 @@ import (
 // machine stall the garbage collector, which has to wait for every thread.
 const backgroundNiceness = 10
 
-// lowerThreadPriority binds the calling goroutine to its thread for good, and makes the kernel prefer
+// lowerThreadPriority binds the calling goroutine to its thread permanently, and makes the kernel prefer
 // other threads to that one. It matters when other processes compete for the node's cores.
 func lowerThreadPriority() {
 	runtime.LockOSThread()

@@ -56,7 +56,7 @@ func newTestScheduler(t *testing.T) (*scheduler, []*work.Queue[func()]) {
 	return s, queues
 }
 
-// No tick runs here, so a lost wake-up leaves its task queued for good.
+// No tick runs here, so a lost wake-up leaves its task queued permanently.
 func TestEveryQueuedTaskRunsOnce(t *testing.T) {
 	const producerCount, burstCount = 4, 100
 	s, queues := newTestScheduler(t)

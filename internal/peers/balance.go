@@ -63,7 +63,7 @@ func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) b
 			loads[target.ID] += weight
 			continue
 		}
-		if gain := computeGain(measurePressure(own, loads), measurePressure(target, loads), weight); gain > bestGain {
+		if gain := computeGain(weighLoad(own, loads), weighLoad(target, loads), weight); gain > bestGain {
 			bestGain, optional = gain, []Transfer{transfer}
 		}
 	}
@@ -75,24 +75,24 @@ func (v *View) PlanTransfers(self cluster.NodeID, isPinned func(cluster.Shard) b
 
 func computeWeight(load uint64) int64 { return int64(min(load, maxShardLoad)) + idleShardLoad }
 
-// pressure is a node's load, and the cost of each unit of load on that node.
-type pressure struct{ load, cost int64 }
+// weightedLoad is a node's load, and the cost of each unit of load on that node.
+type weightedLoad struct{ load, cost int64 }
 
-func measurePressure(peer *Peer, loads map[cluster.NodeID]int64) pressure {
-	return pressure{load: loads[peer.ID], cost: (min(max(peer.Status.Delay, 0), MaxDelay) + delayMargin).Microseconds()}
+func weighLoad(peer *Peer, loads map[cluster.NodeID]int64) weightedLoad {
+	return weightedLoad{load: loads[peer.ID], cost: (min(max(peer.Status.Delay, 0), MaxDelay) + delayMargin).Microseconds()}
 }
 
-// add returns the total cost with weight added to the load.
-func (p pressure) add(weight int64) int64 { return (p.load + weight) * p.cost }
+// computeCost returns the total cost with weight added to the load.
+func (p weightedLoad) computeCost(weight int64) int64 { return (p.load + weight) * p.cost }
 
 // computeGain returns by how much moving weight from one node to another lowers the larger of their
 // total costs. It is zero if those are within a margin, which keeps noise from moving a shard back.
-func computeGain(from, to pressure, weight int64) int64 {
-	before := from.add(0)
-	if before-to.add(0) <= before/4 || to.add(weight) > before-before/10 {
+func computeGain(from, to weightedLoad, weight int64) int64 {
+	before := from.computeCost(0)
+	if before-to.computeCost(0) <= before/4 || to.computeCost(weight) > before-before/10 {
 		return 0
 	}
-	return before - max(from.add(-weight), to.add(weight))
+	return before - max(from.computeCost(-weight), to.computeCost(weight))
 }
 
 func isOverloaded(peer *Peer) bool { return peer.Status.Delay >= OverloadDelay }
@@ -124,7 +124,7 @@ func (v *View) chooseTarget(own *Peer, led wire.ShardStatus, loads map[cluster.N
 		if difference := countReachableVoters(peer, led) - countReachableVoters(best, led); difference != 0 {
 			return difference > 0
 		}
-		return isDistant(best, peer) || !isDistant(peer, best) && measurePressure(peer, loads).add(weight) < measurePressure(best, loads).add(weight)
+		return isDistant(best, peer) || !isDistant(peer, best) && weighLoad(peer, loads).computeCost(weight) < weighLoad(best, loads).computeCost(weight)
 	}
 	for i := range v.Peers {
 		if peer := &v.Peers[i]; peer != own && v.canTakeOver(own, peer, led) && (best == nil || isBetter(peer)) {

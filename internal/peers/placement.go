@@ -76,7 +76,7 @@ func (s *Siblings) PlanMove(candidates []cluster.Shard) (move Transfer, isPlanne
 	}
 	var bestGain int64
 	for _, shard := range candidates {
-		gain := computeGain(pressure{s.loads[s.self.ID], 1}, pressure{s.loads[move.To], 1}, s.getWeight(shard))
+		gain := computeGain(weightedLoad{s.loads[s.self.ID], 1}, weightedLoad{s.loads[move.To], 1}, s.getWeight(shard))
 		if s.self.Status.IsDraining {
 			gain = s.getWeight(shard)
 		}

@@ -66,7 +66,7 @@ func (s *Server) countRejection(c *call, answer response) {
 }
 
 // leadAuthenticated is lead for a call that needsPreauthentication. A key without a role is not rejected here,
-// because a platform key and a removed agent have calls too, but it competes only with its like.
+// because a platform key and a removed agent have calls too, but it competes only in classUnknownKey.
 func (s *Server) leadAuthenticated(c *call) response {
 	if !s.isAuthentic(c) {
 		answer := s.newErrorResponse(c, ErrBadSignature)

@@ -9,8 +9,8 @@ const (
 	walletRatePerCore = 3200
 	maxWalletRate     = 12500
 	walletBurst       = 300 * time.Millisecond
-	// maxWalletDebt bounds how long a wallet stays a runaway after it has slowed down.
-	maxWalletDebt = 2 * walletBurst
+	// maxWalletBacklog bounds how long a wallet stays a runaway after it has slowed down.
+	maxWalletBacklog = 2 * walletBurst
 	// runawayLimit bounds a runaway's payments in flight. It keeps its shard's batches small.
 	runawayLimit = 8
 	// runawayShedDelay holds each of a runaway's connections to 100 calls a second. A longer delay makes
@@ -34,7 +34,7 @@ func newRunawayDetector(coreCount int, now time.Time) *runawayDetector {
 
 func (d *runawayDetector) recordArrival(member uint16, now time.Time) (isRunaway bool) {
 	elapsed := now.Sub(d.createdAt)
-	debt := min(max(d.emptyAt[member]-elapsed, 0)+d.callDuration, maxWalletDebt)
-	d.emptyAt[member] = elapsed + debt
-	return debt > walletBurst
+	backlog := min(max(d.emptyAt[member]-elapsed, 0)+d.callDuration, maxWalletBacklog)
+	d.emptyAt[member] = elapsed + backlog
+	return backlog > walletBurst
 }

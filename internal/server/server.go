@@ -40,7 +40,7 @@ type Backend interface {
 	GetQuorumRoundTrip() time.Duration
 	// PinLeader keeps the shard out of the next leader transfers, because its load would follow it.
 	PinLeader(cluster.Shard)
-	// ReportOverload says that a payment was shed, so that the node receives no further shards.
+	// ReportOverload says that admission is limiting payments, so that the node receives no further shards.
 	ReportOverload()
 	// Submit verifies the request's signature and runs it on the local leader. It returns when the
 	// outcome has neither Open nor AwaitsKeys set, or at ctx's end. The same request may be submitted

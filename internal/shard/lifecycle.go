@@ -20,8 +20,8 @@ import (
 const (
 	// maxFetches bounds the checkpoints that a node fetches at once.
 	maxFetches = 8
-	// rejoinDelay keeps a node from claiming a replica that it has just handed over, on the strength
-	// of statuses that still name it.
+	// rejoinDelay keeps a node from claiming a replica that it has just handed over, while the peers'
+	// statuses still name it as the voter.
 	rejoinDelay = 2 * time.Second
 	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
 	refetchDelay = time.Minute

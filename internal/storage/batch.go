@@ -135,7 +135,7 @@ func (b *batch) Commit() error {
 	if err := cmp.Or(s.awaitCommit(), s.store.failure.get()); err != nil {
 		return err
 	}
-	if !s.gate.enter() {
+	if !s.guard.enter() {
 		return ErrClosed
 	}
 	pending := &pendingCommit{keys: make(bloomFilter, 1+len(b.operations)/initialKeysPerBlock), done: make(chan struct{})}
@@ -148,7 +148,7 @@ func (b *batch) Commit() error {
 	}
 	s.pending.Store(pending)
 	go func() {
-		defer s.gate.leave()
+		defer s.guard.leave()
 		if pending.err = b.insert(); pending.err == nil {
 			s.pending.Store(nil)
 		}

@@ -81,7 +81,7 @@ func (l *failureLatch) get() error {
 	}
 }
 
-// halt records err and blocks the calling goroutine for ever. It stands in for the process exit
+// halt records err and blocks the calling goroutine permanently. It stands in for the process exit
 // that Pebble expects after a fatal error: were it to continue, it could delete a file that its
 // manifest may refer to.
 func (l *failureLatch) halt(err error) {
@@ -105,13 +105,13 @@ func (l *failureLatch) run(operation func() error) error {
 	}
 }
 
-// A gate counts the operations that use a resource, so that it is released only after they end.
-type gate struct{ mutex sync.RWMutex }
+// A closeGuard counts the operations that use a resource, so that it is released only after they end.
+type closeGuard struct{ mutex sync.RWMutex }
 
 // enter returns false once close has been called. Otherwise the caller must call leave.
-func (g *gate) enter() bool { return g.mutex.TryRLock() }
+func (g *closeGuard) enter() bool { return g.mutex.TryRLock() }
 
-func (g *gate) leave() { g.mutex.RUnlock() }
+func (g *closeGuard) leave() { g.mutex.RUnlock() }
 
 // close waits for the running operations. It must be called at most once.
-func (g *gate) close() { g.mutex.Lock() }
+func (g *closeGuard) close() { g.mutex.Lock() }

@@ -112,8 +112,8 @@ func (s *shardState) buildFilter(keyType byte) {
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if builder.next = nil; err == nil && s.gate.enter() {
-		defer s.gate.leave()
+	if builder.next = nil; err == nil && s.guard.enter() {
+		defer s.guard.leave()
 		s.filters[keyType].store(next)
 		budget.freeBytes.Add(previous.getSize() - next.getSize())
 		builder.isBuilding.Store(false)
@@ -125,10 +125,10 @@ func (s *shardState) estimateKeyCount(keyType byte) (int64, error) {
 	if keyCount := s.builders[keyType].keyCount.Load(); keyCount > 0 {
 		return keyCount, nil
 	}
-	if !s.gate.enter() {
+	if !s.guard.enter() {
 		return 0, ErrClosed
 	}
-	defer s.gate.leave()
+	defer s.guard.leave()
 	size, err := s.store.database.EstimateDiskUsage(s.generation.encodeKey([]byte{keyType}), s.generation.encodeKey([]byte{keyType, 0xff, 0xff}))
 	return int64(size / minDiskBytesPerKey), err
 }

@@ -88,7 +88,7 @@ func openStore(options Options, environment environment) (*Store, error) {
 		fileSystem: environment.fileSystem, directory: filepath.Join(store.directory, logDirectoryName),
 		sizes: environment.sizes, failure: store.failure,
 	}
-	if err := store.recover(); err != nil {
+	if err := store.loadOrCreate(); err != nil {
 		if err = errors.Join(err, store.closeStates()); store.failure.get() == nil {
 			err = errors.Join(err, lock.Close())
 		}
@@ -97,8 +97,8 @@ func openStore(options Options, environment environment) (*Store, error) {
 	return store, nil
 }
 
-// recover opens the existing data if it is sound, and an empty store otherwise.
-func (s *Store) recover() error {
+// loadOrCreate opens the existing data if it is sound, and an empty store otherwise.
+func (s *Store) loadOrCreate() error {
 	found, err := readAnchor(s.fileSystem, s.options.AnchorFile)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     pebbleLogger{s.options.Logger, s.failure},
 		EventListener: &pebble.EventListener{
-			// Pebble would retry a failed flush for ever, with all writes stalled.
+			// Pebble would retry a failed flush indefinitely, with all writes stalled.
 			BackgroundError: func(err error) { s.failure.halt(classifyError(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.failure.set(newCorruptionError("%s: %w", info.Path, info.Details))

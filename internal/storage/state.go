@@ -33,7 +33,7 @@ func (g generation) putKey(destination, key []byte) {
 type shardState struct {
 	store      *stateStore
 	generation generation
-	gate       gate
+	guard      closeGuard
 
 	// commitMutex admits one Commit at a time to pending and to the filters.
 	commitMutex sync.Mutex
@@ -50,7 +50,7 @@ func (s *stateStore) newShardState(g generation) *shardState {
 
 // close waits for the running operations and makes later ones return ErrClosed.
 func (s *shardState) close() {
-	s.gate.close()
+	s.guard.close()
 	for i := range s.filters {
 		s.store.filterBudget.freeBytes.Add(s.filters[i].load().getSize())
 		s.filters[i].store(nil)
@@ -94,10 +94,10 @@ func (s *shardState) recoverBlobPanic(err *error) {
 }
 
 func (s *shardState) get(reader pebble.Reader, key []byte) (_ []byte, _ bool, err error) {
-	if !s.gate.enter() {
+	if !s.guard.enter() {
 		return nil, false, ErrClosed
 	}
-	defer s.gate.leave()
+	defer s.guard.leave()
 	defer s.recoverBlobPanic(&err)
 	value, closer, err := reader.Get(s.generation.encodeKey(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -112,10 +112,10 @@ func (s *shardState) get(reader pebble.Reader, key []byte) (_ []byte, _ bool, er
 
 // iterate calls use with an iterator over [lower, upper), and returns the iterator's error.
 func (s *shardState) iterate(reader pebble.Reader, lower, upper []byte, use func(*pebble.Iterator)) (err error) {
-	if !s.gate.enter() {
+	if !s.guard.enter() {
 		return ErrClosed
 	}
-	defer s.gate.leave()
+	defer s.guard.leave()
 	defer s.recoverBlobPanic(&err)
 	bounds := pebble.IterOptions{LowerBound: s.generation.encodeKey(lower), UpperBound: s.generation.encodeKey(upper)}
 	if upper == nil {
@@ -151,10 +151,10 @@ func (s *shardState) NewSnapshot() disk.Snapshot {
 	if err := s.awaitCommit(); err != nil {
 		return failedSnapshot{err}
 	}
-	if !s.gate.enter() {
+	if !s.guard.enter() {
 		return failedSnapshot{ErrClosed}
 	}
-	defer s.gate.leave()
+	defer s.guard.leave()
 	created := &snapshot{state: s}
 	if err := s.store.failure.run(func() error {
 		created.view = s.store.database.NewSnapshot()
