@@ -16,42 +16,56 @@ import (
 )
 
 // The ban file lists operator numbers after a version line. It lies beside the key file, because a
-// ban protects the key shares and must outlive a lost data directory.
+// ban protects the key shares and must outlive a lost data directory. If the key file's directory is
+// read-only, it lies beside the anchor file.
 const (
 	banFileSuffix = ".banned"
 	banFileHeader = "cuvane-bans-v1"
 )
 
-// loadBans reads the ban file of keyFile. If a new ban cannot be stored, it calls fail.
-func loadBans(keyFile string, fail func(error)) (*peers.Bans, error) {
-	path := keyFile + banFileSuffix
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		content = []byte(banFileHeader)
-	} else if err != nil {
+// loadBans reads the ban files beside keyFile and anchorFile. If a new ban cannot be stored, it calls fail.
+func loadBans(keyFile, anchorFile string, fail func(error)) (*peers.Bans, error) {
+	path, fallbackPath := keyFile+banFileSuffix, anchorFile+banFileSuffix
+	stored, err := readBanFile(path)
+	storedInFallback, fallbackError := readBanFile(fallbackPath)
+	if err := errors.Join(err, fallbackError); err != nil {
 		return nil, err
 	}
-	fields := strings.Fields(string(content))
-	if len(fields) == 0 || fields[0] != banFileHeader {
-		return nil, fmt.Errorf("ban file %s must start with %q", path, banFileHeader)
-	}
-	var stored cluster.OperatorSet
-	for _, field := range fields[1:] {
-		number, err := strconv.ParseUint(field, 10, 8)
-		if err != nil || !cluster.Operator(number).IsValid() {
-			return nil, fmt.Errorf("ban file %s: %q is not an operator from 1 to %d", path, field, cluster.OperatorCount)
-		}
-		stored = stored.With(cluster.Operator(number))
-	}
-	return peers.NewBans(stored, func(operators cluster.OperatorSet) {
+	return peers.NewBans(stored|storedInFallback, func(operators cluster.OperatorSet) {
 		content := []byte(banFileHeader + "\n")
 		for operator := range operators.All() {
 			content = fmt.Appendln(content, operator)
 		}
-		if err := writeFileDurably(path, content); err != nil {
-			fail(fmt.Errorf("store ban file: %w", err))
+		err := writeFileDurably(path, content)
+		if err == nil {
+			return
+		}
+		if fallbackError := writeFileDurably(fallbackPath, content); fallbackError != nil {
+			fail(fmt.Errorf("store ban file: %w", errors.Join(err, fallbackError)))
 		}
 	}), nil
+}
+
+// readBanFile returns the empty set if the file does not exist.
+func readBanFile(path string) (operators cluster.OperatorSet, _ error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	fields := strings.Fields(string(content))
+	if len(fields) == 0 || fields[0] != banFileHeader {
+		return 0, fmt.Errorf("ban file %s must start with %q", path, banFileHeader)
+	}
+	for _, field := range fields[1:] {
+		number, err := strconv.ParseUint(field, 10, 8)
+		if err != nil || !cluster.Operator(number).IsValid() {
+			return 0, fmt.Errorf("ban file %s: %q is not an operator from 1 to %d", path, field, cluster.OperatorCount)
+		}
+		operators = operators.With(cluster.Operator(number))
+	}
+	return operators, nil
 }
 
 // writeFileDurably also syncs the directory, without which a power loss can undo the rename.

@@ -13,7 +13,7 @@ func TestBansSurviveARestart(t *testing.T) {
 	keyFile := filepath.Join(t.TempDir(), "operator.key")
 	var expected cluster.OperatorSet
 	for _, operator := range []cluster.Operator{5, 2, 5, 1} {
-		bans, err := loadBans(keyFile, func(err error) { t.Error(err) })
+		bans, err := loadBans(keyFile, keyFile+".anchor", func(err error) { t.Error(err) })
 		if err != nil || bans.Get() != expected {
 			t.Fatalf("loadBans gave %v with error %v, expected operators %05b", bans, err, expected)
 		}
@@ -35,7 +35,7 @@ func TestDamagedBanFileIsAnError(t *testing.T) {
 		if err := os.WriteFile(keyFile+banFileSuffix, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := loadBans(keyFile, nil); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := loadBans(keyFile, keyFile+".anchor", nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content %q gave error %v, expected one with %q", content, err, expected)
 		}
 	}
@@ -43,11 +43,25 @@ func TestDamagedBanFileIsAnError(t *testing.T) {
 
 func TestUnstoredBanHoldsAndFailsTheNode(t *testing.T) {
 	var failure error
-	bans, err := loadBans(filepath.Join(t.TempDir(), "missing", "operator.key"), func(err error) { failure = err })
+	keyFile := filepath.Join(t.TempDir(), "missing", "operator.key")
+	bans, err := loadBans(keyFile, keyFile+".anchor", func(err error) { failure = err })
 	if err != nil {
 		t.Fatal(err)
 	}
 	if bans.Add(3); failure == nil || !bans.Get().Contains(3) {
 		t.Errorf("operators %05b are banned with failure %v, expected operator 3 and a failure", bans.Get(), failure)
+	}
+}
+
+func TestBanSurvivesARestartWithAnUnwritableKeyDirectory(t *testing.T) {
+	// A missing directory is unwritable for root too.
+	keyFile, anchorFile := filepath.Join(t.TempDir(), "missing", "operator.key"), filepath.Join(t.TempDir(), "anchor")
+	bans, err := loadBans(keyFile, anchorFile, func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	bans.Add(3)
+	if bans, err = loadBans(keyFile, anchorFile, nil); err != nil || !bans.Get().Contains(3) {
+		t.Errorf("loadBans gave %v with error %v, expected operator 3", bans, err)
 	}
 }

@@ -146,7 +146,7 @@ func (n *Node) buildCore(options Options) error {
 	if err != nil {
 		return err
 	}
-	if n.bans, err = loadBans(n.settings.KeyFile, n.fail); err != nil {
+	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
 	if options.Now == nil {
