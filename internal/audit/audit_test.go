@@ -148,6 +148,16 @@ func TestVerifySummarizesExport(t *testing.T) {
 	}
 }
 
+func TestVerifySkipsBlankLines(t *testing.T) {
+	f, blank := newFixture(t), []byte(" \r\n")
+	if _, err := f.verify([][]byte{bytes.Join(f.lines, blank), blank}); err != nil {
+		t.Error(err)
+	}
+	if _, err := f.verify([][]byte{blank, blank}); err == nil {
+		t.Error("an export of only blank lines is valid")
+	}
+}
+
 func TestExportSpansPages(t *testing.T) {
 	f := newFixture(t)
 	expected := f.header.Head.Count + api.MaxPageSize

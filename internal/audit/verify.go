@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
@@ -109,6 +110,9 @@ func (v *verifier) readLines(export io.Reader) error {
 	scanner.Buffer(nil, maxLineSize)
 	number := 1
 	for read := v.readHeader; scanner.Scan(); read, number = v.readLine, number+1 {
+		if number > 1 && len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
 		if err := read(scanner.Bytes()); err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -182,7 +183,7 @@ func Read(reader io.Reader) (*Workload, error) {
 		EditKinds:            []EditKind{EditPayee, EditPerPaymentLimit, EditDailyCap},
 	}
 	if err := json.Unmarshal(data, w, json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFromFunc(rejectNull))); err != nil {
-		return nil, describeJSONError(err)
+		return nil, describeJSONError(err, data)
 	}
 	var keys map[string]jsontext.Value
 	if err := json.Unmarshal(data, &keys); err != nil {
@@ -208,7 +209,11 @@ func rejectNull(decoder *jsontext.Decoder, target any) error {
 }
 
 // describeJSONError replaces the library's wording, which names Go types, with the key and value.
-func describeJSONError(err error) error {
+func describeJSONError(err error, data []byte) error {
+	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		preceding := data[:min(int(syntactic.ByteOffset), len(data))]
+		return fmt.Errorf("line %d: invalid JSON: %w", 1+bytes.Count(preceding, []byte("\n")), err)
+	}
 	semantic, ok := errors.AsType[*json.SemanticError](err)
 	switch {
 	case !ok:

@@ -192,3 +192,10 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestSyntaxErrorNamesItsLine(t *testing.T) {
+	_, err := Read(strings.NewReader("{\n\"name\": \"a\",\n// comment\n\"seed\": 1}"))
+	if err == nil || !strings.HasPrefix(err.Error(), "line 3: invalid JSON") {
+		t.Errorf("error = %v, expected one for line 3", err)
+	}
+}
