@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A node earns one hedge for each roundsPerHedge finished rounds and one each interval, and saves
+	// The budget grows by one hedge for each roundsPerHedge finished rounds and by one each interval,
 	// up to maxSaved. An ECDSA round costs about twenty times the CPU of a FROST round.
 	roundsPerHedge      = 10
 	ecdsaHedgeInterval  = 500 * time.Millisecond
@@ -23,12 +23,12 @@ const (
 // hedgeBudget bounds a node's hedges of rounds whose signers are all connected. Such rounds are mostly
 // slow for lack of CPU, so hedging them all would deepen an overload; the budget adds about a tenth.
 //
-// It is safe for concurrent use. Shards that check it at once may each overdraw it by one hedge.
+// It is safe for concurrent use. Shards that check it at once may each exceed it by one hedge.
 type hedgeBudget struct {
 	interval time.Duration
 	maxSaved int
-	// repaidAt is the monotonic time at which the budget is full again.
-	repaidAt atomic.Int64
+	// fullAt is the monotonic time at which the budget is full again.
+	fullAt atomic.Int64
 	// finishedStart is the start of the round that finished last.
 	finishedStart atomic.Int64
 	// lastRounds holds the start and the end of the round that each set of signers finished last.
@@ -46,19 +46,19 @@ func (b *hedgeBudget) isRoundLost(r *round, now time.Duration) bool {
 }
 
 func (b *hedgeBudget) hasHedge(now time.Duration) bool {
-	return time.Duration(b.repaidAt.Load())-now <= time.Duration(b.maxSaved-1)*b.interval
+	return time.Duration(b.fullAt.Load())-now <= time.Duration(b.maxSaved-1)*b.interval
 }
 
 func (b *hedgeBudget) spendHedge(now time.Duration) {
 	for {
-		if repaidAt := b.repaidAt.Load(); b.repaidAt.CompareAndSwap(repaidAt, max(repaidAt, int64(now))+int64(b.interval)) {
+		if fullAt := b.fullAt.Load(); b.fullAt.CompareAndSwap(fullAt, max(fullAt, int64(now))+int64(b.interval)) {
 			return
 		}
 	}
 }
 
 func (b *hedgeBudget) recordFinishedRound(r *round, now time.Duration) {
-	b.repaidAt.Add(-int64(b.interval / roundsPerHedge))
+	b.fullAt.Add(-int64(b.interval / roundsPerHedge))
 	b.finishedStart.Store(int64(r.startedAt))
 	last := &b.lastRounds[r.requests[0].Signers]
 	last.startedAt.Store(int64(r.startedAt))

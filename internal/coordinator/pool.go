@@ -20,8 +20,8 @@ type pooledCommitment struct {
 	commitment frost.Commitment
 }
 
-// supply is the pool's stock from one signer's current connection.
-type supply struct {
+// source holds the commitments from one signer's current connection.
+type source struct {
 	link        peers.Link
 	commitments []pooledCommitment // oldest first
 	// buffer is empty, and starts the array in which commitments slides forward.
@@ -44,8 +44,8 @@ type Pool struct {
 	clock   peers.Clock
 	network peers.Network
 
-	mutex    sync.Mutex
-	supplies []*supply
+	mutex   sync.Mutex
+	sources []*source
 }
 
 // NewPool returns a pool that keeps size commitments from each signer.
@@ -53,10 +53,10 @@ func NewPool(size int, clock peers.Clock, network peers.Network) *Pool {
 	return &Pool{size: size, clock: clock, network: network}
 }
 
-func (p *Pool) findSupply(node cluster.NodeID) *supply {
-	for _, supply := range p.supplies {
-		if supply.link.Peer == node {
-			return supply
+func (p *Pool) findSource(node cluster.NodeID) *source {
+	for _, source := range p.sources {
+		if source.link.Peer == node {
+			return source
 		}
 	}
 	return nil
@@ -66,49 +66,49 @@ func (p *Pool) findSupply(node cluster.NodeID) *supply {
 func (p *Pool) HandleConnect(link peers.Link) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.supplies = slices.DeleteFunc(p.supplies, func(s *supply) bool { return s.link.Peer == link.Peer })
-	p.supplies = append(p.supplies, &supply{link: link})
-	p.refill(p.supplies[len(p.supplies)-1])
+	p.sources = slices.DeleteFunc(p.sources, func(s *source) bool { return s.link.Peer == link.Peer })
+	p.sources = append(p.sources, &source{link: link})
+	p.refill(p.sources[len(p.sources)-1])
 }
 
 // HandleDisconnect drops the commitments of link, whose nonces the signer has erased.
 func (p *Pool) HandleDisconnect(link peers.Link) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.supplies = slices.DeleteFunc(p.supplies, func(s *supply) bool { return s.link == link })
+	p.sources = slices.DeleteFunc(p.sources, func(s *source) bool { return s.link == link })
 }
 
 // HandleCommitments adds a signer's commitments. A full pool keeps the newest.
 func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	supply := p.findSupply(link.Peer)
-	if supply == nil || supply.link != link || len(message.Commitments) > signer.MaxNoncesPerRequest || message.FirstID < supply.nextID {
+	source := p.findSource(link.Peer)
+	if source == nil || source.link != link || len(message.Commitments) > signer.MaxNoncesPerRequest || message.FirstID < source.nextID {
 		return
 	}
-	supply.nextID = message.FirstID + uint64(len(message.Commitments))
-	if count := len(supply.commitments) + len(message.Commitments); count > cap(supply.commitments) {
-		supply.buffer = slices.Grow(supply.buffer, 2*count)
-		supply.commitments = append(supply.buffer, supply.commitments...)
+	source.nextID = message.FirstID + uint64(len(message.Commitments))
+	if count := len(source.commitments) + len(message.Commitments); count > cap(source.commitments) {
+		source.buffer = slices.Grow(source.buffer, 2*count)
+		source.commitments = append(source.buffer, source.commitments...)
 	}
 	for i, commitment := range message.Commitments {
-		supply.commitments = append(supply.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
+		source.commitments = append(source.commitments, pooledCommitment{message.FirstID + uint64(i), commitment})
 	}
-	supply.commitments = supply.commitments[max(0, len(supply.commitments)-p.size-signer.MaxNonceBurst):]
+	source.commitments = source.commitments[max(0, len(source.commitments)-p.size-signer.MaxNonceBurst):]
 	// Only later requests are still pending. A lost one that kept counting would throttle every refill.
-	supply.requestedCount = int(min(uint64(supply.requestedCount), supply.requestedTotal-message.Total))
-	supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
+	source.requestedCount = int(min(uint64(source.requestedCount), source.requestedTotal-message.Total))
+	source.deadline = p.clock.GetMonotonicTime() + refillTimeout
 }
 
 // Tick repeats the requests that got no answer.
 func (p *Pool) Tick(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, supply := range p.supplies {
-		supply.missCount = 0
-		if supply.requestedCount > 0 && now >= supply.deadline {
-			supply.requestedCount = 0
-			p.refill(supply)
+	for _, source := range p.sources {
+		source.missCount = 0
+		if source.requestedCount > 0 && now >= source.deadline {
+			source.requestedCount = 0
+			p.refill(source)
 		}
 	}
 }
@@ -117,24 +117,24 @@ func (p *Pool) Tick(now time.Duration) {
 func (p *Pool) GetSizes() map[cluster.NodeID]int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sizes := make(map[cluster.NodeID]int, len(p.supplies))
-	for _, supply := range p.supplies {
-		sizes[supply.link.Peer] = len(supply.commitments)
+	sizes := make(map[cluster.NodeID]int, len(p.sources))
+	for _, source := range p.sources {
+		sizes[source.link.Peer] = len(source.commitments)
 	}
 	return sizes
 }
 
 // refill requests replacements in whole batches, which the signer generates at full vector width.
 // It adds one for each waiting round, or else a backlog would drain at one pool per round trip.
-func (p *Pool) refill(supply *supply) {
+func (p *Pool) refill(source *source) {
 	batchSize := min(signer.MaxNoncesPerRequest, (p.size+1)/2)
-	for len(supply.commitments)+supply.requestedCount+batchSize <= p.size+min(supply.missCount, signer.MaxNonceBurst) {
-		if supply.requestedCount == 0 {
-			supply.deadline = p.clock.GetMonotonicTime() + refillTimeout
+	for len(source.commitments)+source.requestedCount+batchSize <= p.size+min(source.missCount, signer.MaxNonceBurst) {
+		if source.requestedCount == 0 {
+			source.deadline = p.clock.GetMonotonicTime() + refillTimeout
 		}
-		supply.requestedCount += batchSize
-		supply.requestedTotal += uint64(batchSize)
-		p.network.Send(supply.link.Peer, 0, &wire.NonceRequest{Count: uint16(batchSize), Total: supply.requestedTotal})
+		source.requestedCount += batchSize
+		source.requestedTotal += uint64(batchSize)
+		p.network.Send(source.link.Peer, 0, &wire.NonceRequest{Count: uint16(batchSize), Total: source.requestedTotal})
 	}
 }
 
@@ -142,22 +142,22 @@ func (p *Pool) refill(supply *supply) {
 func (p *Pool) take(signers *[cluster.Threshold]cluster.NodeID) (taken [cluster.Threshold]pooledCommitment, empty cluster.OperatorSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var supplies [cluster.Threshold]*supply
+	var sources [cluster.Threshold]*source
 	for i, node := range signers {
-		if supplies[i] = p.findSupply(node); supplies[i] == nil || len(supplies[i].commitments) == 0 {
+		if sources[i] = p.findSource(node); sources[i] == nil || len(sources[i].commitments) == 0 {
 			empty = empty.With(node.Operator())
 		}
-		if supply := supplies[i]; supply != nil && len(supply.commitments) == 0 {
-			supply.missCount++
-			p.refill(supply)
+		if source := sources[i]; source != nil && len(source.commitments) == 0 {
+			source.missCount++
+			p.refill(source)
 		}
 	}
 	if empty != 0 {
 		return taken, empty
 	}
-	for i, supply := range supplies {
-		taken[i], supply.commitments = supply.commitments[0], supply.commitments[1:]
-		p.refill(supply)
+	for i, source := range sources {
+		taken[i], source.commitments = source.commitments[0], source.commitments[1:]
+		p.refill(source)
 	}
 	return taken, 0
 }

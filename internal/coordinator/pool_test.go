@@ -28,11 +28,11 @@ func TestPoolReplacesALostRequestWithoutATimeout(t *testing.T) {
 	pool.HandleConnect(link)
 	second := log.requests[1]
 	pool.HandleCommitments(link, &wire.Commitments{Total: second.Total, Commitments: make([]frost.Commitment, second.Count)})
-	if pool.refill(pool.supplies[0]); len(log.requests) != 3 {
+	if pool.refill(pool.sources[0]); len(log.requests) != 3 {
 		t.Fatalf("%d requests were sent, expected the first two and a replacement", len(log.requests))
 	}
 	pool.HandleCommitments(link, &wire.Commitments{FirstID: size, Total: math.MaxUint64})
-	if count := pool.supplies[0].requestedCount; count < 0 || count > size {
+	if count := pool.sources[0].requestedCount; count < 0 || count > size {
 		t.Errorf("after a false total, requestedCount = %d, expected 0 to %d", count, size)
 	}
 }

@@ -44,11 +44,14 @@ func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, schemes: map[group.ID]scheme{group.Ed25519: frostScheme{config.Pool}, group.Secp256k1: ecdsaScheme{}}}
 	service.hedgeBudgets[group.Ed25519] = hedgeBudget{interval: frostHedgeInterval, maxSaved: maxSavedFROSTHedges}
 	service.hedgeBudgets[group.Secp256k1] = hedgeBudget{interval: ecdsaHedgeInterval, maxSaved: maxSavedECDSAHedges}
-	service.ecdsaWindow.freeCount = ecdsaWindowSize
+	service.ecdsaWindow.size = ecdsaWindowSize
 	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	service.ECDSAOpenings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	return service
 }
+
+// CountUnsealedBasePayments returns the number of Base payments that have a round or wait for one.
+func (s *Service) CountUnsealedBasePayments() int { return s.ecdsaWindow.countClaims() }
 
 // queueOpening reports false if the queue is full.
 func (s *Service) queueOpening(job *opening) bool {

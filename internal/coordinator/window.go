@@ -15,9 +15,11 @@ const ecdsaWindowSize = 128
 //
 // It is safe for concurrent use.
 type window struct {
-	mutex     sync.Mutex
-	freeCount int
-	waiting   list.List // of *permit
+	size int
+
+	mutex        sync.Mutex
+	grantedCount int
+	waiting      list.List // of *permit
 }
 
 // permit is one payment's claim on a window. Its zero value claims nothing.
@@ -47,7 +49,7 @@ func (w *window) release(p *permit) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if p.isGranted {
-		w.freeCount++
+		w.grantedCount--
 		w.grantNext()
 	} else {
 		w.waiting.Remove(p.element)
@@ -56,8 +58,14 @@ func (w *window) release(p *permit) {
 }
 
 func (w *window) grantNext() {
-	if w.freeCount > 0 && w.waiting.Len() > 0 {
-		w.freeCount--
+	if w.grantedCount < w.size && w.waiting.Len() > 0 {
+		w.grantedCount++
 		w.waiting.Remove(w.waiting.Front()).(*permit).isGranted = true
 	}
+}
+
+func (w *window) countClaims() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.grantedCount + w.waiting.Len()
 }

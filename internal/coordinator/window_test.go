@@ -10,7 +10,7 @@ import (
 func TestWindowGrantsTheOldestClaims(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.IntRange(1, 4).Draw(t, "size")
-		w, permits := &window{freeCount: size}, make([]permit, 8)
+		w, permits := &window{size: size}, make([]permit, 8)
 		var claims []int // indexes of permits, oldest first
 		for range 100 {
 			index := rapid.IntRange(0, len(permits)-1).Draw(t, "index")

@@ -122,6 +122,7 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addGauge("cuvane_payments_in_flight", "Admitted payments of the shards that the node leads.", float64(metrics.PaymentsInFlight))
 	s.addGauge("cuvane_payments_in_flight_limit", "The current admission limit.", float64(metrics.PaymentLimit))
 	s.addFlag("cuvane_overloaded", "Whether the node sheds payments.", metrics.IsOverloaded)
+	s.addGauge("cuvane_unsealed_base_payments", "Base payments that have a round or wait for one.", float64(c.set.Coordinators.CountUnsealedBasePayments()))
 	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
 	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started.", status.Rounds)
 	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow.", status.HedgedRounds)

@@ -219,7 +219,17 @@ func (w *world) finishRun() {
 	w.checkHistory()
 	w.monitor.checkUnsealedRounds()
 	w.checkAlarms()
+	w.checkECDSAWindows()
 	w.monitor.checkStates()
+}
+
+// checkECDSAWindows finds a leaked permit. Enough of those would stop a node from signing on Base.
+func (w *world) checkECDSAWindows() {
+	for _, n := range w.nodes {
+		if !n.isDishonest && n.process.set.Coordinators.CountUnsealedBasePayments() > 0 {
+			w.fail("node %v counts unsealed Base payments, but all payments are final", n.id)
+		}
+	}
 }
 
 // checkAlarms requires that no alarm accuses anyone of cheating, unless a node is dishonest.

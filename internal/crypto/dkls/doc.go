@@ -63,7 +63,8 @@
 //   - The sharing of zero is the difference of fresh values that the signers exchange in round 1.
 //   - Round 3 goes to the coordinator, with w masked. Each share carries R, all three must agree, and
 //     the signature must verify for that exact R before s is made low (ePrint 2026/929).
-//   - A signer that fails sends no fail message. It withholds its share, which has the same effect.
+//   - A signer that fails sends no fail message. It withholds its share, and the coordinator cancels
+//     the other two sessions.
 //
 // A signer that passes every check and then reports a wrong share makes the signature invalid, and
 // the protocol cannot tell which signer did.
