@@ -9,28 +9,20 @@ import (
 	"github.com/cuvane/cuvane/internal/work"
 )
 
-const (
-	// flushInterval is how long the messages of a busy worker collect, unless a pass writes them sooner.
-	flushInterval = 2 * time.Millisecond
-	// A pool saves its unused share of up to burstWindow, and has one more worker for each burstStep saved.
-	burstWindow = 8 * time.Second
-	burstStep   = 500 * time.Millisecond
-)
+// flushInterval is how long the messages of a busy worker collect, unless a pass writes them sooner.
+const flushInterval = 2 * time.Millisecond
 
 // elasticPool runs short tasks on the processors that the rest of the node leaves idle.
 //
 // The Go scheduler has no priorities, and while all its processors are busy it polls the network only
 // every 10 ms. So after each task a worker counts the idle processors. It wakes other workers if there
 // are more than reservedCount, and stops if there are fewer (journal/ecdsa-scheduling.md).
-//
-// The pool's share is a quarter of the processors, however busy they are. That is an average, so a short
-// backlog, such as that of an outage, gets them all.
 type elasticPool struct {
 	// queues are in descending order of priority, and flush sends the messages of their tasks.
 	queues []work.Runner
 	flush  func()
-	// share is the mean number of workers that do not stop for lack of a processor.
-	share int
+	// minActiveCount workers never stop for lack of a processor, so that the queues cannot starve.
+	minActiveCount int
 	// reservedCount is the number of processors to leave idle, and taskCount counts the finished tasks.
 	reservedCount, taskCount atomic.Int64
 	// wakeups has room for one token for each worker.
@@ -41,14 +33,11 @@ type elasticPool struct {
 	countIdleProcessors func() int
 	// activeCount counts the running workers and the tokens in wakeups.
 	activeCount int
-	// savedTime is the workers' time that the share allowed and they did not use.
-	savedTime time.Duration
 }
 
 func newElasticPool(processorCount int, flush func(), queues ...work.Runner) *elasticPool {
-	share := max(1, processorCount/4)
 	return &elasticPool{
-		queues: queues, flush: flush, share: share, savedTime: time.Duration(share) * burstWindow,
+		queues: queues, flush: flush, minActiveCount: max(1, processorCount/4),
 		wakeups: make(chan struct{}, processorCount), countIdleProcessors: newIdleProcessorCounter(),
 	}
 }
@@ -108,14 +97,6 @@ func (p *elasticPool) runTasks(stopped <-chan struct{}) {
 	}
 }
 
-// recordUsage counts the workers that are active now as active for all of elapsed.
-func (p *elasticPool) recordUsage(elapsed time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.savedTime += time.Duration(p.share-p.activeCount) * elapsed
-	p.savedTime = min(max(p.savedTime, 0), time.Duration(p.share)*burstWindow)
-}
-
 // wakeWorkers must be called after a queue has stopped being empty.
 func (p *elasticPool) wakeWorkers() {
 	p.mutex.Lock()
@@ -148,7 +129,7 @@ func (p *elasticPool) countTasks() (count int) {
 
 // computeHeadroom returns how many more workers may run, which is negative if some must stop.
 func (p *elasticPool) computeHeadroom() int {
-	return max(p.countIdleProcessors()-int(p.reservedCount.Load()), p.share+int(p.savedTime/burstStep)-p.activeCount)
+	return max(p.countIdleProcessors()-int(p.reservedCount.Load()), p.minActiveCount-p.activeCount)
 }
 
 func (p *elasticPool) addWorkers(count int) {

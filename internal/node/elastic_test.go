@@ -6,9 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/cuvane/cuvane/internal/shard"
 	"github.com/cuvane/cuvane/internal/work"
 )
 
@@ -27,7 +25,6 @@ func newElasticFixture(t *testing.T, otherCount int32) *elasticFixture {
 	f.otherCount.Store(otherCount)
 	f.elasticPool = newElasticPool(processorCount, func() {}, f.queue)
 	f.reservedCount.Store(1)
-	f.savedTime = 0
 	f.countIdleProcessors = func() int { return processorCount - int(f.otherCount.Load()) - f.activeCount }
 	stopped := make(chan struct{})
 	var workers sync.WaitGroup
@@ -83,30 +80,6 @@ func TestElasticPoolFollowsTheIdleProcessors(t *testing.T) {
 	endTasks(1, 3, 3)
 	f.reservedCount.Store(0)
 	endTasks(1, 2, 4)
-}
-
-func TestElasticPoolAveragesItsShareOnABusyNode(t *testing.T) {
-	const processorCount, share = 8, 2
-	pool := newElasticPool(processorCount, func() {})
-	pool.countIdleProcessors = func() int { return -100 }
-	// runBacklog returns the number of workers after duration.
-	runBacklog := func(duration time.Duration) int {
-		for range duration / shard.TickInterval {
-			pool.activeCount = min(pool.activeCount+pool.computeHeadroom(), processorCount)
-			pool.recordUsage(shard.TickInterval)
-		}
-		return pool.activeCount
-	}
-	for _, idleDuration := range []time.Duration{time.Hour, burstWindow} {
-		pool.activeCount = 0
-		pool.recordUsage(idleDuration)
-		if count := runBacklog(2 * time.Second); count != processorCount {
-			t.Errorf("idle for %v: %d workers after 2 s of backlog, expected %d", idleDuration, count, processorCount)
-		}
-		if count := runBacklog(3 * time.Second); count != share {
-			t.Errorf("idle for %v: %d workers after 5 s of backlog, expected %d", idleDuration, count, share)
-		}
-	}
 }
 
 func TestIdleProcessorCountIncludesWaitingGoroutines(t *testing.T) {

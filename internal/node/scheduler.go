@@ -167,7 +167,6 @@ func (s *scheduler) runTicks(set tickTarget) {
 	for windowStart := time.Now(); ; {
 		set.Tick()
 		s.prioritizeChains(solana.isActive(set.CountFROSTRounds(), time.Now()))
-		s.ecdsaPool.recordUsage(shard.TickInterval)
 		s.ScheduleWork() // so that tasks behind a blocked one get a worker even if all shards are among them
 		if elapsed := time.Since(windowStart); elapsed >= rateWindow {
 			rate := float64(s.itemCount.Swap(0)) / elapsed.Seconds()

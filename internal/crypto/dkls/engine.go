@@ -71,11 +71,10 @@ type Engine struct {
 	seeds  *mask.Seeds
 	random *generator
 
-	tickCount    uint64
-	startedCount int
-	banned       cluster.OperatorSet
-	peers        map[cluster.NodeID]*peer
-	sessions     map[SessionID]*session
+	tickCount uint64
+	banned    cluster.OperatorSet
+	peers     map[cluster.NodeID]*peer
+	sessions  map[SessionID]*session
 	// earlyCancellations holds the IDs that were canceled while they had no session.
 	earlyCancellations *simplelru.LRU[SessionID, struct{}]
 	output             Output

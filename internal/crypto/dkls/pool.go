@@ -13,12 +13,8 @@ const (
 	// maxPoolSize is the largest number of correlations that Bob keeps ready. A pool starts at one
 	// batch and grows by one with each usesPerGrowth uses, so an idle connection costs little, and
 	// growth adds little to a sudden load.
-	maxPoolSize        = 512
-	usesPerGrowth      = 8
-	maxInitialPoolSize = 256
-	// A pool grows to maxPoolSize at once if backlogSize sessions wait for it. Coordinators then hold
-	// more payments, so the channel must not be idle while these sessions wait for their other channels.
-	backlogSize = 64
+	maxPoolSize   = 512
+	usesPerGrowth = 8
 	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
 	maxOutstandingBatches = 8
 	// aliceWindowSize is the number of recent correlations that Alice keeps. Bob uses them in order,
@@ -74,15 +70,12 @@ func (e *Engine) newPeer(node cluster.NodeID) *peer {
 // restartPool discards Bob's correlations, which Alice may have lost, and starts a new channel.
 func (e *Engine) restartPool(p *peer) {
 	channel := &bobChannel{ends: channelEnds{alice: p.node, bob: e.self}, random: e.random.fork()}
-	p.pool = &pool{channel: channel, useCount: min(e.startedCount, maxInitialPoolSize*usesPerGrowth)}
+	p.pool = &pool{channel: channel}
 	e.refillPool(p)
 }
 
 func (e *Engine) refillPool(p *peer) {
 	pool := p.pool
-	if len(p.waiting) >= backlogSize {
-		pool.useCount = maxPoolSize * usesPerGrowth
-	}
 	targetSize := min(batchSize+pool.useCount/usesPerGrowth, maxPoolSize)
 	for pool.outstandingCount < maxOutstandingBatches &&
 		len(pool.correlations)+pool.outstandingCount*batchSize < targetSize+len(p.waiting) {

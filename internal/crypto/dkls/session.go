@@ -29,7 +29,6 @@ func (e *Engine) Start(request Request) error {
 		return err
 	}
 	e.sessions[s.id] = s
-	e.startedCount++
 	for _, p := range s.peers {
 		p.waiting = append(p.waiting, s)
 		e.serveWaitingSessions(p)
