@@ -18,6 +18,8 @@ const (
 
 	// A round counts as lost once another has finished that started lossMargin or more after it.
 	lossMargin = 500 * time.Millisecond
+	// coldStartTimeout is how long signers with empty pools and a backlog may take for their first round.
+	coldStartTimeout = time.Second
 )
 
 // hedgeBudget bounds a node's hedges of rounds whose signers are all connected. Such rounds are mostly
@@ -40,9 +42,18 @@ type hedgeBudget struct {
 // links work in order of arrival, so a lack of CPU delays later rounds as well, and the signers at a slow
 // link keep finishing earlier ones.
 func (b *hedgeBudget) isRoundLost(r *round, now time.Duration) bool {
+	return time.Duration(b.finishedStart.Load())-r.startedAt >= lossMargin && !b.areSignersBehind(r, now)
+}
+
+// isRoundQueued reports whether r may be waiting at its signers, where another round would wait behind it.
+func (b *hedgeBudget) isRoundQueued(r *round, now time.Duration) bool {
+	return now-r.startedAt < coldStartTimeout || b.areSignersBehind(r, now)
+}
+
+// areSignersBehind reports whether r's signers are finishing rounds that started before it, or soon after.
+func (b *hedgeBudget) areSignersBehind(r *round, now time.Duration) bool {
 	last := &b.lastRounds[r.requests[0].Signers]
-	areSignersBehind := time.Duration(last.startedAt.Load())-r.startedAt < lossMargin && now-time.Duration(last.finishedAt.Load()) < lossMargin
-	return time.Duration(b.finishedStart.Load())-r.startedAt >= lossMargin && !areSignersBehind
+	return time.Duration(last.startedAt.Load())-r.startedAt < lossMargin && now-time.Duration(last.finishedAt.Load()) < lossMargin
 }
 
 func (b *hedgeBudget) hasHedge(now time.Duration) bool {

@@ -65,8 +65,9 @@ func (c *Coordinator) startRound(p *payment) {
 		return // the deadline has passed, so the next tick tries again
 	}
 	budget, needsBudget := &c.service.hedgeBudgets[signer.GetGroup(p.evaluation.Chain)], false
+	var latest *round
 	if len(p.rounds) > 0 {
-		latest := p.rounds[len(p.rounds)-1]
+		latest = p.rounds[len(p.rounds)-1]
 		needsBudget = c.service.config.Peers.GetView().AreConnected(latest.signers[:]) && !budget.isRoundLost(latest, c.now)
 		if needsBudget && !budget.hasHedge(c.now) {
 			return
@@ -88,6 +89,9 @@ func (c *Coordinator) startRound(p *payment) {
 		return
 	}
 	if needsBudget {
+		if criteria.scheme.isInteractive() && next.signers == latest.signers && budget.isRoundQueued(latest, c.now) {
+			return
+		}
 		budget.spendHedge(c.now)
 	}
 	c.addRound(p, next)
