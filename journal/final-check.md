@@ -4,8 +4,10 @@ A model that wrote none of the product repeated [the independent check](independ
 They share no code with `internal/history` or `internal/bench`, and are not in the repository. They use the Go SDK only to build
 Solana transactions. All verdicts are model-labelled; this is not an audit.
 
-**Result.** P1 to P4 held in all seven runs. `0f658f2` fixes the stall of Base. **On `f807f4e`, Base misses P5 by up to 1.3 s
-after a 5 s outage that leaves exactly three signers and a backlog of Solana payments.**
+**Result.** P1 to P4 held in all 15 runs, and `0f658f2` fixes the stall of Base. **On `64ac9b5`, the last fix, P5 fails in schedules D, A and B,
+and holds in C.** Nearly all misses follow a 5 s outage that leaves exactly three signers: Base waited up to 6.6 s, and after one outage Solana waited 4.1 s.
+They grow with the outage's length, but [steady capacity does not explain them](#is-the-miss-a-limit-of-capacity). A few calls also took up to 2.8 s
+with no outage, while two operators had slow disks or bad links.
 
 ## Promises and checks
 
@@ -76,3 +78,91 @@ generator, and 1.2 s twice without it. The machines were 60 to 94% busy in the 2
 **After three nodes were paused for 5 s, three were ready 1.7 s after they resumed** (run 6). That time was excused; with it, the longest wait was 2.8 s.
 
 The only errors in the logs followed rollbacks: three data directories were set aside, and six replicas were rebuilt.
+
+## The repeat on `64ac9b5`
+
+A second model, which wrote neither the product nor the checker, reviewed the rules and ran them unchanged on eight new machines.
+
+### Review of the rules
+
+The rules match P1 to P5 of the README and `docs/promises.md`, as far as a client can observe them. Their limits:
+
+- **More lenient than P5.** After an outage, the nodes' own `/readyz` ends the excused time, for up to 10 s. That usually excused up to 1.4 s after
+  a heal or a resume, 2.3 s once in run 14, and about 2.6 s after all five restarted. Measured from the heal, the waits below are that much longer.
+- **Stricter than P5.** No time is excused for a backlog or a 429, although `docs/promises.md` lists that condition.
+- **Not exercised.** No signer has a deny rule, so P1's "an objection refuses the payment" is not checked.
+- In runs over 5 minutes, the correct 401 for a replayed old request counts as a violation. No run was that long.
+
+All 18 corruptions of run 11's record were detected.
+
+### Runs
+
+| Run | Commit | Schedule, seed | Recorder's payments (signed Solana; Base) | Generators' signed (Solana; Base) | Longest payment wait outside outages (Solana; Base) | Recorder's violations | Generators' |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | `64ac9b5` | D, 91405 | 41,118 (17,796; 9,619) | 340,807; 28,973 | 4.1; 6.6 s | P5: 2,022 on Base, 924 on Solana, 424 other calls | none |
+| 9 | `64ac9b5` | A, 92611 | 61,129 (25,701; 13,641) | 512,550; 49,003 | 1.5; 2.7 s | P5: 164 on Base | none |
+| 10 | `64ac9b5` | B, 92712 | 61,359 (23,501; 12,623) | 502,597; 45,375 | 60; 60 s | P5: 28,920 calls, and a node not ready at the end | P5: 7,195 on Solana, 1 on Base |
+| 11 | `64ac9b5` | C, 92813 | 61,064 (26,192; 13,978) | 526,300; 51,189 | 1.1; 1.0 s | none | none |
+| 12 | `64ac9b5` | Two killed; four outages each of 2 and 5 s, alternating; 92914 | 41,022 (17,299; 9,629) | 356,305; 26,512 | 1.3; 5.0 s | P5: 1,549 on Base | P5: 22 on Base |
+| 13 | `64ac9b5` | Four rollbacks, then a power loss of each; 93116 | 23,968 (12,408; 6,458) | 211,627; 20,005 | 0.5; 0.5 s | none | none |
+| 14 | `f807f4e` | Two killed; four outages of 5 s; 92914 | 27,482 (12,420; 6,571) | 241,796; 16,811 | 1.4; 5.7 s | P5: 1,519 on Base | P5: 3 on Base |
+| 15 | `64ac9b5` | B with a corrected rollback, 92712 | 61,359 (25,592; 13,516) | 515,335; 49,334 | 1.3; 3.4 s | P5: 146 on Base | P5: 2 on Solana, 3 on Base |
+
+These machines were slower than run 6's: before the first fault, the longest Base wait of each second was 124 to 197 ms, against 43 to 53 ms.
+In runs 8 and 9, steal took 25% of the non-idle CPU time of operator 3's machine, and 0 to 7% of the others'. It was a signer in each miss of those runs,
+so runs 12 and 14 left it out.
+
+### Findings
+
+**The miss is not only on Base (run 8).** After K with slow clocks, payments on both chains, reads, edits and approvals waited 3.5 to 4.7 s, and
+`/readyz` failed intermittently for 3 s. After D's second scenario, only Base missed. K also missed on Base in runs 9 and 15.
+
+**A few calls miss without an outage (run 15).** A Base call took 2.5 s when two disks dropped to 20 IOPS. With 15% loss on one operator and
+400 ms delay on another, the generators saw two Solana payments take 2.3 and 2.7 s, and a Base payment 2.8 s. Three operators were healthy and there was no
+backlog. The threat model's "several faults in a row" is the nearest documented condition. The cause was not traced.
+
+**The rollback script was wrong (runs 10, 13 and 15).** In run 10, operator 5 lost power 55 s after a rollback, found a damaged blob file and exited, as
+documented. Nothing restarted it, so the quorum was lost when two others were killed for 14 s. The Base generator recovered 5 s after their restart. The recorder needed
+about a minute, with its machine at 98% CPU. The first guess was a storage defect. But the script copied the old files without `sync`, and these machines
+keep dirty pages for 600 s. In run 13, a power loss after such a rollback left 12 table and blob files empty; after three rollbacks with `sync`, it left none.
+The product's author added `sync` to the script, the second model reviewed that change, and run 15 replaced run 10 with the same seed, timing and limits.
+
+### Is the miss a limit of capacity?
+
+The author's claim: the network limits three machines to 850 to 1,000 Base payments a second, so the backlog of 5 s at 400/s cannot be signed in 2 s
+beside new arrivals and Solana's backlog, and there is no defect. Measurements on operators 1, 4 and 5, with the other two down:
+
+| Measurement | Result |
+| --- | --- |
+| Base signed at 1,850/s offered, over 15 s | 620/s, and 604/s beside 3,300 Solana payments a second |
+| Bytes sent and CPU meanwhile | 65 to 68 MB/s from each node, or 0.32 MB a Base signature in all; machines 18 to 50% busy |
+| Raw TCP, all to all, one connection for each pair and direction (three runs) | 49 to 59 MB/s into operator 1, 213 to 292 MB/s into the others |
+| The same with four connections (two runs) | 127 and 149 MB/s into operator 1, 282 to 405 MB/s into the others |
+| Longest Base wait after 2 s outages | **2.3**, 1.2, 1.5 and 1.1 s |
+| After 5 s outages | **3.9, 3.3, 5.0** and 1.8 s |
+| After 5 s outages on `f807f4e` | **5.7, 3.3, 2.7 and 2.3** s |
+
+The next table starts when three nodes were ready after each 5 s outage of run 12. Its rates are upper bounds, because they count every signed payment
+that the generator sent from the outage's first second to the window's end, whenever it was answered.
+
+| Longest wait | Window | Base signed a second, at most | MB/s from each node | MB sent for each Base signature, at least |
+| --- | --- | --- | --- | --- |
+| 3.9 s | 2.5 s | 270 | 74 to 78 | 0.85 |
+| 3.3 s | 2.0 s | 350 | 88 to 95 | 0.79 |
+| 5.0 s | 2.8 s | 210 | 62 to 67 | 0.97 |
+| 1.8 s | 1.7 s | 670 | 81 to 94 | 0.38 |
+
+**The evidence supports part of the claim.** Base's steady rate is bound by the network. The wait grows with the outage, the links are as busy during
+recovery as in an overload, and every backlog cleared with no payment expired.
+
+**It contradicts the claim's arithmetic, and does not show that there is no defect.**
+
+- The Base backlog is about 600 payments, not 2,000. The generator dropped about 1,200 of each outage's 1,500 at their first 429.
+- In the three misses, Base signed at most 32 to 56% of its steady rate for 2 s or more. When it may have reached that rate, the same outage passed.
+- In those windows, more than half of the bytes went to something other than completed Base signatures. Solana's backlog, forwarded retries,
+  precomputation and abandoned rounds are candidates; they were not measured apart.
+- One 2 s outage missed too.
+- Four connections carried over twice as much into the slowest machine as one, so the steady rate may not be the network's limit either.
+
+Four repetitions of each commit, not alternated, show neither a gain nor a regression from `64ac9b5`. "The backlog of an outage is load too" covers the
+misses after outages in words, but `bb26a54` illustrated it with 16 s at 3,300 requests a second. These outages were 2 to 5 s at about 4,300.
