@@ -6,7 +6,7 @@ written for it, share no code with `internal/history`, and are not in the reposi
 
 **Result.** No run lost a payment, exceeded a cap or returned a wrong signature. Runs 2, 3, 7, 8 and 9 missed P5. Run 8 got wrong 401s
 and wrong budget reads from nodes with fast clocks; `780a750` fixed that, and run 9 got none. **In run 9, Base signed nothing for 55 s after a
-partition had healed.** That is not fixed.
+partition had healed.** That has [since been fixed](ecdsa-stall.md) and [checked again](final-check.md).
 Another model, which also wrote none of the product, made [runs 6 to 8](#the-repeat-after-the-second-round-of-speed-work) on `cf3c954`, and a third made
 [run 9](#the-repeat-after-the-clock-fix) on `780a750`. All verdicts are model-labelled.
 
@@ -175,4 +175,4 @@ From reading the code afterwards, not from a test: the nodes counted 490,000 abs
 retry in `coordinator.startRound` needs no hedge budget. The round's other two signers keep their sessions for `dkls.Timeout`, 5 s. A payment stays open for 30 s
 after its call has left admission, so a few thousand of them, each retried every 600 ms, can keep all 4,096 sessions of every signer orphaned, and every new round
 then meets an abstention. A fix would end the sessions of an abandoned round, and bound a leader's live ECDSA rounds rather than its calls. It needs a
-simulation with a small `MaxSessions` first. **Not fixed.**
+simulation with a small `MaxSessions` first. [ecdsa-stall.md](ecdsa-stall.md) confirms the cause and has the fix.

@@ -235,6 +235,9 @@ every 20 ms, and a node had thousands of them. That interval now grows beyond 25
 cause is unknown. On two cores the same
 code took 60,000/s with no election that the balancer had not asked for, 17,800 signed a second, and a longest wait of 1.8 s.
 
+A later execution trace of one core at 33,000/s had about 850 goroutines in Go's run queue on average, and HTTP and TLS took half of the CPU. The peers' readers
+wait in that queue too, which would explain the elections. That run recovered within 2 s of the overload's end, so the collapse itself was not traced.
+
 These runs also showed a cold node that took its first 0.4 s for its capacity, and held a limit of 128 for seconds. An overload now needs
 0.7 s of completions, and the capacity rises with the rate of 0.6 s instead of 1.2 s.
 A cold start at 60,000/s on two cores then signed 17,600/s or more in each second, with a longest wait of 1.6 s.
