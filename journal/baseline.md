@@ -27,6 +27,12 @@ Alternately, baseline first, on the same machine. Each run took 10 s, except the
 | p99, ms | 24.7, 28.5, 34.2 | 14.5, 16.2, 16.3 | 25.7, 26.7, 24.6 | 10.6, 10.2, 10.9 |
 | CPU a payment, µs | 3,832, 3,536, 3,545 | 3,676, 3,735, 3,645 | 3,577, 3,572, 3,582 | 3,371, 3,334, 3,327 |
 
+On another host, three alternating runs of 20 s gave the baseline a p50 of 10.6, 10.6 and 12.1 ms, a p99 of 20.5, 20.0 and 21.7 ms, and 3,163, 3,093 and 3,340 µs.
+`64ac9b5` had 4.8, 5.7 and 5.1 ms; 8.2, 10.1 and 8.8 ms; and 3,347, 3,417 and 3,472 µs.
+
+That host had bursts of system time, and `ed25519.Verify` took 90 µs instead of 70. Its figures looked like a gain on `capacity.json` and a regression on
+`hot-wallet.json`. Alternating with `bb26a54` showed neither: 530 to 616 against 510 to 522 µs, and a p99 of 700 and 1,259 against 1,097 and 1,417 ms.
+
 At this rate the CPU hardly falls. A lightly loaded node is not paced, and spends on wake-ups what it saves elsewhere.
 
 The baseline cannot run `capacity.json`: in three alternating attempts on a slower 32-core machine it did not finish a 10 s run within 50 s, and on this one, while busy, it signed 4,400 of 20,000 a second. Its load generator shares the blame (`scheduling.md`). The current figures are in `docs/performance.md`.

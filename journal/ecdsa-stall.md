@@ -31,7 +31,7 @@ never start, and a full store blocked valid ones. A unit test shows that; its ga
 Cancellation needs a message, so the peer protocol is 7 and this upgrade pauses signing. Without one, a window of *unanswered* requests would bound
 the orphans too, but it would stay full for 5 s after each burst of abstentions. That was not built.
 
-## What remains is capacity
+## The backlog still misses 2 s
 
 [The final check](final-check.md) then found waits of up to 3.3 s with two operators down and the other three isolated for 5 s, at about 400 Base
 and 3,500 Solana payments a second. Without the Solana load they were 1.2 s.
@@ -60,8 +60,22 @@ nothing in four outages.
 The limit of 256 is a real trade-off. On one machine at 3,000/s it lowered p99 from 970–1,230 to 720–800 ms. At a 70 ms round trip and 1,600/s it shed 2,581
 and 1,869 calls instead of 1,757 and 1,083. It would also help this check only by shedding the generator, which does not retry. It stays 384.
 
-**No schedule can meet 2 s here if all clients retry.** The backlog is 2,000 payments, and three of these machines need at least 2 s for them before any new
-arrival. Two changes could, and neither was made:
+I concluded that the backlog, 2,000 payments, exceeds what three machines can sign in 2 s. **That holds only if all clients retry.** The repeated check counted
+about 600, and Base signing at a third to a half of its steady rate, so it does not show that there is no defect.
 
+Fifteen more outages on `64ac9b5` counted one node's bytes in the first 1.6 s: 6 to 15 MB of consensus, 56 to 130 MB on the bulk connections, and **24 to 40 MB of
+forwarded calls and replies,** with the most in the slowest recoveries. They also tested whether one BBR connection is the limit:
+
+| Congestion control | Signatures in the first 1.6 s | Longest Base wait, s |
+| --- | ---: | --- |
+| BBR, the machines' default | 574 | 2.0 (1.5 to 2.3) |
+| CUBIC on the bulk connections | 709 | 2.2 (1.6 to 2.9) |
+| CUBIC on all | 691 | 2.2 (1.8 to 2.5) |
+
+The waits did not fall. Not tried, in the order in which I would try them:
+
+- Bounding the forwarded copies of a backlog. With three nodes, a hedging client has often reached the leader itself.
+- Several bulk connections for each pair of nodes.
+- Admitting a call that was shed before new ones. The longest waits that I read were calls that drew many 429s in a row.
 - Keeping correlations across a reconnection would supply up to 512 at once, but I6 ties them to the connection.
 - A VOLE with two-bit digits would halve the bytes, but it is outside the paper's proof.
