@@ -28,7 +28,8 @@ machines the longest waits after four outages were 2.0, 2.5, 2.3 and 1.8 s with 
 The last three rows also evict the oldest early commit instead of refusing the newest. An abstaining signer collects commits for sessions that
 never start, and a full store blocked valid ones. A unit test shows that; its gain under load was not measured.
 
-Cancellation needs a message, so the peer protocol is 7 and this upgrade pauses signing. Without one, a window of *unanswered* requests would bound
+Cancellation needs a message, so the peer protocol is 7 and this upgrade pauses signing. An upgrade from `bb26a54` in the documented order, under
+1,300 payments a second on both chains, paused it for 1.4 s and failed no payment. Without one, a window of *unanswered* requests would bound
 the orphans too, but it would stay full for 5 s after each burst of abstentions. That was not built.
 
 ## The backlog still misses 2 s
