@@ -24,18 +24,18 @@ type window struct {
 
 // permit is one payment's claim on a window. Its zero value claims nothing.
 type permit struct {
-	// isRequested belongs to the payment's event loop. The window's mutex guards the other fields.
-	isRequested bool
-	isGranted   bool
-	element     *list.Element
+	// element is set throughout the claim, and belongs to the payment's event loop.
+	element *list.Element
+	// The window's mutex guards isGranted.
+	isGranted bool
 }
 
 // tryAcquire queues p on the first call, and reports whether p has been granted.
 func (w *window) tryAcquire(p *permit) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !p.isRequested {
-		p.isRequested, p.element = true, w.waiting.PushBack(p)
+	if p.element == nil {
+		p.element = w.waiting.PushBack(p)
 		w.grantNext()
 	}
 	return p.isGranted
@@ -43,7 +43,7 @@ func (w *window) tryAcquire(p *permit) bool {
 
 // release ends p's claim, whether or not it has been granted.
 func (w *window) release(p *permit) {
-	if !p.isRequested {
+	if p.element == nil {
 		return
 	}
 	w.mutex.Lock()

@@ -80,8 +80,7 @@ func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 // HandleECDSAMessage takes a message from another signer, and does not retain it. The protocol recovers
 // from a dropped one.
 func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMessage) {
-	data := dkls.CloneMessage(message.Data)
-	s.ecdsa.postMessage(from, len(data), func(engine *dkls.Engine) {
+	s.ecdsa.postMessage(from, message.Data, func(engine *dkls.Engine, data []byte) {
 		_ = engine.HandleMessage(from, data) // an error means that the message had no effect
 	})
 }
@@ -89,20 +88,21 @@ func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMess
 // HandleCancelRequest ends the session of a round that from coordinates.
 func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, request *wire.CancelRequest) {
 	id := deriveSessionID(from, shard, request.Payment, request.Index, request.Round)
-	s.ecdsa.postMessage(from, 0, func(engine *dkls.Engine) { engine.Cancel(id) })
+	s.ecdsa.postMessage(from, nil, func(engine *dkls.Engine, _ []byte) { engine.Cancel(id) })
 }
 
-// postMessage schedules handle, unless too many bytes from the sender's operator are queued.
-func (p *ecdsaProtocol) postMessage(from cluster.NodeID, payloadSize int, handle func(*dkls.Engine)) {
-	size, queuedBytes := int64(payloadSize+ecdsaMessageOverhead), &p.queuedBytes[from.Operator()-1]
+// postMessage schedules handle with a copy of payload, unless too many bytes from the sender's operator are queued.
+func (p *ecdsaProtocol) postMessage(from cluster.NodeID, payload []byte, handle func(*dkls.Engine, []byte)) {
+	size, queuedBytes := int64(len(payload)+ecdsaMessageOverhead), &p.queuedBytes[from.Operator()-1]
 	if queuedBytes.Add(size) > maxQueuedECDSABytes {
 		queuedBytes.Add(-size)
 		return
 	}
+	data := dkls.CloneMessage(payload)
 	p.mailbox.post(func() {
 		queuedBytes.Add(-size)
 		if p.prepareEngine() {
-			handle(p.engine)
+			handle(p.engine, data)
 		}
 	})
 }
