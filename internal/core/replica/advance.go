@@ -68,6 +68,7 @@ func (r *Replica) advance() (more bool) {
 	r.inferCommit()
 	more = r.applyCommitted()
 	r.log.trimCache(r.libraryApplied)
+	r.log.trimTermRuns(r.durableIndex)
 	if !r.hasCaughtUp {
 		r.updateCaughtUp()
 		r.pollPeers()

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +29,8 @@ type logStore struct {
 	// cache holds the entries up to lastIndex.
 	cache      []*raftpb.Entry
 	cacheBytes int
-	// termRuns is never empty. Each run starts at its index and ends before the next one.
+	// termRuns is never empty. Each run starts at its index and ends before the next one. The runs cover
+	// every entry that is not durable, because neither cache nor disk may hold it.
 	termRuns []position
 }
 
@@ -86,7 +88,6 @@ func (s *logStore) appendEntries(entries []*raftpb.Entry) {
 		}
 		s.cacheBytes += getEntryCost(entry)
 	}
-	s.termRuns = s.termRuns[max(0, len(s.termRuns)-maxTermRuns):]
 	s.cache = append(s.cache, entries...)
 	s.lastIndex = entries[len(entries)-1].GetIndex()
 }
@@ -97,6 +98,13 @@ func (s *logStore) trimCache(applied uint64) {
 	for s.cacheBytes > maxCacheBytes || s.cacheBytes > appliedCacheBytes && s.cache[0].GetIndex() <= applied {
 		s.cacheBytes -= getEntryCost(s.cache[0])
 		s.cache = s.cache[1:]
+	}
+}
+
+// trimTermRuns drops the runs beyond maxTermRuns that end at or before durableIndex.
+func (s *logStore) trimTermRuns(durableIndex uint64) {
+	for len(s.termRuns) > maxTermRuns && s.termRuns[1].index <= durableIndex+1 {
+		s.termRuns = s.termRuns[1:]
 	}
 }
 
@@ -159,10 +167,8 @@ func (s *logStore) Term(index uint64) (uint64, error) {
 	case index == s.baseIndex:
 		return s.baseTerm, nil
 	}
-	for _, run := range slices.Backward(s.termRuns) {
-		if run.index <= index {
-			return run.term, nil
-		}
+	if next := sort.Search(len(s.termRuns), func(i int) bool { return s.termRuns[i].index > index }); next > 0 {
+		return s.termRuns[next-1].term, nil
 	}
 	entries, err := s.Entries(index, index+1, 1)
 	if err != nil {
