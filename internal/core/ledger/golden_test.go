@@ -1,15 +1,21 @@
 package ledger
 
 import (
+	"archive/zip"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"flag"
+	"io/fs"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
@@ -89,6 +95,24 @@ func TestGoldenLogGivesGoldenState(t *testing.T) {
 		expectEqual(t, "stored key and value", actual[i], expected[i])
 	}
 	expectEqual(t, "key count", len(actual), len(expected))
+}
+
+// Each file of the archive is a log that the last release with entry version 2 wrote, one entry a line. Its
+// last line is the hash of the state that this release reached. Never change or replace the archive.
+func TestVersion2LogsGiveTheirStates(t *testing.T) {
+	archive := must(zip.OpenReader("testdata/version-2-logs.zip"))
+	defer archive.Close()
+	for _, file := range archive.File {
+		t.Run(file.Name, func(t *testing.T) {
+			f, lines := newEmptyFixture(t, 1), strings.Split(strings.TrimSpace(string(must(fs.ReadFile(archive, file.Name)))), "\n")
+			f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(testManifest.Base)}
+			for _, line := range lines[:len(lines)-1] {
+				f.applyEntry(must(hex.DecodeString(line)))
+			}
+			stateHash := sha256.Sum256([]byte(strings.Join(dumpState(f.Ledger), "\n")))
+			expectEqual(t, "state hash", hex.EncodeToString(stateHash[:]), lines[len(lines)-1])
+		})
+	}
 }
 
 func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {

@@ -167,6 +167,9 @@ func truncate[T any](items []T) []T {
 // GetHead returns the state after the last applied entry.
 func (l *Ledger) GetHead() Head { return l.head }
 
+// GetVersion returns the entry version whose rules are in force.
+func (l *Ledger) GetVersion() wire.EntryVersion { return l.version }
+
 // GetOpenPayment returns the payment with the given ID, or nil if it is final or unknown.
 func (l *Ledger) GetOpenPayment(id wire.PaymentID) *Payment {
 	if l.err != nil {

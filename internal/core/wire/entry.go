@@ -14,9 +14,10 @@ type EntryVersion uint8
 const (
 	EntryVersion1 EntryVersion = iota + 1
 	EntryVersion2
+	EntryVersion3
 
 	// CurrentEntryVersion is the version that this release writes.
-	CurrentEntryVersion = EntryVersion2
+	CurrentEntryVersion = EntryVersion3
 )
 
 // An entry is a version byte, a stamp of six big-endian bytes, and any number of commands. Each
