@@ -24,6 +24,8 @@ type Config struct {
 	Replica *replica.Replica
 	Ledger  *ledger.Ledger
 	Random  *rand.Rand
+	// FindObjection returns an authentic objection to any evaluation of an unsealed payment, or nil.
+	FindObjection func(wire.PaymentID) *wire.Objection
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post func(func())
 }

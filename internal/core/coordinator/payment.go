@@ -151,6 +151,7 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 
 // advancePayment takes the next step for a payment that has changed or timed out.
 func (c *Coordinator) advancePayment(p *payment) (err error) {
+	c.abortIfObjected(p)
 	if p.earlyRound != nil {
 		c.adoptEarlyRound(p)
 	}

@@ -153,13 +153,7 @@ func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *w
 		c.handleAbstention(p, index, from.Operator())
 	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
 	case reply.Digest != p.evaluation.Digest:
-		// The signer has signed nothing about this digest, so the objection is the coordinator's own.
-		config, digest := &c.service.config, p.evaluation.Digest
-		message := fmt.Sprintf("the approval digest of operator %d is %x, not %x", from.Operator(), reply.Digest, digest)
-		c.proposeAbort(p, wire.Abort{
-			Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
-			Signature: wire.SignObjection(config.Identity, digest, message),
-		})
+		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from.Operator(), reply.Digest, p.evaluation.Digest))
 	//guard:reject I1 sim.TestSignedObjectionRefusesPayment
 	case reply.Verdict == wire.VerdictObject:
 		abort := wire.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from.Operator(), Message: reply.Objection, Signature: *reply.Signature}

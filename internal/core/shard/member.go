@@ -51,6 +51,8 @@ type member struct {
 	maskShareState
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
+	// nextObjectionRetry is when to repeat the known objections to the leader.
+	nextObjectionRetry time.Duration
 	// handoverDeadline is set once the replica is removed.
 	handoverDeadline time.Duration
 	// initialCommit is the stored commit index at start. The replica may have applied that far before.
@@ -161,6 +163,8 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing
 	isTrusted := m.status.IsTrusted()
 	m.recordError(m.shardSigner.Process(m.now, isTrusted))
+	m.broadcastNewObjections()
+	m.repeatObjections()
 	if isTrusted {
 		m.recordError(m.keygen.Process(m.now, m.status.Leader))
 	}
@@ -232,7 +236,7 @@ func (m *member) advance() (hasMore bool, err error) {
 	if isNewLeader {
 		// After a fork, these lines show who led each side and who voted for it.
 		m.logger.Info("new leader", "term", m.status.Term, "leader", m.status.Leader, "vote", m.replica.GetVote(), "voters", m.status.Voters)
-		m.requestedPayment = 0
+		m.requestedPayment, m.nextObjectionRetry = 0, 0
 	}
 	hasMore = m.advanceReleaser() || hasMore
 	if m.status.IsTrusted() && m.status.Leader != 0 && (isNewLeader || !wasTrusted) {
@@ -246,6 +250,7 @@ func (m *member) advance() (hasMore bool, err error) {
 	if m.coordinator == nil && shouldLead {
 		m.coordinator = m.set.Coordinators.Start(m.now, coordinator.Config{
 			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
+			FindObjection: m.shardSigner.FindObjection,
 		})
 		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
 		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own

@@ -30,6 +30,9 @@ func (m *member) handleMessage(link peers.Link, message wire.Message) {
 		}
 	case *wire.SignRequest:
 		m.shardSigner.HandleSignRequest(m.now, link, message)
+	case *wire.Objection:
+		m.shardSigner.HandleObjection(m.now, link.Peer.Operator(), message)
+		m.broadcastNewObjections()
 	case *wire.OpenRequest:
 		m.handleOpenRequest(link.Peer, message)
 	case *wire.Heads:

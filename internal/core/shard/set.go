@@ -97,7 +97,7 @@ func NewSet(config Config) *Set {
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
 	s.signer = signer.New(signer.Config{
-		Self: config.Self, ClusterID: s.clusterID, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
+		Self: config.Self, ClusterID: s.clusterID, Manifest: config.Manifest, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
 		NoncePoolSize: config.Tuning.NoncePoolSize, MaxStockBytes: config.Tuning.MaxStockBytes, Background: s.background, Notify: notify,
 	})

@@ -35,7 +35,8 @@ type ShardSigner struct {
 	ledger  *ledger.Ledger
 	waiting []waitingRound
 	// early holds the waiting rounds that name their payment by its request's tag.
-	early hashtable.Table[earlyRound]
+	early      hashtable.Table[earlyRound]
+	objections objectionStore
 }
 
 // An earlyRound repeats the tag and the index of its request, so that a lookup follows no pointer.
@@ -61,7 +62,7 @@ func (s *ShardSigner) removeEarlyRound(round *Round) {
 
 // NewShardSigner returns the ShardSigner for a replica's ledger.
 func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger) *ShardSigner {
-	return &ShardSigner{signer: s, shard: shard, ledger: state}
+	return &ShardSigner{signer: s, shard: shard, ledger: state, objections: objectionStore{byPayment: make(map[wire.PaymentID]*wire.Objection)}}
 }
 
 // HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
@@ -91,6 +92,7 @@ func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, requ
 // HandlePayment takes a payment that the ledger has changed, and gives its ID to a round that was
 // requested ahead of its log entry.
 func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
+	s.updateObjection(payment)
 	if s.early.Len() == 0 || payment.Phase != ledger.PhaseSigning {
 		return
 	}
@@ -109,6 +111,7 @@ func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 // Process decides the requests whose evaluation the replica has applied. It abstains from all
 // unless isTrusted, which says that the replica has caught up (I8) and has not diverged (I10).
 func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
+	s.processWaitingObjections(now)
 	if len(s.waiting) == 0 {
 		return nil
 	}
@@ -142,10 +145,9 @@ func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 	}
 	evaluation := payment.Evaluation
 	round.Evaluation = evaluation
-	request, intent := evaluation.Request, &evaluation.Intent
 	//guard:reject I1 sim.TestSignerSendsNoShareAgainstItsDenyRule
-	if rule := s.signer.config.Rules.FindMatch(request.Business, request.Wallet, intent.Payee, intent.Amount); rule != "" {
-		s.signer.object(round, "its local rule "+rule+" denies the payment")
+	if objection := s.applyRules(payment); objection != nil {
+		s.signer.object(round, objection)
 		return nil
 	}
 	if round.Keys, err = s.ledger.GetKeySummary(evaluation); err != nil {

@@ -40,13 +40,14 @@ func (Secrets) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[redacted]")
 // Rules are an operator's local deny rules.
 type Rules interface {
 	// FindMatch returns the name of a rule that denies the payment, or "".
-	FindMatch(business, wallet string, payee api.Address, amount api.Amount) string
+	FindMatch(business, wallet string, intent *api.Intent) string
 }
 
 // Config holds all that a Signer uses.
 type Config struct {
 	Self      cluster.NodeID
 	ClusterID cluster.ID
+	Manifest  *cluster.Manifest
 	Secrets   Secrets
 	Rules     Rules
 	Clock     peers.Clock
@@ -160,7 +161,7 @@ func (s *Signer) signRounds(rounds []*Round) {
 		if !isAuthentic {
 			s.config.Alarms.Raise(alarm.ForgedRequest, round.Shard,
 				fmt.Sprintf("the payment evaluated at log index %d has an invalid agent signature", round.Evaluation.Index))
-			s.object(round, "the agent's signature is invalid")
+			s.object(round, s.signObjection(round.payment, round.Evaluation, "the agent's signature is invalid"))
 			continue
 		}
 		if round.shares == nil {
@@ -192,11 +193,17 @@ func (s *Signer) abstain(round *Round) {
 	s.reply(round, &wire.SignReply{Verdict: wire.VerdictAbstain})
 }
 
-// object signs the objection, because replicas apply an abort only with its objector's signature.
-func (s *Signer) object(round *Round, objection string) {
-	digest, objection := round.Evaluation.Digest, objection[:min(len(objection), wire.MaxObjectionSize)]
-	signature := wire.SignObjection(s.config.Secrets.Identity, digest, objection)
-	s.reply(round, &wire.SignReply{Verdict: wire.VerdictObject, Digest: digest, Objection: objection, Signature: &signature})
+// signObjection returns this operator's objection. Replicas apply an abort only with its objector's signature.
+func (s *Signer) signObjection(id wire.PaymentID, evaluation *ledger.Evaluation, message string) *wire.Objection {
+	message = message[:min(len(message), wire.MaxObjectionSize)]
+	return &wire.Objection{Index: evaluation.Index, Abort: wire.Abort{
+		Payment: id, Digest: evaluation.Digest, Objector: s.config.Self.Operator(), Message: message,
+		Signature: wire.SignObjection(s.config.Secrets.Identity, evaluation.Digest, message),
+	}}
+}
+
+func (s *Signer) object(round *Round, objection *wire.Objection) {
+	s.reply(round, &wire.SignReply{Verdict: wire.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature})
 }
 
 func (s *Signer) reply(round *Round, reply *wire.SignReply) {

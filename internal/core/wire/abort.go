@@ -40,8 +40,13 @@ func AppendAbort(commands []byte, abort Abort) []byte {
 	} else {
 		commands = append(append(commands, tagSignedAbort), abort.Signature[:]...)
 	}
-	commands = binary.AppendUvarint(commands, uint64(abort.Payment))
-	return AppendBytes(append(append(commands, abort.Digest[:]...), byte(abort.Objector)), abort.Message)
+	return abort.appendFields(commands)
+}
+
+// appendFields appends all fields but Signature.
+func (a *Abort) appendFields(data []byte) []byte {
+	data = binary.AppendUvarint(data, uint64(a.Payment))
+	return AppendBytes(append(append(data, a.Digest[:]...), byte(a.Objector)), a.Message)
 }
 
 func (d *Decoder) readAbort(isSigned bool) *Abort {

@@ -11,7 +11,7 @@ import (
 
 // PeerVersion is the version of the encodings of all messages, those of packages replica and server
 // included. Nodes connect only if theirs are equal, so every change of an encoding must raise it.
-const PeerVersion = 8
+const PeerVersion = 9
 
 // Message is a message from one node to another. The link's handshake carries PeerVersion.
 type Message interface {
@@ -44,6 +44,7 @@ const (
 	kindReceiptReply
 	kindForwardedDealing
 	kindDealingComplaint
+	kindObjection
 )
 
 func newMessage(kind messageKind) Message {
@@ -60,6 +61,8 @@ func newMessage(kind messageKind) Message {
 		return new(SignRequest)
 	case kindSignReply:
 		return new(SignReply)
+	case kindObjection:
+		return new(Objection)
 	case kindCancelRequest:
 		return new(CancelRequest)
 	case kindReceiptRequest:

@@ -178,6 +178,26 @@ func (m *SignReply) readFrom(decoder *Decoder) {
 	}
 }
 
+// Objection carries an operator's objection outside any round. Any replica may forward it.
+type Objection struct {
+	// Index is the log index of the evaluation.
+	Index uint64
+	Abort
+}
+
+func (*Objection) getKind() messageKind { return kindObjection }
+
+func (m *Objection) appendTo(data []byte) []byte {
+	return m.appendFields(append(binary.AppendUvarint(data, m.Index), m.Signature[:]...))
+}
+
+func (m *Objection) readFrom(decoder *Decoder) {
+	m.Index = decoder.ReadUvarint()
+	if m.Abort = *decoder.readAbort(true); len(m.Message) > MaxObjectionSize {
+		decoder.Fail("objection exceeds MaxObjectionSize")
+	}
+}
+
 // CancelRequest withdraws the sender's SignRequest with the same fields. It is sent only for ECDSA, whose
 // signers keep a session for each round.
 type CancelRequest struct {

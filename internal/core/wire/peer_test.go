@@ -31,6 +31,7 @@ func listSampleMessages() []Message {
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictAbstain},
+		&Objection{Index: 1, Abort: Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Payment: 1, Index: 2, Round: 3},
 		&OpenRequest{Payment: 1},
 		&MaskShare{Payment: 1, Share: group.Scalar{2}, IsFast: true},
@@ -76,7 +77,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "43a003373e259b23"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

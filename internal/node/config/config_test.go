@@ -96,6 +96,21 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 	}
 }
 
+func TestAmountRuleDeniesWithdrawalsOfOtherAssets(t *testing.T) {
+	for expected, deny := range map[string]Deny{"deny.amount_above": {AmountAbove: new("1000000.00")}, "": {}} {
+		rules, err := deny.Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, asset := range []string{"SOL", "ETH", "0x4200000000000000000000000000000000000006"} {
+			withdrawal := api.Withdrawal{Asset: asset}
+			if actual := rules.FindMatch("acme", "new", new(withdrawal.GetIntent())); actual != expected {
+				t.Errorf("FindMatch = %q for a withdrawal of %s, expected %q", actual, asset, expected)
+			}
+		}
+	}
+}
+
 func TestDenyRules(t *testing.T) {
 	node, _ := loadText(t, sampleConfig)
 	rules, rulesError := node.Deny.Compile()
@@ -117,10 +132,11 @@ func TestDenyRules(t *testing.T) {
 		{"closed", "new", api.Address{}, 1, "deny.businesses"},
 		{"acme", "new", denied, 1, "deny.payees"},
 	} {
-		if actual := rules.FindMatch(test.business, test.wallet, test.payee, test.amount); actual != test.expected {
+		intent := &api.Intent{Asset: api.AssetUSDC, Payee: test.payee, Amount: test.amount}
+		if actual := rules.FindMatch(test.business, test.wallet, intent); actual != test.expected {
 			t.Errorf("FindMatch(%+v) = %q", test, actual)
 		}
-		if actual := noRules.FindMatch(test.business, test.wallet, test.payee, test.amount); actual != "" {
+		if actual := noRules.FindMatch(test.business, test.wallet, intent); actual != "" {
 			t.Errorf("without rules, FindMatch(%+v) = %q", test, actual)
 		}
 	}

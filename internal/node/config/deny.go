@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"math"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -21,10 +20,11 @@ type Deny struct {
 
 // DenyRules is the parsed form of Deny. It is safe for concurrent use.
 type DenyRules struct {
-	payees      map[api.Address]bool
-	businesses  map[string]bool
-	wallets     map[walletName]bool
-	amountAbove api.Amount
+	payees     map[api.Address]bool
+	businesses map[string]bool
+	wallets    map[walletName]bool
+	// amountAbove is nil for no limit.
+	amountAbove *api.Amount
 }
 
 type walletName struct{ business, wallet string }
@@ -32,10 +32,9 @@ type walletName struct{ business, wallet string }
 // Compile parses the rules. A value that could never match a payment is an error.
 func (d Deny) Compile() (*DenyRules, error) {
 	rules := &DenyRules{
-		payees:      make(map[api.Address]bool),
-		businesses:  make(map[string]bool),
-		wallets:     make(map[walletName]bool),
-		amountAbove: math.MaxUint64,
+		payees:     make(map[api.Address]bool),
+		businesses: make(map[string]bool),
+		wallets:    make(map[walletName]bool),
 	}
 	for i, text := range d.Payees {
 		payee, err := api.ParseAddress(text)
@@ -58,24 +57,26 @@ func (d Deny) Compile() (*DenyRules, error) {
 		rules.wallets[walletName{business, wallet}] = true
 	}
 	if d.AmountAbove != nil {
-		var err error
-		if rules.amountAbove, err = api.ParseAmount(*d.AmountAbove); err != nil {
+		limit, err := api.ParseAmount(*d.AmountAbove)
+		if err != nil {
 			return nil, fmt.Errorf("deny.amount_above: %w", err)
 		}
+		rules.amountAbove = &limit
 	}
 	return rules, nil
 }
 
 // FindMatch returns the configuration key of the first rule that denies a payment, or "" if none does.
-func (r *DenyRules) FindMatch(business, wallet string, payee api.Address, amount api.Amount) string {
+func (r *DenyRules) FindMatch(business, wallet string, intent *api.Intent) string {
 	switch {
-	case r.payees[payee]:
+	case r.payees[intent.Payee]:
 		return "deny.payees"
 	case r.businesses[business]:
 		return "deny.businesses"
 	case r.wallets[walletName{business, wallet}]:
 		return "deny.wallets"
-	case amount > r.amountAbove:
+	// Only USDC has a known value in dollars, so any quantity of another asset may exceed the limit.
+	case r.amountAbove != nil && (intent.Asset != api.AssetUSDC || intent.Amount > *r.amountAbove):
 		return "deny.amount_above"
 	}
 	return ""

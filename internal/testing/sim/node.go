@@ -73,7 +73,7 @@ type process struct {
 }
 
 // FindMatch implements signer.Rules.
-func (n *node) FindMatch(string, string, api.Address, api.Amount) string { return n.denyRule }
+func (n *node) FindMatch(string, string, *api.Intent) string { return n.denyRule }
 
 // start runs the production program, unless the node is already running.
 func (n *node) start() {

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // signAbort returns an abort that names objector and has the dishonest leader's own signature.
@@ -73,5 +75,149 @@ func TestObjectionWithInvalidSignatureIsAnAbstention(t *testing.T) {
 		s.nodes[3].start()
 		s.waitForCalls(setupTimeout)
 		s.require(p.answer.Status == api.StatusSigned, "answer is %+v, expected a signature", p.answer)
+	})
+}
+
+// objectionScenario has three running operators, so objector is a signer of every round until an absent one starts.
+type objectionScenario struct {
+	*scenario
+	leader, objector, follower *node
+	absent                     []*node
+	payment                    *payment
+}
+
+// runWithDenyRule runs script on both chains. It then requires the payment to be refused for objector's rule.
+func runWithDenyRule(t *testing.T, script func(*objectionScenario)) {
+	t.Helper()
+	t.Parallel()
+	for _, id := range []api.Chain{api.ChainSolana, api.ChainBase} {
+		t.Run(id.String(), func(t *testing.T) {
+			runScenario(t, 1, func(w *world) {
+				leader, followers := w.startBaseCluster(id)
+				s := &objectionScenario{scenario: &scenario{w, w.wallets[0]}, leader: leader, follower: followers[0], objector: followers[1], absent: followers[2:]}
+				for _, n := range s.absent {
+					n.kill()
+				}
+				w.runFor(time.Second)
+				s.objector.denyRule = "deny.payees"
+				s.payment = w.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: 1})
+				script(s)
+				w.waitForCalls(setupTimeout)
+				answer := s.payment.answer
+				s.require(answer.Status == api.StatusRefused && answer.Reason.Code == api.ReasonSignerDisagreement,
+					"the status is %s with reason %+v, expected signer_disagreement", answer.Status, answer.Reason)
+			})
+		})
+	}
+}
+
+// waitForObjection submits the payment, and returns when the objector has objected. The objector sends only
+// those replies and objections for which isDelivered returns true.
+func (s *objectionScenario) waitForObjection(isDelivered func(*packet) bool) {
+	hasObjected := false
+	s.objector.rewrite = func(sent *packet) []*packet {
+		switch _, message, _ := wire.DecodeMessage(sent.data); message.(type) {
+		case *wire.SignReply, *wire.Objection:
+			if hasObjected = true; !isDelivered(sent) {
+				return nil
+			}
+		}
+		return []*packet{sent}
+	}
+	s.putPayment(s.payment, nil)
+	s.waitUntil(time.Second, "the signer has objected", func() bool { return hasObjected })
+}
+
+func (s *objectionScenario) replaceObjector() {
+	s.objector.kill()
+	for _, n := range s.absent {
+		n.start()
+	}
+}
+
+func TestObjectionAfterAnAbstentionRefusesPayment(t *testing.T) {
+	runWithDenyRule(t, func(s *objectionScenario) {
+		s.network.impair([]*node{s.objector}, s.nodes, impairment{delay: 40 * time.Millisecond})
+		s.leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+			if to == s.follower.id {
+				request.Index = 0 // The follower abstains at once.
+			}
+		})
+		s.waitForObjection(func(*packet) bool { return true })
+		s.runFor(time.Second)
+		s.replaceObjector()
+	})
+}
+
+// Only the leader hears the objection, and it crashes before another disk has the abort.
+func TestObjectionOutlivesItsLeaderAndItsObjector(t *testing.T) {
+	runWithDenyRule(t, func(s *objectionScenario) {
+		s.waitForObjection(func(sent *packet) bool {
+			s.leader.rewrite = dropMessages[*wire.ReplicaMessage]
+			return sent.to == s.leader.id
+		})
+		s.runFor(30 * time.Millisecond)
+		s.leader.kill()
+		s.replaceObjector()
+	})
+}
+
+func TestLostObjectionIsRepeated(t *testing.T) {
+	runWithDenyRule(t, func(s *objectionScenario) {
+		s.waitForObjection(func(*packet) bool { return false })
+		s.leader.rewrite = dropMessages[*wire.SignRequest]
+		s.runFor(time.Second)
+		s.objector.rewrite = nil
+	})
+}
+
+func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]api.Status{
+		"valid": api.StatusRefused, "banned": api.StatusSigned, "other key": api.StatusSigned, "other digest": api.StatusSigned,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				leader, sender, p := s.nodes[0], s.nodes[4], s.newValidPayment()
+				if sender.isDishonest = true; name == "banned" {
+					leader.kill()
+					leader.bans = cluster.NewOperatorSet(5)
+					leader.start()
+					s.forceLeader(s.nodes[1:], func() bool { return leader.getStatus(0).IsLeader })
+				}
+				release := holdMessages[*wire.SignReply](s)
+				s.putPayment(p, nil)
+				s.waitUntil(setupTimeout, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
+				open := s.monitor.references[0].ledger.ListOpenPayments()[0]
+				abort, identity := wire.Abort{Payment: open.ID, Digest: open.Evaluation.Digest, Objector: 5}, s.credentials.secrets[4].Identity
+				switch name {
+				case "other key":
+					abort.Objector = 4
+				case "other digest":
+					abort.Digest[0]++
+				}
+				abort.Signature = wire.SignObjection(identity, abort.Digest, "")
+				sender.process.Send(s.nodes[1].id, 0, &wire.Objection{Index: open.Evaluation.Index, Abort: abort})
+				s.runFor(stepDuration)
+				release()
+				s.waitForCalls(setupTimeout)
+				s.require(p.answer.Status == expected, "the status is %s, expected %s", p.answer.Status, expected)
+			})
+		})
+	}
+}
+
+func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
+	runLoneRogue(t, func(r *rogue, follower *node) {
+		open := r.reserveValidPayment()
+		seal, policy := r.runRound(open), *r.wallet.policy
+		follower.denyRule = "deny.payees"
+		r.require(!r.obtainsShare(follower, open.ID, open.Evaluation.Index), "a share for a denied payment")
+		var digest [32]byte
+		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *wire.Objection) { digest = objection.Digest })
+		policy.Version++
+		r.appendRequest(r.signRequest(r.credentials.admin, "PUT", r.wallet.getPath()+"/policy", &policy))
+		r.appendEntry(0, wire.AppendSeal(nil, *seal))
+		r.require(digest == open.Evaluation.Digest && digest != seal.Digest, "the latest objection has digest %x, expected %x", digest, open.Evaluation.Digest)
 	})
 }

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// HandleObjection says that Config.FindObjection has an objection to a payment.
+func (c *Coordinator) HandleObjection(id wire.PaymentID) {
+	if p := c.payments.get(id); p != nil {
+		c.abortIfObjected(p)
+	}
+}
+
+// abortIfObjected aborts a payment that is being signed, if any operator has objected to it in any round or term.
+func (c *Coordinator) abortIfObjected(p *payment) {
+	switch objection := c.config.FindObjection(p.open.ID); {
+	case objection == nil || p.phase != phaseSigning:
+	case objection.Digest == p.evaluation.Digest:
+		c.proposeAbort(p, objection.Abort)
+	default: // A new evaluation changes nothing that a deny rule matches.
+		c.proposeOwnAbort(p, fmt.Sprintf("operator %d objected before the policy changed: %s", objection.Objector, objection.Message))
+	}
+}
+
+// proposeOwnAbort aborts p in this operator's name. It is for a disagreement of a signer that has signed nothing
+// about the current digest.
+func (c *Coordinator) proposeOwnAbort(p *payment, message string) {
+	config, digest := &c.service.config, p.evaluation.Digest
+	c.proposeAbort(p, wire.Abort{
+		Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
+		Signature: wire.SignObjection(config.Identity, digest, message),
+	})
+}

@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// objectionRetryInterval is the period at which a replica repeats the objections that it holds to the leader.
+const objectionRetryInterval = 100 * time.Millisecond
+
+// broadcastNewObjections sends each new objection to all voters, so that any next leader already has it.
+func (m *member) broadcastNewObjections() {
+	for _, objection := range m.shardSigner.TakeNewObjections() {
+		for _, voter := range m.status.Voters {
+			//guard:effect I1 sim.TestObjectionOutlivesItsLeaderAndItsObjector
+			m.sendObjection(voter, objection)
+		}
+	}
+}
+
+func (m *member) repeatObjections() {
+	if m.now < m.nextObjectionRetry {
+		return
+	}
+	m.nextObjectionRetry = m.now + objectionRetryInterval
+	for _, objection := range m.shardSigner.ListObjections() {
+		//guard:effect I1 sim.TestLostObjectionIsRepeated
+		m.sendObjection(m.status.Leader, objection)
+	}
+}
+
+func (m *member) sendObjection(to cluster.NodeID, objection *wire.Objection) {
+	if to != m.set.config.Self {
+		m.set.network.Send(to, m.shard.id, objection)
+	} else if m.coordinator != nil {
+		m.coordinator.HandleObjection(objection.Payment)
+	}
+}

@@ -1,0 +1,111 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// maxWaitingObjections bounds each operator's objections that wait for the replica to apply their index.
+const maxWaitingObjections = 1 << 10
+
+// objectionStore holds the objections that a replica knows of. They belong to payments, so they outlive
+// rounds and leaders.
+type objectionStore struct {
+	// byPayment holds one authentic objection for each payment that has any, until it is sealed or final.
+	byPayment map[wire.PaymentID]*wire.Objection
+	// added holds the objections that TakeNewObjections has not returned yet.
+	added []*wire.Objection
+	// waiting is indexed by the sender's operator.
+	waiting [cluster.OperatorCount][]waitingObjection
+}
+
+type waitingObjection struct {
+	*wire.Objection
+	deadline time.Duration
+}
+
+func (o *objectionStore) add(objection *wire.Objection) {
+	o.byPayment[objection.Payment], o.added = objection, append(o.added, objection)
+}
+
+// HandleObjection takes an objection that from has made or forwarded.
+func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, objection *wire.Objection) {
+	if objection.Index <= s.ledger.GetHead().Index {
+		s.acceptObjection(objection)
+	} else if waiting := &s.objections.waiting[from-1]; len(*waiting) < maxWaitingObjections {
+		*waiting = append(*waiting, waitingObjection{objection, now + applyTimeout})
+	}
+}
+
+func (s *ShardSigner) acceptObjection(objection *wire.Objection) {
+	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.objections.byPayment[objection.Payment]
+	if payment == nil || payment.Phase != ledger.PhaseSigning || known != nil && known.Digest == objection.Digest {
+		return
+	}
+	config := &s.signer.config
+	//guard:require I1 sim.TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest
+	if payment.Evaluation.Digest == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(config.Manifest) {
+		s.objections.add(&wire.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
+	}
+}
+
+// applyRules returns this operator's objection to the payment's current evaluation, or nil if no rule matches.
+func (s *ShardSigner) applyRules(payment *ledger.Payment) *wire.Objection {
+	evaluation := payment.Evaluation
+	rule := s.signer.config.Rules.FindMatch(evaluation.Request.Business, evaluation.Request.Wallet, &evaluation.Intent)
+	if rule == "" {
+		return nil
+	}
+	objection := s.signer.signObjection(payment.ID, evaluation, "its local rule "+rule+" denies the payment")
+	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
+	s.objections.add(objection)
+	return objection
+}
+
+// updateObjection follows a change of a payment. A new evaluation has another digest, which the objector must sign.
+func (s *ShardSigner) updateObjection(payment *ledger.Payment) {
+	switch known := s.objections.byPayment[payment.ID]; {
+	case known == nil:
+	case payment.Phase == ledger.PhaseSealed || payment.Phase == ledger.PhaseFinal:
+		delete(s.objections.byPayment, payment.ID)
+	case payment.Phase == ledger.PhaseSigning && known.Digest != payment.Evaluation.Digest:
+		//guard:effect I1 sim.TestObjectorObjectsAgainToANewEvaluation
+		s.applyRules(payment)
+	}
+}
+
+// TakeNewObjections returns the objections that this replica has made or accepted since the last call.
+func (s *ShardSigner) TakeNewObjections() (added []*wire.Objection) {
+	added, s.objections.added = s.objections.added, nil
+	return added
+}
+
+func (s *ShardSigner) processWaitingObjections(now time.Duration) {
+	for i, queue := range s.objections.waiting {
+		s.objections.waiting[i] = slices.DeleteFunc(queue, func(waiting waitingObjection) bool {
+			isApplied := waiting.Index <= s.ledger.GetHead().Index
+			if isApplied {
+				s.acceptObjection(waiting.Objection)
+			}
+			return isApplied || now >= waiting.deadline
+		})
+	}
+}
+
+// FindObjection returns an authentic objection to the current or an earlier evaluation of an unsealed payment, or nil.
+func (s *ShardSigner) FindObjection(id wire.PaymentID) *wire.Objection {
+	return s.objections.byPayment[id]
+}
+
+// ListObjections returns all results of FindObjection, in order of payment.
+func (s *ShardSigner) ListObjections() (objections []*wire.Objection) {
+	for _, id := range slices.Sorted(maps.Keys(s.objections.byPayment)) {
+		objections = append(objections, s.objections.byPayment[id])
+	}
+	return objections
+}
