@@ -84,6 +84,9 @@ type Payment struct {
 
 	ApprovalsRequired int   `json:"approvals_required,omitzero"`
 	ApprovedBy        []Key `json:"approved_by,omitempty"`
+	// LatestTimestamp is set in StatusApproved, except in lists and events. Only a PUT whose HeaderTimestamp
+	// exceeds it completes the payment.
+	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`
 
 	CreatedAt time.Time `json:"created_at"`
 	// ExpiresAt is set while the payment is open, and DecidedAt once it is sealed or refused.
@@ -116,8 +119,9 @@ const (
 	ReasonCanceled                ReasonCode = "canceled"
 	ReasonExpired                 ReasonCode = "expired"
 	ReasonSignerDisagreement      ReasonCode = "signer_disagreement"
-	// ReasonBadShare accompanies StatusFailed.
-	ReasonBadShare ReasonCode = "bad_share"
+	// ReasonBadShare and ReasonOutcomeUnknown accompany StatusFailed. The second follows a loss of data.
+	ReasonBadShare       ReasonCode = "bad_share"
+	ReasonOutcomeUnknown ReasonCode = "outcome_unknown"
 )
 
 // Reason explains a refused or failed payment. Limit and Remaining accompany a limit in dollars.

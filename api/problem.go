@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 )
 
 // ProblemCode classifies an error response.
@@ -20,6 +21,9 @@ const (
 	ProblemUnavailable       ProblemCode = "unavailable"
 	// ProblemReconciliationRequired follows a loss of data: the request ID may have been signed before it.
 	ProblemReconciliationRequired ProblemCode = "reconciliation_required"
+	// ProblemQuotaExceeded means that a quota stopped this copy of the request, and lasts longer than a call
+	// should wait. Nothing was recorded, so the request is not refused for good.
+	ProblemQuotaExceeded ProblemCode = "quota_exceeded"
 )
 
 var problemStatuses = map[ProblemCode]int{
@@ -32,6 +36,7 @@ var problemStatuses = map[ProblemCode]int{
 	ProblemReconciliationRequired: 409,
 	ProblemTooLarge:               413,
 	ProblemOverloaded:             429,
+	ProblemQuotaExceeded:          429,
 	ProblemUnavailable:            503,
 }
 
@@ -40,6 +45,10 @@ type Problem struct {
 	Status int         `json:"status"`
 	Code   ProblemCode `json:"code"`
 	Detail string      `json:"detail"`
+	// LatestTimestamp accompanies the conflict of a decision with a later one. A new decision must exceed it.
+	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`
+	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // NewProblem returns the problem with the given code and its HTTP status.
