@@ -80,9 +80,9 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	for _, inherited := range c.ordered {
 		inherited.deadline = now // the mask shares of its seal went to an earlier leader
 	}
-	// Replicas can compare their heads only once the log has an entry of version 2, and release no mask share
-	// or receipt until then.
-	if index, _ := config.Ledger.GetComparableHead(); index == 0 {
+	// The current rules apply only once the log has an entry of their version. Before version 2, replicas cannot
+	// compare their heads either, and release no mask share or receipt.
+	if config.Ledger.GetVersion() < wire.CurrentEntryVersion {
 		c.ProposeCommands(nil)
 	}
 	return c
