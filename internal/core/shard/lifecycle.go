@@ -42,7 +42,9 @@ type lifecycle struct {
 	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
 	hasCaughtUp bool
 	// isBusy says that a background task is replacing or deleting the disk.
-	isBusy   bool
+	isBusy bool
+	// diskTask is that task while the background queue is full.
+	diskTask func()
 	rejoinAt time.Duration
 	err      error
 }
@@ -102,6 +104,8 @@ func (s *Shard) acceptsOfferFrom(node cluster.NodeID) bool {
 // advanceLifecycle opens, rebuilds or removes the node's replica.
 func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	switch m := s.member; {
+	case s.diskTask != nil:
+		s.startDiskTask()
 	case s.err != nil || s.isBusy || !s.isAssigned:
 	case s.fetcher != nil:
 		return s.advanceFetch(now)
@@ -112,7 +116,9 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	case m == nil || m.status.NeedsRebuild:
 		return s.startFetch(now)
 	case m.status.IsRemoved && m.checkpoints.IsIdle() && m.isHandoverFinished():
-		s.err = m.ledger.Flush()
+		if err := m.ledger.Flush(); err != nil {
+			return err
+		}
 		s.replaceDisk(func() error { return s.set.config.Storage.RetireShard(s.id) }, func() {
 			s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
 			s.set.config.Logger.Info("handed over the replica", "shard", s.id)
@@ -239,18 +245,25 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 
 // replaceDisk stops the replica, runs change in the background, and then calls finish on the event loop.
 func (s *Shard) replaceDisk(change func() error, finish func()) {
-	s.isBusy = s.set.background.Push(func() {
+	if s.isBusy = true; s.member != nil {
+		s.member.stopCoordinator()
+		s.member.collector.Stop()
+		s.member.ledger.Close()
+		s.member = nil
+	}
+	s.diskTask = func() {
 		err := change()
 		s.post(func() {
 			if s.isBusy, s.err = false, err; err == nil {
 				finish()
 			}
 		})
-	})
-	if s.isBusy && s.member != nil {
-		s.member.stopCoordinator()
-		s.member.collector.Stop()
-		s.member.ledger.Close()
-		s.member = nil
+	}
+	s.startDiskTask()
+}
+
+func (s *Shard) startDiskTask() {
+	if s.set.background.Push(s.diskTask) {
+		s.diskTask = nil
 	}
 }
