@@ -72,11 +72,14 @@ func listTargets(view *peers.View, operator cluster.Operator) (targets []cluster
 func (r *Replicas) listJoins(now time.Duration, view *peers.View, targets []cluster.NodeID) (joins []cluster.Shard) {
 	for shard := range cluster.Shard(len(r.orphanedSince)) {
 		reported, since := view.GetShard(shard), &r.orphanedSince[shard]
+		if !reported.HasVoters {
+			continue // Without a leader the voter is unknown, which does not mean that its node is back.
+		}
 		voter := reported.Voters[r.self.Operator()-1]
 		// A replica that a draining node has lost goes straight to a sibling, or else it would be copied twice.
 		holder := view.GetPeer(voter)
 		isAbandoned := holder != nil && holder.IsResponsive && holder.Status.IsDraining && view.FindShardStatus(voter, shard) == nil
-		if !reported.HasVoters || view.FindShardStatus(r.self, shard) != nil || voter != r.self && holder != nil && !isAbandoned {
+		if view.FindShardStatus(r.self, shard) != nil || voter != r.self && holder != nil && !isAbandoned {
 			*since = 0
 			continue
 		}

@@ -151,3 +151,24 @@ func TestUnbalancedPlacementIsNotCopied(t *testing.T) {
 		t.Errorf("the nodes hold the loads %v, expected even ones except at operator 1", held)
 	}
 }
+
+func TestElectionsDoNotPostponeATakeover(t *testing.T) {
+	m := newModel(0, 2)
+	sibling := m.nodes[1]
+	survivors := m.nodes[1:]
+	for shard := range m.leaders {
+		m.leaders[shard] = 5
+	}
+	start := m.now
+	for minute := range takeoverDelay/time.Minute + 1 {
+		m.now, m.nodes = start+minute*time.Minute, survivors
+		joins, _ := sibling.replicas.Review(m.now, m.buildView())
+		if isDue := m.now-start >= takeoverDelay; (len(joins) > 0) != isDue {
+			t.Fatalf("node %v takes over %d replicas %v after the loss of their node", sibling.id, len(joins), m.now-start)
+		}
+		m.now, m.nodes = m.now+time.Second, survivors[:len(survivors)-2]
+		if joins, _ := sibling.replicas.Review(m.now, m.buildView()); len(joins) > 0 {
+			t.Fatalf("node %v takes over %d replicas of shards without a leader", sibling.id, len(joins))
+		}
+	}
+}
