@@ -96,6 +96,8 @@ func (c *Coordinator) getRanking() *ranking {
 	}
 	sorted, view, self := latencies, c.service.config.Peers.GetView(), c.service.config.Self
 	slices.Sort(sorted[:])
+	// The signers that have banned an operator abstain, so its own rank would never fall.
+	possibleSigners := view.GetShard(c.config.Shard).Signers.FindSigners(self.Operator())
 	for operator := range cluster.AllOperators.All() {
 		peer, latency, rank := view.GetPeer(c.status.Voters[operator-1]), latencies[operator-1], uint32(operator)
 		if peer == nil {
@@ -109,7 +111,8 @@ func (c *Coordinator) getRanking() *ranking {
 			rank |= penaltySuspect
 		}
 		isCaughtUp := peer.ID == self || view.GetShard(c.config.Shard).CaughtUp.Contains(operator)
-		if !peer.IsResponsive || !isCaughtUp || !view.HasCorrectClock(peer) {
+		isExcluded := possibleSigners != 0 && !possibleSigners.Contains(operator)
+		if !peer.IsResponsive || !isCaughtUp || !view.HasCorrectClock(peer) || isExcluded {
 			rank |= penaltySilent
 		} else if isFast {
 			c.ranking.fastVoterCount++

@@ -146,6 +146,7 @@ func (t *Table) Refresh() {
 	}
 	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
 	view.shards = summarizeShards(view.Peers, t.shardCount)
+	view.collectSigners()
 	view.IsIsolated = view.isIsolated(t.self)
 	view.unstocked = view.findUnstockedOperators(t.self.Operator())
 	t.view.Store(view)

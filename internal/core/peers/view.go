@@ -76,6 +76,8 @@ type ShardView struct {
 	// index of any reported replica.
 	CaughtUp   cluster.OperatorSet
 	MinApplied uint64
+	// Signers holds the operators with a caught-up replica and a correct clock, and the bans of all holders.
+	Signers SignerSet
 	// HasVoters says that the leader has reported the remaining fields itself.
 	HasVoters                  bool
 	Voters                     [cluster.OperatorCount]cluster.NodeID

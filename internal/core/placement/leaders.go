@@ -45,7 +45,7 @@ func (l *Leaders) Review(view *peers.View, clusterTime int64) []Transfer {
 		return nil
 	}
 	isUrgent := func(shard cluster.Shard) bool {
-		return own.Status.IsStopping || IsUnfit(view, &view.GetShard(shard).Voters, l.self)
+		return own.Status.IsStopping || IsUnfitLeader(view, shard, &view.GetShard(shard).Voters, l.self)
 	}
 	review := clusterTime / leaderReviewInterval.Milliseconds()
 	if review == l.lastReview && !slices.ContainsFunc(own.Status.Shards, func(status wire.ShardStatus) bool {
@@ -66,6 +66,12 @@ func (l *Leaders) Review(view *peers.View, clusterTime int64) []Transfer {
 	return slices.DeleteFunc(transfers, func(transfer Transfer) bool { return !isUrgent(transfer.Shard) })
 }
 
+// IsUnfitLeader reports whether node should give up a shard at once, and campaign only after the other voters:
+// because it is unfit, or because bans leave it too few signers.
+func IsUnfitLeader(view *peers.View, shard cluster.Shard, voters *[cluster.OperatorCount]cluster.NodeID, node cluster.NodeID) bool {
+	return IsUnfit(view, voters, node) || view.GetShard(shard).Signers.ExcludesLeader(node.Operator())
+}
+
 // nodeLoad is the load of the shards that a node holds, and of those among them that it leads.
 type nodeLoad struct{ held, led float64 }
 
@@ -76,6 +82,8 @@ type voter struct {
 	weightRatio float64
 	// reachableCount is the number of the shard's voters that it hears. The others would fall behind.
 	reachableCount int
+	// isExcluded says that bans would keep it from signing as the leader.
+	isExcluded bool
 }
 
 // predictLoad returns the voter's weighted load now and with a change of what it leads.
@@ -129,7 +137,9 @@ func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer,
 	}
 }
 
-func (v *voter) mustResign() bool { return v.Status.IsStopping || v.weightRatio < evictionRatio }
+func (v *voter) mustResign() bool { return v.cannotCoordinate() || v.weightRatio < evictionRatio }
+
+func (v *voter) cannotCoordinate() bool { return v.Status.IsStopping || v.isExcluded }
 
 func (s *ledShard) chooseSuccessor() (best *voter) {
 	for i := range s.successors {
@@ -154,7 +164,10 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 			if peer == nil || !peer.IsResponsive {
 				continue
 			}
-			next := voter{peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(peer, reported)}
+			next := voter{
+				peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(peer, reported),
+				reported.Signers.ExcludesLeader(node.Operator()),
+			}
 			if next.load.held += shard.load; node == reported.Leader {
 				next.load.led += shard.load
 				shard.leader = next
@@ -188,13 +201,13 @@ func (s *ledShard) filterSuccessors(view *peers.View) {
 
 func (s *ledShard) canTransferTo(view *peers.View, next *voter) bool {
 	status := view.FindShardStatus(next.ID, s.id)
-	if status == nil || !status.IsCaughtUp || !next.IsConnectedTo(s.leader.ID) || next.Status.IsStopping || !view.HasCorrectClock(next.Peer) {
+	if status == nil || !status.IsCaughtUp || !next.IsConnectedTo(s.leader.ID) || next.cannotCoordinate() || !view.HasCorrectClock(next.Peer) {
 		return false
 	}
 	// A leader with a bad link keeps timing out at its followers, which then report no leader. They must still
 	// qualify as its successors.
 	isFollowing := status.Leader == s.leader.ID || status.Leader == 0 && s.leader.weightRatio < evictionRatio
-	return isFollowing && (next.weightRatio >= admissionRatio || s.leader.Status.IsStopping)
+	return isFollowing && (next.weightRatio >= admissionRatio || s.leader.cannotCoordinate())
 }
 
 func countReachableVoters(peer *peers.Peer, shard *peers.ShardView) (count int) {

@@ -92,3 +92,18 @@ func TestOnlyALastingPartitionMovesLeaders(t *testing.T) {
 		t.Errorf("the node that lacks a link leads the load %v", led[0])
 	}
 }
+
+func TestBannedOperatorLeadsNoShard(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newModel(seed, 1)
+		for _, node := range m.nodes[1:4] {
+			node.status.Banned = cluster.NewOperatorSet(1)
+		}
+		for round := range 8 {
+			m.runFor(leaderReviewInterval)
+			if _, led := m.sumLoads(); led[0] != 0 {
+				t.Fatalf("seed %d: the banned operator leads the load %v after round %d", seed, led[0], round)
+			}
+		}
+	}
+}

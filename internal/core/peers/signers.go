@@ -1,0 +1,68 @@
+package peers
+
+import "github.com/cuvane/cuvane/internal/core/cluster"
+
+// SignerSet describes who can sign in one shard. Placement, elections, readiness and `cuvane status` all decide
+// with it whether the shard can sign under a given leader.
+type SignerSet struct {
+	// Available holds the operators whose replicas could sign if there were no bans.
+	Available cluster.OperatorSet
+	// bans holds the operators that operator i has banned at index i-1.
+	bans [cluster.OperatorCount]cluster.OperatorSet
+}
+
+// AddBans records that operator takes part in no round that one of banned coordinates or signs in.
+func (s *SignerSet) AddBans(operator cluster.Operator, banned cluster.OperatorSet) {
+	s.bans[operator-1] |= banned
+}
+
+// FindSigners returns the operators that can sign in some round that leader coordinates. It is empty if there is no
+// such round. No report of two operators can remove the other three from it, if one of those leads.
+func (s *SignerSet) FindSigners(leader cluster.Operator) (signers cluster.OperatorSet) {
+	eligible := s.Available &^ s.bans[leader-1]
+	for round := range cluster.AllOperators {
+		if round&^eligible != 0 || !round.IsQuorum() {
+			continue
+		}
+		var banned cluster.OperatorSet
+		for signer := range round.All() {
+			banned |= s.bans[signer-1]
+		}
+		if banned&round.With(leader) == 0 {
+			signers |= round
+		}
+	}
+	return signers
+}
+
+// CanSign reports whether the shard can sign under some leader.
+func (s *SignerSet) CanSign() bool {
+	for leader := range s.Available.All() {
+		if s.FindSigners(leader) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// ExcludesLeader reports whether the shard can sign, but not under leader.
+func (s *SignerSet) ExcludesLeader(leader cluster.Operator) bool {
+	return s.FindSigners(leader) == 0 && s.CanSign()
+}
+
+// collectSigners computes ShardView.Signers.
+func (v *View) collectSigners() {
+	for i := range v.Peers {
+		peer := &v.Peers[i]
+		operator, hasCorrectClock := peer.ID.Operator(), v.HasCorrectClock(peer)
+		for _, status := range peer.Status.Shards {
+			if !peer.IsResponsive || int(status.Shard) >= len(v.shards) {
+				continue
+			}
+			signers := &v.shards[status.Shard].Signers
+			if signers.AddBans(operator, peer.Status.Banned); status.IsCaughtUp && hasCorrectClock {
+				signers.Available = signers.Available.With(operator)
+			}
+		}
+	}
+}

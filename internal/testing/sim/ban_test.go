@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/history"
+)
+
+func TestShardSignsAfterItsLeaderIsBanned(t *testing.T) {
+	t.Parallel()
+	for banCount := 1; banCount <= 4; banCount++ {
+		t.Run(fmt.Sprint("by ", banCount), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1000 * paymentAmount)
+				for _, n := range s.nodes[len(s.nodes)-banCount:] {
+					n.kill()
+					n.bans = n.bans.With(1)
+					n.start()
+					s.waitUntil(recoveryTimeout, "all replicas have converged", s.hasConverged)
+				}
+				longest := s.measureLongestWait(3 * time.Second)
+				s.require(longest < history.MaxWait, "the longest wait is %v", longest)
+				// Operator 1 is the first to campaign in this shard.
+				s.findLeader(0).kill()
+				longest = s.measureLongestWait(3 * time.Second)
+				s.require(longest < history.MaxWait, "the longest wait after the leader's crash is %v", longest)
+			})
+		})
+	}
+}
