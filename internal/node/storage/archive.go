@@ -1,25 +1,47 @@
 package storage
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
-	"iter"
 	"path/filepath"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
 // An archive is archiveHeader followed by recordAppend records, whose positions are file offsets.
-// Its name holds the shard and the indexes of its first and last entry.
+// Its name holds the fields of an archiveName. Names of version 1 end after the last index.
 const (
-	archiveHeader     = "cuvane log archive 1\n"
-	archiveNameFormat = "shard-%05d-%020d-%020d.archive"
-	archiveRecordSize = 1 << 20
+	archiveHeader       = "cuvane log archive 1\n"
+	archiveNameFormat   = "shard-%05d-%020d-%020d-%d-%016x.archive"
+	archiveNameFormatV1 = "shard-%05d-%020d-%020d.archive"
+	archiveRecordSize   = 1 << 20
 )
+
+// An archiveName identifies the content of an archive. The indexes alone do not, because a recovered
+// log reuses those of the lost entries.
+type archiveName struct {
+	shard                 cluster.Shard
+	firstIndex, lastIndex uint64
+	// previousTerm is the term of the entry before firstIndex, or zero if there is none or it is unknown.
+	previousTerm uint64
+	// digest is the start of the file's SHA-256 hash.
+	digest uint64
+}
+
+func (n archiveName) String() string {
+	return fmt.Sprintf(archiveNameFormat, n.shard, n.firstIndex, n.lastIndex, n.previousTerm, n.digest)
+}
+
+func parseArchiveName(text string) (n archiveName, ok bool) {
+	if _, err := fmt.Sscanf(text, archiveNameFormat, &n.shard, &n.firstIndex, &n.lastIndex, &n.previousTerm, &n.digest); err == nil {
+		return n, text == n.String()
+	}
+	_, err := fmt.Sscanf(text, archiveNameFormatV1, &n.shard, &n.firstIndex, &n.lastIndex)
+	return n, err == nil && text == fmt.Sprintf(archiveNameFormatV1, n.shard, n.firstIndex, n.lastIndex)
+}
 
 // ArchiveLog moves the shard's entries up to throughIndex into a new file in directory and returns
 // the log's new BaseIndex. It never moves an entry that the state has not applied, which
@@ -45,12 +67,15 @@ func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory s
 		return 0, err
 	}
 	move := record{kind: recordMoveBase, generation: opened.log.generation, baseIndex: throughIndex}
-	path := filepath.Join(directory, fmt.Sprintf(archiveNameFormat, shard, state.BaseIndex+1, throughIndex))
-	if err := replaceFile(s.fileSystem, path, func(file io.Writer) (err error) {
-		move.baseTerm, err = writeArchive(file, shard, opened.log, state.BaseIndex+1, throughIndex)
-		return err
+	name := archiveName{shard: shard, firstIndex: state.BaseIndex + 1, lastIndex: throughIndex, previousTerm: state.BaseTerm}
+	temporaryPath := filepath.Join(directory, name.String()+".tmp")
+	if err := publishFile(s.fileSystem, temporaryPath, func(file io.Writer) (path string, err error) {
+		hash := sha256.New()
+		move.baseTerm, err = writeArchive(io.MultiWriter(file, hash), shard, opened.log, name.firstIndex, name.lastIndex)
+		name.digest = binary.BigEndian.Uint64(hash.Sum(nil))
+		return filepath.Join(directory, name.String()), err
 	}); err != nil {
-		return 0, fmt.Errorf("write archive %s: %w", path, err)
+		return 0, fmt.Errorf("write archive %s: %w", temporaryPath, err)
 	}
 	return throughIndex, s.runExclusive(func() error {
 		if err := s.states.pinBaseIndex(move.generation, throughIndex); err != nil {
@@ -80,74 +105,4 @@ func writeArchive(file io.Writer, shard cluster.Shard, log disk.Log, firstIndex,
 		}
 	}
 	return lastTerm, nil
-}
-
-// ReadArchives yields the shard's archived entries in directory, in order, from firstIndex. It ends
-// with an error if an entry is damaged, or is missing while a later one is archived.
-func ReadArchives(directory string, shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
-	return readArchives(vfs.Default, directory, shard, firstIndex)
-}
-
-func readArchives(fileSystem vfs.FS, directory string, shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
-	return func(yield func(disk.Entry, error) bool) {
-		names, err := fileSystem.List(directory)
-		slices.Sort(names)
-		cursor := archiveCursor{shard: shard, nextIndex: max(firstIndex, 1), yield: yield}
-		for i := 0; i < len(names) && err == nil && !cursor.isStopped; i++ {
-			// Archives overlap if a crash came between writing one and moving the base.
-			if archivedShard, lastIndex, ok := parseArchiveName(names[i]); ok && archivedShard == shard && lastIndex >= cursor.nextIndex {
-				err = cursor.readArchive(fileSystem, filepath.Join(directory, names[i]), lastIndex)
-			}
-		}
-		if err != nil {
-			yield(disk.Entry{}, err)
-		}
-	}
-}
-
-func parseArchiveName(name string) (shard cluster.Shard, lastIndex uint64, ok bool) {
-	var firstIndex uint64
-	_, err := fmt.Sscanf(name, archiveNameFormat, &shard, &firstIndex, &lastIndex)
-	return shard, lastIndex, err == nil && name == fmt.Sprintf(archiveNameFormat, shard, firstIndex, lastIndex)
-}
-
-type archiveCursor struct {
-	shard     cluster.Shard
-	nextIndex uint64
-	yield     func(disk.Entry, error) bool
-	isStopped bool
-}
-
-// readArchive yields the entries of one archive from nextIndex to lastIndex.
-func (c *archiveCursor) readArchive(fileSystem vfs.FS, path string, lastIndex uint64) error {
-	reader, err := openRecordReader(fileSystem, path, 0)
-	if err != nil {
-		return err
-	}
-	defer reader.file.Close()
-	header := make([]byte, len(archiveHeader))
-	if _, err := reader.file.ReadAt(header, 0); err != nil {
-		return classifyReadError(path, err)
-	}
-	if string(header) != archiveHeader {
-		return fmt.Errorf("%s starts with %q, expected %q", path, header, archiveHeader)
-	}
-	for position := uint64(len(header)); c.nextIndex <= lastIndex; {
-		var archived record
-		if archived, position, err = reader.readRecord(position); err != nil {
-			return err
-		}
-		for _, entry := range archived.write.Entries {
-			if archived.shard != c.shard || entry.Index > c.nextIndex {
-				return fmt.Errorf("%s holds entry %d of shard %d, expected entry %d of shard %d", path, entry.Index, archived.shard, c.nextIndex, c.shard)
-			}
-			if entry.Index == c.nextIndex {
-				if c.isStopped = !c.yield(entry, nil); c.isStopped {
-					return nil
-				}
-				c.nextIndex++
-			}
-		}
-	}
-	return nil
 }

@@ -32,12 +32,17 @@ func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
 
 // replaceFile atomically and durably replaces the file at path with what write produces.
 func replaceFile(fileSystem vfs.FS, path string, write func(io.Writer) error) error {
-	temporaryPath := path + ".tmp"
+	return publishFile(fileSystem, path+".tmp", func(file io.Writer) (string, error) { return path, write(file) })
+}
+
+// publishFile is replaceFile for a path that depends on the content, and that write returns.
+func publishFile(fileSystem vfs.FS, temporaryPath string, write func(io.Writer) (path string, err error)) error {
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	path, err := write(file)
+	if err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {

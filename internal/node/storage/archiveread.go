@@ -1,0 +1,153 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// ReadArchives yields the shard's archived entries in directory, in order, from firstIndex. It ends with an
+// error if an entry is damaged, is missing while a later one is archived, or if two archives are of different logs.
+func ReadArchives(directory string, shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
+	return readArchives(vfs.Default, directory, shard, firstIndex)
+}
+
+func readArchives(fileSystem vfs.FS, directory string, shard cluster.Shard, firstIndex uint64) iter.Seq2[disk.Entry, error] {
+	return func(yield func(disk.Entry, error) bool) {
+		names, err := fileSystem.List(directory)
+		if err != nil {
+			yield(disk.Entry{}, err)
+			return
+		}
+		merger := archiveMerger{fileSystem: fileSystem}
+		defer merger.close()
+		slices.Sort(names)
+		for _, text := range names {
+			if name, ok := parseArchiveName(text); ok && name.shard == shard && name.lastIndex >= firstIndex {
+				merger.unopened = append(merger.unopened, &archiveCursor{archiveName: name, path: filepath.Join(directory, text)})
+			}
+		}
+		for index := max(firstIndex, 1); len(merger.unopened)+len(merger.opened) > 0; index++ {
+			if entry, err := merger.readEntry(index); !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// An archiveMerger reads one log from archives that may overlap: after a crash between writing one and moving
+// the base, after a rebuild or a recovery, or because they are those of several nodes.
+type archiveMerger struct {
+	fileSystem vfs.FS
+	// unopened is ordered by firstIndex. opened holds the archives that contain the next index.
+	unopened, opened []*archiveCursor
+	// previousPath and previousTerm describe the last entry that was read.
+	previousPath string
+	previousTerm uint64
+}
+
+// readEntry must be called with consecutive indexes.
+func (m *archiveMerger) readEntry(index uint64) (entry disk.Entry, err error) {
+	for ; len(m.unopened) > 0 && m.unopened[0].firstIndex <= index; m.unopened = m.unopened[1:] {
+		if err := m.unopened[0].open(m.fileSystem); err != nil {
+			return disk.Entry{}, err
+		}
+		m.opened = append(m.opened, m.unopened[0])
+	}
+	if len(m.opened) == 0 {
+		return disk.Entry{}, fmt.Errorf("%s starts at entry %d, expected entry %d", m.unopened[0].path, m.unopened[0].firstIndex, index)
+	}
+	for i, cursor := range m.opened {
+		held, err := cursor.readEntry(index)
+		switch {
+		case err != nil:
+			return disk.Entry{}, err
+		case i > 0 && (held.Term != entry.Term || held.Type != entry.Type || !bytes.Equal(held.Data, entry.Data)):
+			return disk.Entry{}, newArchiveConflictError(index, m.opened[0].path, entry.Term, cursor.path, held.Term)
+		case index == cursor.firstIndex && min(m.previousTerm, cursor.previousTerm) != 0 && cursor.previousTerm != m.previousTerm:
+			return disk.Entry{}, newArchiveConflictError(index-1, m.previousPath, m.previousTerm, cursor.path, cursor.previousTerm)
+		case held.Term < m.previousTerm:
+			return disk.Entry{}, newArchiveConflictError(index, m.previousPath, m.previousTerm, cursor.path, held.Term)
+		}
+		entry = held
+	}
+	m.previousPath, m.previousTerm = m.opened[0].path, entry.Term
+	m.opened = slices.DeleteFunc(m.opened, func(cursor *archiveCursor) bool {
+		if cursor.lastIndex <= index {
+			cursor.close()
+		}
+		return cursor.lastIndex <= index
+	})
+	return entry, nil
+}
+
+func (m *archiveMerger) close() {
+	for _, cursor := range m.opened {
+		cursor.close()
+	}
+}
+
+func newArchiveConflictError(index uint64, firstPath string, firstTerm uint64, secondPath string, secondTerm uint64) error {
+	return fmt.Errorf("%s (term %d) and %s (term %d) hold different logs at entry %d: "+
+		"after a recovery, move the archives of the lost log, whose terms are lower, to another directory",
+		firstPath, firstTerm, secondPath, secondTerm, index)
+}
+
+// An archiveCursor reads one archive forwards.
+type archiveCursor struct {
+	archiveName
+	path     string
+	reader   *recordReader
+	position uint64
+	// entries is the unread rest of the record before position.
+	entries []disk.Entry
+}
+
+func (c *archiveCursor) open(fileSystem vfs.FS) (err error) {
+	if c.reader, err = openRecordReader(fileSystem, c.path, 0); err != nil {
+		return err
+	}
+	header := make([]byte, len(archiveHeader))
+	if _, err = c.reader.file.ReadAt(header, 0); err != nil {
+		err = classifyReadError(c.path, err)
+	} else if string(header) != archiveHeader {
+		err = fmt.Errorf("%s starts with %q, expected %q", c.path, header, archiveHeader)
+	}
+	if c.position = uint64(len(header)); err != nil {
+		c.close()
+	}
+	return err
+}
+
+func (c *archiveCursor) close() {
+	_ = c.reader.file.Close() // The file was only read.
+	c.entries = nil
+}
+
+// readEntry skips the entries before index.
+func (c *archiveCursor) readEntry(index uint64) (disk.Entry, error) {
+	for {
+		if i := slices.IndexFunc(c.entries, func(entry disk.Entry) bool { return entry.Index >= index }); i >= 0 {
+			entry := c.entries[i]
+			if c.entries = c.entries[i+1:]; entry.Index != index {
+				return disk.Entry{}, fmt.Errorf("%s holds entry %d, expected entry %d", c.path, entry.Index, index)
+			}
+			return entry, nil
+		}
+		archived, next, err := c.reader.readRecord(c.position)
+		if err != nil {
+			return disk.Entry{}, err
+		}
+		if archived.shard != c.shard {
+			return disk.Entry{}, fmt.Errorf("%s holds entries of shard %d, expected shard %d", c.path, archived.shard, c.shard)
+		}
+		c.entries, c.position = archived.write.Entries, next
+	}
+}
