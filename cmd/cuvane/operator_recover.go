@@ -68,6 +68,9 @@ func newRecoverInspectCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s with %d logs. Keep the node stopped until apply.\n", *outputFile, len(report.Logs))
+		if report.IsRestored {
+			fmt.Fprintln(command.OutOrStdout(), "data_dir has no anchor_file, so it counts as a restored backup.")
+		}
 		return nil
 	})
 }
@@ -110,12 +113,12 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 			continue
 		}
 		source := plan.GetSourceNode()
-		shards[source], needsCopy[source] = append(shards[source], plan.Shard), needsCopy[source] || plan.NeedsCopy
+		shards[source], needsCopy[source] = append(shards[source], plan.Shard), needsCopy[source] || plan.BaseIndex > 0
 	}
 	for _, source := range slices.Sorted(maps.Keys(shards)) {
 		fmt.Fprintf(output, "Shards %v continue from the log of node %s.\n", shards[source], source)
 		if needsCopy[source] {
-			fmt.Fprintln(output, "  That log does not start at index 1. Before apply, copy a survivor's data_dir to the empty nodes, until four operators hold each shard.")
+			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", source)
 		}
 	}
 	if len(approval.Banned) > 0 {
@@ -133,14 +136,14 @@ func printForkPlan(output io.Writer, plan recovery.Plan) {
 	} else {
 		fmt.Fprintln(output, "  No dropped side can have signed a payment.")
 	}
-	if plan.NeedsCopy {
+	if plan.BaseIndex > 0 {
 		fmt.Fprintln(output, "  That log does not start at index 1. Other nodes run apply with --copy-from and a copy of a kept node's data_dir, until four operators hold the shard.")
 	}
 }
 
 func newRecoverApplyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "apply APPROVAL...", Short: "Carry out on a stopped node a plan that three operators signed", Args: cobra.MinimumNArgs(1)}
-	copyDirectory := command.Flags().String("copy-from", "", "after a fork, a `directory` with a copy of a kept node's data_dir")
+	copyDirectory := command.Flags().String("copy-from", "", "a `directory` with a copy of the data_dir that approve names")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
 		approvals, err := recovery.ReadFiles[recovery.Approval](paths)
 		if err != nil {
@@ -152,6 +155,9 @@ func newRecoverApplyCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Replicas: %d continue their shard, %d will rejoin, %d are unchanged, %d were set aside.\nStart the node once all nodes with data have run apply.\n",
 			result.SourceCount, result.LearnerCount, result.UnchangedCount, result.SetAsideCount)
+		if len(result.MissingShards) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "This node cannot replay shards %v. Unless four operators hold each of them, repeat apply with --copy-from.\n", result.MissingShards)
+		}
 		for _, path := range result.DroppedPaymentFiles {
 			fmt.Fprintf(command.OutOrStdout(), "Tell the businesses to treat the payments in %s as paid.\n", path)
 		}

@@ -88,9 +88,11 @@ const (
 	// TrustNone means that the data is empty, corrupt or behind the anchor.
 	TrustNone Trust = iota
 	// TrustUnproven means that the data may have been rolled back together with the anchor: the
-	// machine has rebooted, or the anchor is missing.
+	// machine has rebooted.
 	TrustUnproven
 	// TrustProven means that the data matches an anchor of this boot, or that the operator
 	// vouched for it.
 	TrustProven
+	// TrustRestored means that the data has no anchor, as a restored backup has none.
+	TrustRestored
 )

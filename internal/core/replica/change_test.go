@@ -179,18 +179,18 @@ func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {
 		}
 		var signatures RecoverySignatures
 		for i := range 3 {
-			if _, err := BuildRecoveryWrite(c.scope, c.nodes[4].disk.Log(), plan, signatures); err == nil {
+			if _, err := BuildRecoveryWrite(c.scope, c.nodes[4].id, c.nodes[4].disk.Log(), plan, signatures); err == nil {
 				c.fail("recovery with %d signatures was accepted", i)
 			}
 			signatures[i] = [64]byte(ed25519.Sign(getTestKeys().identities[i], plan.BuildStatement(c.scope)))
 		}
 		for _, n := range survivors {
-			write, err := BuildRecoveryWrite(c.scope, n.disk.Log(), plan, signatures)
+			write, err := BuildRecoveryWrite(c.scope, n.id, n.disk.Log(), plan, signatures)
 			n.checkError(err)
 			n.write(write)
 			n.start(disk.TrustUnproven)
 		}
-		if _, err := BuildRecoveryWrite(c.scope, c.nodes[4].disk.Log(), plan, signatures); err == nil {
+		if _, err := BuildRecoveryWrite(c.scope, c.nodes[4].id, c.nodes[4].disk.Log(), plan, signatures); err == nil {
 			c.fail("the plan was accepted twice")
 		}
 		c.expectNoLeader(2 * time.Second) // Two voters cannot put an entry on three disks.

@@ -81,7 +81,9 @@ const (
 	flagJoin
 	// flagLeader is set on the leader's report.
 	flagLeader
-	allFlags = flagLeader<<1 - 1
+	// flagRestored is set on the report of a replica that started from a backup and has not caught up.
+	flagRestored
+	allFlags = flagRestored<<1 - 1
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

@@ -2,8 +2,13 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -32,6 +37,40 @@ type Survivor struct {
 
 func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.LastIndex} }
 
+// GetIDOnNode returns the ID under which the log can be a recovery's source on node. A log that was copied
+// from another node, or has been prepared to rejoin, has no stored ID there, and derives one.
+func (s Survivor) GetIDOnNode(node cluster.NodeID) ID {
+	if s.ID.Node() == node {
+		return s.ID
+	}
+	return newRandomID(node, rand.New(rand.NewChaCha8(sha256.Sum256(appendWords(nil, s.LastTerm, s.LastIndex)))))
+}
+
+// ListStableVoters returns the voters of the stored membership that no change after the index applied replaces.
+func ListStableVoters(scope Scope, log disk.Log, applied uint64) ([]ID, error) {
+	store, stored, err := openLog(log)
+	if err != nil {
+		return nil, err
+	}
+	last := stored.membership
+	for index := max(applied, last.changedAt.index) + 1; index <= store.lastIndex; {
+		entries, err := store.Entries(index, store.lastIndex+1, maxApplyBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if entry.GetType() == raftpb.EntryNormal {
+				continue
+			}
+			if next, err := last.applyChange(scope, position{entry.GetTerm(), entry.GetIndex()}, entry.Data); err == nil {
+				last = next
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return slices.DeleteFunc(stored.membership.voters[:], func(voter ID) bool { return !last.getNextVoters().contains(voter) }), nil
+}
+
 // InspectLog describes the log of a stopped replica.
 func InspectLog(log disk.Log) (Survivor, error) {
 	store, stored, err := openLog(log)
@@ -51,13 +90,15 @@ type RecoveryPlan struct {
 	Index, Term uint64
 }
 
-// PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first.
+// PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first that starts
+// at index 1, or else the first.
 func PlanRecovery(survivors []Survivor) (RecoveryPlan, error) {
 	var source Survivor
 	var term uint64
 	for _, survivor := range survivors {
 		term = max(term, survivor.Term)
-		if survivor.ID.isValid() && source.getLastPosition().isBehind(survivor.getLastPosition()) {
+		avoidsCopy := source.getLastPosition() == survivor.getLastPosition() && source.BaseIndex > 0 && survivor.BaseIndex == 0
+		if survivor.ID.isValid() && (avoidsCopy || source.getLastPosition().isBehind(survivor.getLastPosition())) {
 			source = survivor
 		}
 	}
@@ -76,8 +117,8 @@ func (p RecoveryPlan) BuildStatement(scope Scope) []byte {
 // cluster.Threshold must be valid; an operator that lost its disk can still sign.
 type RecoverySignatures [cluster.OperatorCount][ed25519.SignatureSize]byte
 
-// BuildRecoveryWrite returns the write that carries out plan on one survivor's log.
-func BuildRecoveryWrite(scope Scope, log disk.Log, plan RecoveryPlan, signatures RecoverySignatures) (disk.LogWrite, error) {
+// BuildRecoveryWrite returns the write that carries out plan on the log of node self.
+func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan RecoveryPlan, signatures RecoverySignatures) (disk.LogWrite, error) {
 	store, stored, err := openLog(log)
 	if err != nil {
 		return disk.LogWrite{}, err
@@ -88,18 +129,19 @@ func BuildRecoveryWrite(scope Scope, log disk.Log, plan RecoveryPlan, signatures
 	}
 	change := encodeChange(changeRecover, body)
 	recovered, err := stored.membership.applyChange(scope, position{plan.Term, plan.Index}, change)
+	id := Survivor{ID: stored.id, LastIndex: store.lastIndex, LastTerm: store.getLastTerm()}.GetIDOnNode(self)
 	switch {
 	case err != nil:
 		return disk.LogWrite{}, err
 	case store.hardState.Term >= plan.Term || store.hardState.Commit >= plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log with term %d and commit index %d is past the plan's term %d or index %d",
 			store.hardState.Term, store.hardState.Commit, plan.Term, plan.Index)
-	case stored.id != plan.Source:
+	case id != plan.Source:
 		return BuildRejoinWrite(log)
 	case store.lastIndex+1 != plan.Index:
 		return disk.LogWrite{}, fmt.Errorf("log ends at index %d, but the plan expects %d", store.lastIndex, plan.Index-1)
 	}
-	return buildCommittedChange(metadata{id: stored.id, membership: recovered}, change), nil
+	return buildCommittedChange(metadata{id: id, membership: recovered}, change), nil
 }
 
 // BuildRejoinWrite returns the write after which a replica keeps its log and joins as a learner under a new ID.

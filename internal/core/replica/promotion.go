@@ -5,16 +5,18 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// admitLearner starts to replicate to id. Each operator has at most one learner, which only a
-// later replica on the same node displaces.
+// admitLearner starts to replicate to id. Each operator has at most one learner. A later replica on
+// the same node displaces it, and so does any other while it waits for a checkpoint, which may need that other's vote.
 func (r *Replica) admitLearner(id ID) {
 	if r.role != raft.StateLeader || r.membership.isJoint() || r.findFollower(id) != nil {
 		return
 	}
 	if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.id.getSlot() == id.getSlot() }); i >= 0 {
-		if r.followers[i].id.Node() != id.Node() {
+		if r.followers[i].id.Node() != id.Node() && !r.followers[i].isBehindBase {
 			return
 		}
 		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
@@ -36,6 +38,9 @@ func (r *Replica) handlePromote(m *message) error {
 	if _, err := r.membership.applyChange(r.getScope(), position{}, change); err != nil {
 		return err
 	}
+	if r.promotableUntil[m.from.getSlot()] = r.now + reportLifetime; r.isAwaitingLearners() {
+		return nil
+	}
 	// Other operators' learners are promoted first. Otherwise two voters that are both being replaced would
 	// pass the leadership back and forth.
 	isOtherLearner := func(other follower) bool { return other.isLearner && other.id != m.from }
@@ -44,6 +49,18 @@ func (r *Replica) handlePromote(m *message) error {
 		r.proposeOrTransfer(change, removesSelf)
 	}
 	return nil
+}
+
+// isAwaitingLearners reports whether the only voter after an offline recovery has too few caught-up learners for a
+// working configuration. Promoting fewer would make the shard depend on each of them for no gain.
+func (r *Replica) isAwaitingLearners() bool {
+	voterCount := 1
+	for _, f := range r.followers {
+		if slot := f.id.getSlot(); slot != r.id.getSlot() && r.now < r.promotableUntil[slot] {
+			voterCount++
+		}
+	}
+	return r.membership.voters.count() == 1 && getMajority(voterCount) < cluster.Threshold
 }
 
 // proposeOrTransfer leaves a change that removes this replica to a successor. A leader that removed

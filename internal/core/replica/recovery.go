@@ -67,6 +67,14 @@ import (
 // trustAnchorTicks without a leader it ignores the reports (usesRaftRules). An unproven replica has no such
 // timeout, because it cannot tell a reporter that blocks elections from the last holder of a committed entry.
 //
+// # Restored disks
+//
+// Data without an anchor (disk.TrustRestored) is taken as rolled back, however many operators have such data. Its
+// report is flagged, and is not one of the three of rule 1 (hasEnoughReports). So a restored replica votes only on
+// the reports of three voters that were not restored, and these hold every committed entry. If three operators are
+// restored or empty, nobody is elected until an offline recovery, which freezes the businesses. An unproven
+// replica also votes once all voters report and three, itself included, were not restored: waiting adds no report.
+//
 // # Limits
 //
 // The argument assumes true reports; package fork deals with dishonest operators. Two simultaneous rollbacks
@@ -80,6 +88,8 @@ type recoveryState struct {
 	reports [cluster.OperatorCount]report
 	// heardUntil holds the expiry of each other operator's latest report, a learner's included.
 	heardUntil [cluster.OperatorCount]time.Duration
+	// promotableUntil holds the expiry of each operator's latest valid request for a promotion.
+	promotableUntil [cluster.OperatorCount]time.Duration
 
 	mayBeRolledBack bool
 	// hasAdoptedTerm is set once enough reports have arrived. No Raft message is stepped before.
@@ -106,7 +116,10 @@ type report struct {
 	term       uint64
 	last       position
 	membership membership
+	isRestored bool
 }
+
+func (r *Replica) isRestored() bool { return r.mayBeRolledBack && r.config.Trust == disk.TrustRestored }
 
 func (r *Replica) startRecovery(isNewID bool) {
 	r.recoveryState = recoveryState{
@@ -171,6 +184,8 @@ func (r *Replica) handlePoll(m *message) {
 		term: r.term, index: last.index, logTerm: last.term, payload: r.membership.encode(),
 	}
 	answer.setFlag(flagLeader, r.role == raft.StateLeader && last.term == r.term)
+	//guard:effect I8 TestRestoredVotersElectNoLeader
+	answer.setFlag(flagRestored, r.isRestored())
 	r.send(&answer, false)
 }
 
@@ -179,7 +194,9 @@ func (r *Replica) handleReport(m *message) error {
 	if err != nil || m.token != r.nonce {
 		return err
 	}
-	received := report{from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported}
+	received := report{
+		from: m.from, receivedAt: r.now, term: m.term, last: position{m.logTerm, m.index}, membership: reported, isRestored: m.hasFlag(flagRestored),
+	}
 	if m.hasFlag(flagLeader) && m.from == r.leader && m.term == r.term &&
 		(r.catchUpTarget.term != m.term || r.now-r.catchUpTargetAt > catchUpLifetime) {
 		r.catchUpTarget, r.catchUpTargetAt = received.last, r.now
@@ -259,10 +276,8 @@ func (r *Replica) getVoteMode() voteMode {
 		voterCount = cluster.OperatorCount
 	}
 	majority := getMajority(voterCount)
-	reportCount := r.visitCurrentReports(func(*report) {})
 	switch {
-	// Three reports of four include another member of every quorum that this replica was in.
-	case reportCount >= min(voterCount-majority+1, voterCount-1):
+	case r.hasEnoughReports(voterCount):
 		return voteMarked
 	// Two may not, so they suffice only if the anchor shows that nothing was rolled back. Then a
 	// learner's counts too: it may be a voter that has not heard of its promotion.
@@ -271,6 +286,24 @@ func (r *Replica) getVoteMode() voteMode {
 	default:
 		return voteWithheld
 	}
+}
+
+// hasEnoughReports implements rule 1 of recoveryState for a configuration of voterCount voters.
+func (r *Replica) hasEnoughReports(voterCount int) bool {
+	unrestoredCount := 0
+	reportCount := r.visitCurrentReports(func(p *report) {
+		if !p.isRestored {
+			unrestoredCount++
+		}
+	})
+	// The configuration in a backup may be the smaller one of an unfinished offline recovery.
+	//guard:reject I8 TestRestoredVotersElectNoLeader
+	if r.isRestored() {
+		return unrestoredCount >= cluster.Threshold
+	}
+	// Three reports of four include another member of every quorum that this replica was in.
+	requiredCount := min(voterCount-getMajority(voterCount)+1, voterCount-1)
+	return unrestoredCount >= requiredCount || reportCount >= voterCount-1 && 1+unrestoredCount >= cluster.Threshold
 }
 
 // supportsCandidate reports whether the replica may vote for a log that ends at last, its own

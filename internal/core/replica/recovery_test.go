@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 )
 
 func TestTwoReportsSufficeOnlyForProvenDisk(t *testing.T) {
@@ -238,4 +239,42 @@ func TestRestartedReplicaCampaignsAtOnceIfNoOtherCanWin(t *testing.T) {
 		c.nodes[2].start(disk.TrustProven)
 		c.waitUntil(reportLifetime+electionTicks*TickInterval/2, "the restarted replica leads", func() bool { return c.findLeader() == c.nodes[2] })
 	})
+}
+
+// Of the 4^5 mixes of disks, only those with three intact ones may elect a leader. The test cluster fails on a
+// leader that lacks the last entries, which only nodes 0 to 2 held.
+func TestRestoredVotersElectNoLeader(t *testing.T) {
+	trusts := []disk.Trust{disk.TrustNone, disk.TrustUnproven, disk.TrustProven, disk.TrustRestored}
+	for mix := range uint64(1 << (2 * cluster.OperatorCount)) {
+		c := newSettledCluster(t, mix, 2*time.Millisecond)
+		nodes, counts := c.nodes[:cluster.OperatorCount], map[disk.Trust]int{}
+		var backups []*memorydisk.Disk
+		for _, n := range nodes {
+			backups = append(backups, n.disk.Clone())
+		}
+		c.partition(nodes[3:]...)
+		c.commitEntries(2, 8)
+		for _, n := range nodes {
+			n.crash(false)
+		}
+		c.runFor(time.Second)
+		clear(c.isCut)
+		for i, n := range nodes {
+			trust := trusts[mix>>(2*i)&3]
+			if trust == disk.TrustRestored {
+				n.disk = backups[i]
+			}
+			if trust == disk.TrustNone {
+				n.disk = nil
+			}
+			counts[trust]++
+			n.start(trust)
+		}
+		// With an empty disk beside only three intact ones, an unproven one waits for its operator to vouch.
+		if intactCount := counts[disk.TrustProven] + counts[disk.TrustUnproven]; intactCount < cluster.Threshold {
+			c.expectNoLeader(2 * time.Second)
+		} else if intactCount > cluster.Threshold || counts[disk.TrustNone] == 0 || counts[disk.TrustUnproven] == 0 {
+			c.waitForConvergence()
+		}
+	}
 }

@@ -83,6 +83,8 @@ type Status struct {
 	// IsAwaitingReports means that the disk may have been rolled back, and that too few other voters
 	// have reported their logs for the replica to vote.
 	IsAwaitingReports bool
+	// IsRestored means that the replica started from data without an anchor, and has not caught up.
+	IsRestored bool
 	// IsVoter means that the replica's own membership counts it as a voter, and that no peer has shown otherwise.
 	IsVoter bool
 	// IsReplaced means that the replica knows of its replacement by one on another node.
@@ -321,7 +323,8 @@ func (r *Replica) GetStatus() Status {
 		Applied:      r.applied,
 		LastIndex:    r.log.lastIndex,
 	}
-	status.IsAwaitingReports = r.config.Trust == disk.TrustUnproven && r.getVoteMode() == voteWithheld
+	status.IsRestored = r.isRestored()
+	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
 	for i, voter := range r.membership.voters {
 		status.Voters[i] = voter.Node()
 	}

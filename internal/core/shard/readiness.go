@@ -132,8 +132,12 @@ func describeUnreadyReplica(id cluster.Shard, status *Status, areReportsExpected
 		return fmt.Errorf("no node of this operator holds shard %d", id)
 	case status.IsHalted:
 		return fmt.Errorf("the replica of shard %d differs from three operators and has halted: see the alarm %s", id, alarm.ReplicaHalted)
+	case status.Leader == 0 && status.IsAwaitingReports && status.IsRestored && !areReportsExpected:
+		return fmt.Errorf("data_dir has no anchor_file, so it counts as a restored backup, and the replica of shard %d needs three other "+
+			"operators' voters that were not restored. If fewer exist, all operators run `cuvane operator recover`. "+
+			"If only anchor_file was lost, stop this node, run `cuvane operator vouch --config FILE` and start it again", id)
 	case status.Leader == 0 && status.IsAwaitingReports && !areReportsExpected:
-		return fmt.Errorf("after a reboot or the loss of anchor_file, the replica of shard %d needs three other operators' voters, and fewer respond. "+
+		return fmt.Errorf("after a reboot, the replica of shard %d needs three other operators' voters that were not restored, and fewer respond. "+
 			"Start another operator or, if data_dir was not restored from a backup or an image, "+
 			"stop this node, run `cuvane operator vouch --config FILE` and start it again", id)
 	case status.Leader == 0:

@@ -39,8 +39,8 @@ func (a *anchor) encode(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint32(buffer, computeChecksum(buffer))
 }
 
-// readAnchor returns nil if the file is missing, empty or damaged. A file of another size or
-// version is an error, so that a mistyped path never overwrites it.
+// readAnchor returns nil if the file is missing or empty, and the zero anchor if its checksum is wrong, as
+// after a torn write. A file of another size or version is an error, so that a mistyped path never overwrites it.
 func readAnchor(fileSystem vfs.FS, path string) (*anchor, error) {
 	data, err := readFile(fileSystem, path)
 	switch {
@@ -51,7 +51,7 @@ func readAnchor(fileSystem vfs.FS, path string) (*anchor, error) {
 	case len(data) != anchorSize:
 		return nil, fmt.Errorf("anchor file %s has %d bytes, expected %d", path, len(data), anchorSize)
 	case computeChecksum(data[:anchorSize-4]) != binary.BigEndian.Uint32(data[anchorSize-4:]):
-		return nil, nil
+		return &anchor{}, nil
 	case data[0] != anchorVersion:
 		return nil, fmt.Errorf("anchor file %s has version %d, expected %d", path, data[0], anchorVersion)
 	}
@@ -88,16 +88,18 @@ func (l anchorLock) Close() error {
 }
 
 // An anchorFile updates the anchor after each group commit. Updates are not synced: the page cache
-// keeps them until a reboot, and after a reboot the anchor proves nothing anyway.
+// keeps them until a reboot. Only the first write is, so that no power loss leaves data without an anchor.
 type anchorFile struct {
 	mutex  sync.Mutex
 	file   vfs.File
 	anchor anchor
 	buffer [anchorSize]byte
+	// isWithheld keeps the file empty until setProvenBoot, so that restored data is recognized at every start.
+	isWithheld bool
 }
 
-// openAnchorFile durably stores initial at path.
-func openAnchorFile(fileSystem vfs.FS, path string, initial anchor) (*anchorFile, error) {
+// openAnchorFile durably stores initial at path, unless isWithheld is set.
+func openAnchorFile(fileSystem vfs.FS, path string, initial anchor, isWithheld bool) (*anchorFile, error) {
 	directory := fileSystem.PathDir(path)
 	if err := createDirectory(fileSystem, directory); err != nil {
 		return nil, err
@@ -106,7 +108,7 @@ func openAnchorFile(fileSystem vfs.FS, path string, initial anchor) (*anchorFile
 	if err != nil {
 		return nil, err
 	}
-	opened := &anchorFile{file: file, anchor: initial}
+	opened := &anchorFile{file: file, anchor: initial, isWithheld: isWithheld}
 	if err := errors.Join(opened.write(), file.Sync(), syncDirectory(fileSystem, directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -124,10 +126,17 @@ func (f *anchorFile) setProvenBoot(boot [sha256.Size]byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.anchor.provenBoot = boot
-	return f.write()
+	if !f.isWithheld {
+		return f.write()
+	}
+	f.isWithheld = false
+	return errors.Join(f.write(), f.file.Sync())
 }
 
 func (f *anchorFile) write() error {
+	if f.isWithheld {
+		return nil
+	}
 	_, err := f.file.WriteAt(f.anchor.encode(f.buffer[:]), 0)
 	return err
 }

@@ -206,8 +206,8 @@ func (s *Store) load(found *anchor) error {
 	if err := s.logs.load(); err != nil {
 		return err
 	}
-	loaded := s.logs.catalog
-	if found == nil {
+	loaded, isRestored := s.logs.catalog, found == nil && len(s.logs.catalog.Logs) > 0
+	if found == nil || *found == (anchor{}) {
 		found = &anchor{storeID: loaded.StoreID}
 	}
 	if found.storeID != loaded.StoreID {
@@ -219,9 +219,14 @@ func (s *Store) load(found *anchor) error {
 	if err := s.loadStates(); err != nil {
 		return err
 	}
-	s.trust = disk.TrustUnproven
-	if found.provenBoot == s.hashBootID() {
+	switch {
+	//guard:reject I8 TestDataWithoutAnchorStaysRestoredUntilConfirmed
+	case isRestored:
+		s.trust = disk.TrustRestored
+	case found.provenBoot == s.hashBootID():
 		s.trust = disk.TrustProven
+	default:
+		s.trust = disk.TrustUnproven
 	}
 	return s.logs.syncTail(found.sequence)
 }
@@ -261,10 +266,10 @@ func (s *Store) start(states map[cluster.Shard]*shardState) error {
 	opened := s.logs.cloneCatalog()
 	initial := anchor{storeID: opened.StoreID, sequence: opened.EndPosition}
 	// An empty store has no earlier version to which it could have been rolled back.
-	if s.trust != disk.TrustUnproven {
+	if s.trust == disk.TrustNone || s.trust == disk.TrustProven {
 		initial.provenBoot = s.hashBootID()
 	}
-	anchor, err := openAnchorFile(s.fileSystem, s.options.AnchorFile, initial)
+	anchor, err := openAnchorFile(s.fileSystem, s.options.AnchorFile, initial, s.trust == disk.TrustRestored)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,8 +38,8 @@ func TestTrustAcrossRestarts(t *testing.T) {
 		{"second", disk.TrustUnproven, nil},
 		{"second", disk.TrustUnproven, (*Store).ConfirmTrust},
 		{"second", disk.TrustProven, removeAnchor},
-		{"second", disk.TrustUnproven, nil},
-		{"third", disk.TrustUnproven, (*Store).ConfirmTrust},
+		{"second", disk.TrustRestored, nil},
+		{"third", disk.TrustRestored, (*Store).ConfirmTrust},
 		{"third", disk.TrustProven, nil},
 		{"fourth", disk.TrustUnproven, nil},
 	} {
@@ -53,6 +54,35 @@ func TestTrustAcrossRestarts(t *testing.T) {
 		}
 		mustSucceed(t, store.Close())
 	}
+}
+
+// Each start ends in a power loss.
+func TestDataWithoutAnchorStaysRestoredUntilConfirmed(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	var index uint64
+	runStore := func(expected disk.Trust, confirmsTrust bool) {
+		t.Helper()
+		index++
+		store, err := openStore(testOptions, environment{fileSystem, fmt.Sprint("boot ", index), testSizes})
+		mustSucceed(t, err)
+		if store.Trust() != expected {
+			t.Fatalf("start %d has trust %d, expected %d", index, store.Trust(), expected)
+		}
+		mustSucceed(t, openReplica(t, store, 0).appendEntry(index))
+		if confirmsTrust {
+			mustSucceed(t, store.ConfirmTrust())
+		}
+		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		mustSucceed(t, store.Close())
+	}
+	runStore(disk.TrustNone, false)
+	runStore(disk.TrustUnproven, false)
+	editFile(t, fileSystem, testOptions.AnchorFile, flipMiddleBit)
+	runStore(disk.TrustUnproven, false)
+	mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
+	runStore(disk.TrustRestored, false)
+	runStore(disk.TrustRestored, true)
+	runStore(disk.TrustUnproven, false)
 }
 
 func checkSetAside(t *testing.T, fileSystem vfs.FS) {

@@ -57,7 +57,7 @@ func (s *Store) Trust() disk.Trust { return s.trust }
 
 // ConfirmTrust records that every shard has caught up with a leader since Open, or that the operator
 // vouches for the data. It holds until the next reboot. Without it, a store that opened with
-// TrustUnproven opens with TrustUnproven again.
+// TrustUnproven or TrustRestored opens with the same value again.
 func (s *Store) ConfirmTrust() error {
 	return s.runExclusive(func() error { return s.committer.anchor.setProvenBoot(s.hashBootID()) })
 }

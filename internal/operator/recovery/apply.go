@@ -9,7 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // Result counts a node's replicas by what Apply did with them.
@@ -18,44 +17,24 @@ type Result struct {
 	SourceCount, LearnerCount int
 	// UnchangedCount replicas have no plan, or were recovered before.
 	UnchangedCount int
-	// SetAsideCount replicas were copied from another node and have no plan, or are on a dropped side of a fork.
+	// SetAsideCount replicas were copied from another node and have no plan, are on a dropped side of a fork,
+	// or were replaced by a copy.
 	SetAsideCount int
 	// DroppedPaymentFiles list the payments that were sealed on a dropped side, and may have been signed.
 	DroppedPaymentFiles []string
+	// MissingShards are the planned shards that the node cannot join without a copy, until four others have.
+	MissingShards []cluster.Shard
 }
 
 // Apply carries out the plans on the node's data directory, which may be a copy of a survivor's. It
 // writes nothing unless every plan fits its log, and it can be repeated after an interruption.
-// copyDirectory is empty, or a copy of the data directory of a node on the kept side of a fork.
+// copyDirectory is empty, or a copy of a source's data directory, which supplies the shards that the node cannot replay.
 func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result Result, err error) {
-	plans, err := p.combineApprovals(approvals)
-	if err != nil {
-		return result, err
-	}
-	err = p.useStore(func(store *storage.Store) error {
-		var steps []func() error
-		for _, shard := range store.ListShards() {
-			step, err := p.prepareShard(store, shard, plans[shard], &result)
-			if err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			steps = append(steps, step)
-			delete(plans, shard)
-		}
-		for shard := range cluster.Shard(p.manifest.ShardCount) {
-			if plan := plans[shard]; plan != nil && plan.GetSourceNode() == p.node {
-				return fmt.Errorf("this node is the source of shard %d, but data_dir = %q has no log of it", shard, p.settings.DataDir)
-			}
-		}
-		for _, step := range steps {
-			if err := step(); err != nil {
-				return err
-			}
-		}
-		if copyDirectory == "" {
-			return nil
-		}
-		return p.importShards(store, approvals[0].Plans, copyDirectory, &result)
+	err = p.useStore(func(store Store) error {
+		return p.useCopy(copyDirectory, func(copied Store) (err error) {
+			result, err = p.ApplyToStore(store, copied, approvals)
+			return err
+		})
 	})
 	if err != nil {
 		return result, err
@@ -67,38 +46,79 @@ func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result
 	return result, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, banned)
 }
 
+// ApplyToStore is Apply for opened stores, without the bans. copied may be nil.
+func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (result Result, err error) {
+	plans, err := p.combineApprovals(approvals)
+	if err != nil {
+		return result, err
+	}
+	var steps []func() error
+	for _, shard := range store.ListShards() {
+		step, err := p.prepareShard(store, shard, plans[shard], &result)
+		if err != nil {
+			return result, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		steps = append(steps, step)
+		delete(plans, shard)
+	}
+	for _, plan := range approvals[0].Plans {
+		if plans[plan.Shard] != nil && plan.GetSourceNode() == p.node {
+			return result, fmt.Errorf("this node is the source of shard %d, but data_dir = %q has no log of it", plan.Shard, p.settings.DataDir)
+		}
+		if plan.BaseIndex > 0 {
+			step, err := prepareImport(store, copied, plan, &result)
+			if err != nil {
+				return result, fmt.Errorf("the copy of shard %d: %w", plan.Shard, err)
+			}
+			steps = append(steps, step)
+		}
+	}
+	// By now each restored replica is a source or has lost its ID, so no peer relies on what it has forgotten.
+	if store.Trust() == disk.TrustRestored {
+		steps = append(steps, store.ConfirmTrust)
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
 // prepareShard returns the function that changes one stored shard. plan may be nil.
-func (p *Participant) prepareShard(store *storage.Store, shard cluster.Shard, plan *signedPlan, result *Result) (func() error, error) {
-	log, _, err := store.OpenShard(shard)
+func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signedPlan, result *Result) (func() error, error) {
+	log, stored, _, err := openReplica(store, shard)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := replica.InspectLog(log)
-	if err != nil {
-		return nil, err
-	}
+	isCopy := stored.ID != 0 && stored.ID.Node() != p.node
+	isSource := plan != nil && stored.GetIDOnNode(p.node) == replica.ID(plan.Source)
+	isPending := plan != nil && stored.Term < plan.Term
+	isUnstartedSource := isSource && stored.Term == plan.Term
 	var write disk.LogWrite
-	switch isCopy := stored.ID != 0 && stored.ID.Node() != p.node; {
+	switch {
 	case isCopy && plan == nil:
 		result.SetAsideCount++
 		return func() error { return store.SetAsideShard(shard) }, nil
-	case isCopy:
+	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):
 		result.LearnerCount++
 		write, err = replica.BuildRejoinWrite(log)
-	case plan == nil || stored.Term >= plan.Term:
+	case !isPending:
 		result.UnchangedCount++
 		return func() error { return nil }, nil
-	case plan.Fork != nil && stored.ID != replica.ID(plan.Source):
+	case !isSource && plan.GetSourceNode() == p.node:
+		return nil, fmt.Errorf("this node is the source, but its log is no longer that of replica %v: run inspect again on all nodes", replica.ID(plan.Source))
+	case !isSource && plan.Fork != nil:
 		return p.prepareForkedShard(store, plan.Plan, result)
 	default:
-		write, err = replica.BuildRecoveryWrite(p.getScope(shard), log, plan.convert(), plan.signatures)
-		if stored.ID == replica.ID(plan.Source) {
-			result.SourceCount++
-			if plan.Fork == nil || plan.Fork.MayLosePayments {
-				write.Entries = append(write.Entries, p.buildFreezeEntry(plan.Plan))
-			}
-		} else {
+		if write, err = replica.BuildRecoveryWrite(p.getScope(shard), p.node, log, plan.convert(), plan.signatures); err != nil || !isSource {
 			result.LearnerCount++
+			break
+		}
+		if result.SourceCount++; plan.Fork == nil || plan.Fork.MayLosePayments {
+			var freeze disk.Entry
+			freeze, err = p.buildFreezeEntry(store, plan.Plan)
+			write.Entries = append(write.Entries, freeze)
 		}
 	}
 	return func() error { return appendDurably(log, write) }, err
@@ -112,8 +132,8 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 
 // buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry.
-func (p *Participant) buildFreezeEntry(plan Plan) disk.Entry {
+func (p *Participant) buildFreezeEntry(store Store, plan Plan) (disk.Entry, error) {
 	freeze := wire.FreezeAll{Operator: p.keys.Operator, Nonce: plan.Index}
 	freeze.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendFreezeAll(nil, freeze))}
+	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendFreezeAll(nil, freeze))}, nil
 }

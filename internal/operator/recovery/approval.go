@@ -38,9 +38,9 @@ type Plan struct {
 	Source uint64        `json:"source,string"`
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
-	// NeedsCopy says that the source's log does not start at index 1. An empty node cannot replay it,
-	// and there is no checkpoint either until four voters let the shard commit again.
-	NeedsCopy bool `json:"needs_copy"`
+	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
+	// there is no checkpoint until four voters let the shard commit again.
+	BaseIndex uint64 `json:"base_index"`
 	// Fork is set if the shard has forked.
 	Fork *ForkPlan `json:"fork,omitempty"`
 }
@@ -52,8 +52,8 @@ func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term}
 }
 
-// Approve signs a plan for each shard in which reports show a blocked replica, or voters of fewer than three
-// operators. The same reports, in any order, give the same plans. It does not use the data directory.
+// Approve signs a plan for each shard in which reports show a blocked replica, or fewer than three voters that
+// can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
 // banned holds the operators that are taken as dishonest, whose reports must be left out.
 func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*Approval, error) {
 	logs, err := p.groupLogs(reports)
@@ -66,14 +66,14 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
 		isForked := slices.ContainsFunc(logs[shard], func(log Log) bool { return log.IsBlocked })
-		if !isForked && countVoters(logs[shard]) >= cluster.Threshold {
-			continue
-		}
 		plan, err := planShard(logs[shard], isForked, banned)
 		if isForked && err != nil {
 			return nil, err
 		} else if err != nil {
 			approval.LostShards = append(approval.LostShards, shard)
+			continue
+		}
+		if !isForked && countVoters(logs[shard], findSourceLog(logs[shard], plan)) >= cluster.Threshold {
 			continue
 		}
 		approval.Plans = append(approval.Plans, plan)
@@ -86,7 +86,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	case len(approval.LostShards) > 0:
 		return nil, fmt.Errorf("no report has a log of shards %v", approval.LostShards)
 	}
-	return nil, errors.New("every shard has voters of three operators and no blocked replica, so no recovery is needed: start the nodes")
+	return nil, errors.New("every shard has intact voters of three operators and no blocked replica, so no recovery is needed: start the nodes")
 }
 
 func planShard(logs []Log, isForked bool, banned cluster.OperatorSet) (plan Plan, err error) {
@@ -108,18 +108,27 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet) (plan Plan
 		return Plan{}, err
 	}
 	plan.Shard, plan.Source, plan.Index, plan.Term = logs[0].Shard, uint64(chosen.Source), chosen.Index, chosen.Term
-	plan.NeedsCopy = slices.ContainsFunc(survivors, func(s replica.Survivor) bool { return s.ID == chosen.Source && s.BaseIndex > 0 })
+	plan.BaseIndex = findSourceLog(logs, plan).BaseIndex
 	return plan, nil
 }
 
-func countVoters(logs []Log) int {
-	var operators cluster.OperatorSet
-	for _, log := range logs {
-		if log.IsMember {
-			operators = operators.With(log.getNode().Operator())
+func findSourceLog(logs []Log, plan Plan) *Log {
+	return &logs[slices.IndexFunc(logs, func(log Log) bool { return log.Replica == plan.Source })]
+}
+
+// countVoters counts the logs that can form a quorum without a recovery: the voters in the membership of
+// newest, the most up-to-date log, that can catch up with it without a checkpoint.
+func countVoters(logs []Log, newest *Log) int {
+	voters := slices.DeleteFunc(slices.Clone(logs), func(log Log) bool {
+		return !log.IsMember || !slices.Contains(newest.Voters, replica.ID(log.Replica).String())
+	})
+	lowestBase := newest.BaseIndex
+	for _, voter := range voters {
+		if voter.CommitIndex >= newest.BaseIndex {
+			lowestBase = min(lowestBase, voter.BaseIndex)
 		}
 	}
-	return operators.Len()
+	return len(slices.DeleteFunc(voters, func(voter Log) bool { return voter.CommitIndex < lowestBase }))
 }
 
 // A signedPlan has the valid signatures of at least three operators.

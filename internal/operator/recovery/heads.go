@@ -9,7 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 const ledgerCacheSize = 64 << 20
@@ -46,7 +45,7 @@ func hasHead(applied *ledger.Ledger, head Head) bool {
 }
 
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
-func (p *Participant) openLedger(store *storage.Store, shard cluster.Shard) (*ledger.Ledger, error) {
+func (p *Participant) openLedger(store Store, shard cluster.Shard) (*ledger.Ledger, error) {
 	log, state, err := store.OpenShard(shard)
 	if err != nil {
 		return nil, err
@@ -72,7 +71,7 @@ func (p *Participant) openLedger(store *storage.Store, shard cluster.Shard) (*le
 }
 
 // inspectHeads completes described with the replica's heads, and compares its log with those of others.
-func (p *Participant) inspectHeads(store *storage.Store, described *Log, hostState []byte, others []Log) error {
+func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log) error {
 	certifiedIndex, isBlocked, err := fork.InspectState(hostState)
 	if err != nil {
 		return err
@@ -83,6 +82,7 @@ func (p *Participant) inspectHeads(store *storage.Store, described *Log, hostSta
 	}
 	described.IsBlocked, described.Certified = isBlocked, readHead(applied, certifiedIndex)
 	last := applied.GetHead().Index
+	described.CommitIndex = last
 	for distance := uint64(0); distance < last; distance = max(1, 2*distance) {
 		if head := readHead(applied, last-distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)

@@ -19,11 +19,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
@@ -32,8 +35,9 @@ import (
 
 // The formats of the two kinds of file.
 const (
-	reportFormat   = "cuvane-recovery-report-v2"
-	approvalFormat = "cuvane-recovery-approval-v2"
+	formatPrefix   = "cuvane-recovery-"
+	reportFormat   = "cuvane-recovery-report-v3"
+	approvalFormat = "cuvane-recovery-approval-v3"
 )
 
 // header starts each file.
@@ -50,6 +54,23 @@ type Participant struct {
 	clusterID cluster.ID
 	node      cluster.NodeID
 	logger    *slog.Logger
+	now       func() time.Time
+}
+
+// Store is the storage of a stopped node, with the methods of storage.Store.
+type Store interface {
+	Trust() disk.Trust
+	ConfirmTrust() error
+	ListShards() []cluster.Shard
+	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
+	SetAsideShard(cluster.Shard) error
+	InstallShard(cluster.Shard) (disk.Installation, error)
+}
+
+type diskStore struct{ *storage.Store }
+
+func (s diskStore) InstallShard(shard cluster.Shard) (disk.Installation, error) {
+	return s.Store.InstallShard(shard)
 }
 
 // NewParticipant loads the node's manifest and key file.
@@ -58,7 +79,12 @@ func NewParticipant(settings *config.Node, logger *slog.Logger) (*Participant, e
 	if err != nil {
 		return nil, err
 	}
-	return &Participant{settings, manifest, keys, manifest.ID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger}, nil
+	return NewParticipantWithKeys(settings, manifest, keys, logger, time.Now), nil
+}
+
+// NewParticipantWithKeys is NewParticipant with the credentials and the wall clock as parameters.
+func NewParticipantWithKeys(settings *config.Node, manifest *cluster.Manifest, keys *keyfile.Keys, logger *slog.Logger, now func() time.Time) *Participant {
+	return &Participant{settings, manifest, keys, manifest.ID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now}
 }
 
 func (p *Participant) newHeader(format string) header { return header{format, api.Hash(p.clusterID)} }
@@ -75,16 +101,16 @@ func (p *Participant) getScope(shard cluster.Shard) replica.Scope {
 }
 
 // useStore fails if the node is running, because that holds the data directory's lock.
-func (p *Participant) useStore(use func(*storage.Store) error) error {
+func (p *Participant) useStore(use func(Store) error) error {
 	return p.useStoreAt(p.settings.DataDir, p.settings.AnchorFile, use)
 }
 
-func (p *Participant) useStoreAt(dataDirectory, anchorFile string, use func(*storage.Store) error) error {
+func (p *Participant) useStoreAt(dataDirectory, anchorFile string, use func(Store) error) error {
 	store, err := storage.Open(storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Logger: p.logger})
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(store), store.Close())
+	return errors.Join(use(diskStore{store}), store.Close())
 }
 
 // buildStatement returns the signed bytes of a file whose signature is nil. They start with its format.
@@ -128,5 +154,5 @@ func WriteFile[T Report | Approval](path string, value *T) error {
 func isRecoveryFile(path string) bool {
 	var stored header
 	data, err := config.ReadTextFile(path)
-	return err == nil && json.Unmarshal(data, &stored) == nil && (stored.Format == reportFormat || stored.Format == approvalFormat)
+	return err == nil && json.Unmarshal(data, &stored) == nil && strings.HasPrefix(stored.Format, formatPrefix)
 }

@@ -28,7 +28,8 @@ func newReport(p *Participant, lastIndexes ...uint64) *Report {
 	for shard, lastIndex := range lastIndexes {
 		if lastIndex > 0 {
 			replicaID := uint64(p.node)<<48 | 1
-			report.Logs = append(report.Logs, Log{Shard: cluster.Shard(shard), Replica: replicaID, IsMember: true, Term: 2, LastIndex: lastIndex, LastTerm: 2})
+			voters := []string{"1.1/1", "2.1/1", "3.1/1", "4.1/1", "5.1/1"}
+			report.Logs = append(report.Logs, Log{Shard: cluster.Shard(shard), Replica: replicaID, IsMember: true, Term: 2, LastIndex: lastIndex, LastTerm: 2, Voters: voters})
 		}
 	}
 	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())

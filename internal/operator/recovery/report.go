@@ -7,17 +7,20 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // Report describes the logs of one stopped node. Its operator signs it.
 type Report struct {
 	header
-	Operator  cluster.Operator `json:"operator"`
-	Node      uint8            `json:"node"`
-	Logs      []Log            `json:"logs"`
-	Signature []byte           `json:"signature"`
+	Operator cluster.Operator `json:"operator"`
+	Node     uint8            `json:"node"`
+	// IsRestored says that the data has no anchor. It may lack acknowledged entries, so none of its logs is a voter.
+	IsRestored bool   `json:"restored"`
+	Logs       []Log  `json:"logs"`
+	Signature  []byte `json:"signature"`
 }
 
 // Log is a replica.Survivor with its shard and its heads.
@@ -29,6 +32,10 @@ type Log struct {
 	BaseIndex uint64        `json:"base_index"`
 	LastIndex uint64        `json:"last_index"`
 	LastTerm  uint64        `json:"last_term"`
+	// CommitIndex is the last index that the replica knows to be committed.
+	CommitIndex uint64 `json:"commit_index"`
+	// Voters is the result of replica.ListStableVoters.
+	Voters []string `json:"voters,omitempty"`
 
 	// IsBlocked says that the replica has proof of a fork.
 	IsBlocked bool `json:"blocked"`
@@ -53,43 +60,67 @@ func (l *Log) convert() replica.Survivor {
 	}
 }
 
-// Inspect describes the node's own logs, and changes none of them. It compares them
+// Inspect describes the logs in the node's data directory, and changes none of them. It compares them
 // with the heads in earlier, the reports of a first run.
-func (p *Participant) Inspect(earlier []*Report) (*Report, error) {
+func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
+	err = p.useStore(func(store Store) (err error) {
+		report, err = p.InspectStore(store, earlier)
+		return err
+	})
+	return report, err
+}
+
+// InspectStore is Inspect for an opened store.
+func (p *Participant) InspectStore(store Store, earlier []*Report) (*Report, error) {
 	others, err := p.groupLogs(earlier)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number()}
-	err = p.useStore(func(store *storage.Store) error {
-		for _, shard := range store.ListShards() {
-			log, _, err := store.OpenShard(shard)
-			if err != nil {
-				return err
-			}
-			survivor, err := replica.InspectLog(log)
-			if err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			if survivor.ID.Node() != p.node {
-				continue
-			}
-			described := Log{
-				Shard: shard, Replica: uint64(survivor.ID), IsMember: survivor.IsMember, Term: survivor.Term,
-				BaseIndex: survivor.BaseIndex, LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm,
-			}
-			if err := p.inspectHeads(store, &described, []byte(survivor.HostState), others[shard]); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
+	report := &Report{
+		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
+	}
+	for _, shard := range store.ListShards() {
+		described, err := p.inspectShard(store, shard, others[shard])
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		if described.IsMember = described.IsMember && !report.IsRestored; described.LastIndex > 0 || described.Term > 0 {
 			report.Logs = append(report.Logs, described)
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
 	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
 	return report, nil
+}
+
+func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log) (Log, error) {
+	log, stored, appliedIndex, err := openReplica(store, shard)
+	if err != nil {
+		return Log{}, err
+	}
+	described := Log{
+		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
+		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm,
+	}
+	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
+	if err != nil {
+		return Log{}, err
+	}
+	for _, voter := range voters {
+		described.Voters = append(described.Voters, voter.String())
+	}
+	err = p.inspectHeads(store, &described, []byte(stored.HostState), others)
+	return described, err
+}
+
+// openReplica returns a shard's log, its description, and the applied index of its stored state.
+func openReplica(store Store, shard cluster.Shard) (disk.Log, replica.Survivor, uint64, error) {
+	log, state, err := store.OpenShard(shard)
+	if err != nil {
+		return nil, replica.Survivor{}, 0, err
+	}
+	stored, inspectErr := replica.InspectLog(log)
+	appliedIndex, err := ledger.ReadAppliedIndex(state)
+	return log, stored, appliedIndex, cmp.Or(inspectErr, err)
 }
 
 // groupLogs checks reports, and returns each shard's logs in the order of their nodes.

@@ -88,7 +88,7 @@ func TestSecondProcessWithOneNodeNumberIsRefusedAndReported(t *testing.T) {
 	f.waitForStatus(1, "reports no duplicate", func(status *api.NodeStatus) bool { return len(status.DuplicateNodes) == 0 })
 }
 
-// A missing anchor leaves the disk unproven, as a power loss does.
+// A missing anchor needs three other voters, as a power loss does.
 func TestNodesThatNeedVouchingSaySo(t *testing.T) {
 	const advice = "cuvane operator vouch --config"
 	f := startFixture(t, devcluster.Options{})

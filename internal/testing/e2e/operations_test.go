@@ -48,7 +48,7 @@ func TestStatusCommand(t *testing.T) {
 	f.runCommand(3, "is unavailable", "status", "--config", f.nodes[4].ConfigFile)
 }
 
-// A missing anchor leaves the disk unproven, as a reboot does.
+// A missing anchor needs three other voters, as a reboot does.
 func TestVouchedNodeRejoinsWithTwoOperatorsDown(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.payMany(shardCount)

@@ -61,8 +61,8 @@ func (w *world) recoverShards() {
 		for i, secrets := range w.credentials.secrets {
 			copy(signatures[i][:], ed25519.Sign(secrets.Identity, plan.BuildStatement(scope)))
 		}
-		for _, stored := range disks {
-			appendDurably(stored, must(replica.BuildRecoveryWrite(scope, stored.Log(), plan, signatures)))
+		for i, stored := range disks {
+			appendDurably(stored, must(replica.BuildRecoveryWrite(scope, survivors[i].ID.Node(), stored.Log(), plan, signatures)))
 		}
 		committed.changeCount-- // A recovery is a membership change that has no second half.
 	}

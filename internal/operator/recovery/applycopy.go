@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/replica"
+)
+
+// useCopy opens the copy of a data directory. If directory is empty, it calls use with nil.
+func (p *Participant) useCopy(directory string, use func(Store) error) error {
+	if directory == "" {
+		return use(nil)
+	}
+	if _, err := os.Stat(directory); err != nil {
+		return err // Opening a store would create it.
+	}
+	anchorDirectory, err := os.MkdirTemp("", "cuvane-anchor-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(anchorDirectory)
+	return p.useStoreAt(directory, filepath.Join(anchorDirectory, "anchor"), func(copied Store) error {
+		if len(copied.ListShards()) == 0 {
+			return fmt.Errorf("%s holds no replica: expected a copy of a data_dir", directory)
+		}
+		return use(copied)
+	})
+}
+
+// prepareImport returns the function that gives store the plan's shard from copied, unless store can
+// catch up from the source's log by then. copied may be nil.
+func prepareImport(store, copied Store, plan Plan, result *Result) (func() error, error) {
+	base, isAvailable, err := buildImportBase(copied, plan)
+	return func() error {
+		isStored := slices.Contains(store.ListShards(), plan.Shard)
+		if isStored {
+			if commitIndex, err := readCommitIndex(store, plan.Shard); err != nil || commitIndex >= plan.BaseIndex {
+				return err
+			}
+		}
+		if !isAvailable {
+			result.MissingShards = append(result.MissingShards, plan.Shard)
+			return nil
+		}
+		if isStored {
+			result.SetAsideCount++
+			if err := store.SetAsideShard(plan.Shard); err != nil {
+				return err
+			}
+		} else {
+			result.LearnerCount++
+		}
+		return importShard(store, copied, plan.Shard, base)
+	}, err
+}
+
+func readCommitIndex(store Store, shard cluster.Shard) (uint64, error) {
+	log, _, appliedIndex, err := openReplica(store, shard)
+	if err != nil {
+		return 0, err
+	}
+	stored, err := log.Load()
+	return max(appliedIndex, stored.HardState.Commit), err
+}
+
+// buildImportBase returns the start of a log that continues copied's state of the plan's shard. isAvailable is
+// false if copied has no such state, or one from before the source's log.
+func buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable bool, err error) {
+	if copied == nil || !slices.Contains(copied.ListShards(), plan.Shard) {
+		return base, false, nil
+	}
+	log, stored, appliedIndex, err := openReplica(copied, plan.Shard)
+	switch owner := stored.ID.Node().String(); {
+	case err != nil || appliedIndex < plan.BaseIndex:
+		return base, false, err
+	case plan.Fork != nil && !slices.Contains(plan.Fork.Kept, owner):
+		return base, false, fmt.Errorf("it belongs to node %s: expected a copy from before apply of one of %v", owner, plan.Fork.Kept)
+	case appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
+		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
+	}
+	base, err = replica.BuildRejoinBase(log, appliedIndex, plan.Term)
+	return base, true, err
+}
+
+// importShard installs copied's state of shard, with an empty log that starts at base.
+func importShard(store, copied Store, shard cluster.Shard, base disk.LogState) error {
+	_, state, err := copied.OpenShard(shard)
+	if err != nil {
+		return err
+	}
+	installation, err := store.InstallShard(shard)
+	if err != nil {
+		return err
+	}
+	defer installation.Abort()
+	// Commit returns the error of a failed Set.
+	if err := state.Scan(nil, nil, false, func(key, value []byte) bool { return installation.Set(key, value) == nil }); err != nil {
+		return err
+	}
+	return installation.Commit(base)
+}

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+)
+
+func TestRecoveryFromBackups(t *testing.T) {
+	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
+	f.payMany(shardCount)
+	f.checkPayments()
+	f.waitUntilApplied()
+	for i, node := range f.nodes {
+		f.check(errors.Join(f.Stop(i+1), os.CopyFS(f.getPath(fmt.Sprint("backup-", i)), os.DirFS(node.DataDir))))
+	}
+	f.startNodes(all...)
+	for _, wallet := range f.wallets {
+		must(wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder))
+	}
+	for i, node := range f.nodes {
+		f.wipeNode(i + 1)
+		f.check(errors.Join(os.Rename(f.getPath(fmt.Sprint("backup-", i)), node.DataDir), os.Remove(node.AnchorFile)))
+	}
+
+	for _, index := range all {
+		f.check(f.Restart(index))
+	}
+	f.waitUntil("/readyz asks for a recovery", func() bool { return strings.Contains(f.getReadiness(f.nodes[0].URL), "cuvane operator recover") })
+	for _, index := range all {
+		f.check(f.Stop(index))
+	}
+	approvals := f.approveRecovery("continue from the log of node", all...)
+	for _, index := range all {
+		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
+	}
+	f.startNodes(all...)
+	f.reconcileBusinesses()
+}
