@@ -71,7 +71,7 @@ func (n *Node) buildStatus() *api.NodeStatus {
 	if stock := n.set.GetStockStatus(); stock != nil {
 		status.BaseStock = &api.BaseStock{
 			Bytes: int64(stock.Bytes), CoverSeconds: int64(stock.Cover.Seconds()),
-			IsStalled: stock.IsStalled, IsLow: stock.IsLow, IsExhausted: stock.Exhausted != 0,
+			IsStalled: stock.IsStalled, IsLow: stock.IsLow, IsExhausted: n.set.Peers.GetView().IsStockExhausted,
 		}
 	}
 	for _, id := range n.listDuplicateNodes() {

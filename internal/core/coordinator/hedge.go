@@ -22,6 +22,8 @@ const (
 	lossMargin = 500 * time.Millisecond
 	// queueTimeout is how long a round may wait at signers that have finished no other round lately.
 	queueTimeout = time.Second
+	// retryProbeInterval is the time between a node's repeated rounds with signers that have stopped finishing any.
+	retryProbeInterval = 100 * time.Millisecond
 	// prohibitiveCost exceeds a full budget.
 	prohibitiveCost = (maxSavedHedges + 1) * hedgeInterval
 )
@@ -35,7 +37,7 @@ func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bo
 	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, c.now) {
 		return prohibitiveCost
 	}
-	return budget.computeCost(r, areConnected && !areSignersSlow, view.GetUnstockedOperators(id) == 0, c.now)
+	return budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesStock() || view.HaveStock(r.signers[:]), c.now)
 }
 
 // hedgeBudget is a token bucket that bounds a node's hedges in one scheme. A hedge is a further round for a
@@ -51,6 +53,8 @@ type hedgeBudget struct {
 	finishedStart atomic.Int64
 	// lastRounds holds the start and the end of the round that each set of signers finished last.
 	lastRounds [cluster.AllOperators + 1]struct{ startedAt, finishedAt atomic.Int64 }
+	// nextRetryProbe holds the earliest time of the next probe of each set of signers.
+	nextRetryProbe [cluster.AllOperators + 1]atomic.Int64
 }
 
 // computeCost returns the cost of hedging r, which is zero if r is stuck, or waits for a degraded signer.
@@ -81,6 +85,16 @@ func (b *hedgeBudget) isRoundQueued(r *round, now time.Duration) bool {
 func (b *hedgeBudget) areSignersBehind(r *round, now time.Duration) bool {
 	last := &b.lastRounds[r.requests[0].Signers]
 	return time.Duration(last.startedAt.Load())-r.startedAt < lossMargin && now-time.Duration(last.finishedAt.Load()) < lossMargin
+}
+
+// allowRetry reports whether a round may be repeated with the same signers after it was abandoned at abandonedAt.
+// Until they finish another round, it allows only a probe in each retryProbeInterval, because each attempt uses stock.
+func (b *hedgeBudget) allowRetry(signers cluster.OperatorSet, abandonedAt, now time.Duration) bool {
+	if time.Duration(b.lastRounds[signers].finishedAt.Load()) > abandonedAt {
+		return true
+	}
+	next := b.nextRetryProbe[signers].Load()
+	return int64(now) >= next && b.nextRetryProbe[signers].CompareAndSwap(next, int64(now+retryProbeInterval))
 }
 
 func (b *hedgeBudget) canAfford(cost, now time.Duration) bool {

@@ -46,6 +46,9 @@ type payment struct {
 	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
 	rounds       []*round
 	attemptCount int
+	// abandonedSigners are those of the latest round if that was abandoned, at abandonedAt.
+	abandonedSigners cluster.OperatorSet
+	abandonedAt      time.Duration
 	// failureCounts holds, up to maxFailureCount, the rounds that each operator did not answer with a share.
 	failureCounts [cluster.OperatorCount]uint8
 	// earlyRound is set from the outcome of the payment's request until the next Process.

@@ -15,6 +15,8 @@ const (
 	maxLiveRounds = 4
 	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
 	immediateRetryLimit = 6
+	// signerPollInterval is how often a payment looks for signers of an interactive scheme while it finds none.
+	signerPollInterval = 40 * time.Millisecond
 )
 
 // round is one attempt to sign with three signers and fresh nonces. Its shares are masked, so a
@@ -49,7 +51,12 @@ func (c *Coordinator) startRound(p *payment) {
 	next := &round{evaluation: p.evaluation, startedAt: c.now}
 	criteria := signerCriteria{scheme: p.getScheme(), confirmed: p.keys.Confirmed, failureCounts: p.failureCounts}
 	signers, isReady := c.prepareRound(&criteria, next)
-	if !isReady {
+	// The first retry is not limited, because an early round often fails only for being early.
+	isRepeated := criteria.scheme.UsesStock() && signers == p.abandonedSigners && p.attemptCount > 1
+	if !isReady || isRepeated && !budget.allowRetry(signers, p.abandonedAt, c.now) {
+		if criteria.scheme.IsInteractive() {
+			p.deadline = c.now + signerPollInterval
+		}
 		return
 	}
 	budget.spend(hedgeCost, c.now)
@@ -67,7 +74,7 @@ func (c *Coordinator) addRound(p *payment, next *round) {
 	if len(p.rounds) == maxLiveRounds {
 		c.dropRound(p, 0)
 	}
-	p.rounds = append(p.rounds, next)
+	p.rounds, p.abandonedSigners = append(p.rounds, next), 0
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
 }
@@ -99,8 +106,12 @@ func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
 
 // abandonRound drops a round that cannot finish, and replaces it at once if it was the latest.
 func (c *Coordinator) abandonRound(p *payment, index int) {
-	c.dropRound(p, index)
-	if index == len(p.rounds) && p.attemptCount < immediateRetryLimit {
+	signers := p.rounds[index].requests[0].Signers
+	if c.dropRound(p, index); index < len(p.rounds) {
+		return
+	}
+	p.abandonedSigners, p.abandonedAt = signers, c.now
+	if p.attemptCount < immediateRetryLimit {
 		p.deadline = c.now
 		c.markChanged(p)
 	}

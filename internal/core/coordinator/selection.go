@@ -127,9 +127,10 @@ func (c *Coordinator) getRanking() *ranking {
 }
 
 // chooseSigners returns up to three of the eligible operators by rank, and the highest penalty among them.
-// For an interactive scheme it returns the best three that reach each other, if there are any.
+// For an interactive scheme it returns the best three that reach each other, or none, because any other round
+// would fail after it has used stock.
 func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
-	unstocked := c.service.config.Peers.GetView().GetUnstockedOperators(criteria.scheme)
+	unstocked := c.service.config.Peers.GetView().GetUnstockedOperators(criteria.scheme, c.config.Shard)
 	ranks := make([]uint32, 0, cluster.OperatorCount)
 	for operator := range eligible.All() {
 		rank := c.getRanking().ranks[operator-1]
@@ -158,7 +159,7 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 	return signers, penalty
 }
 
-// findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or else ranks.
+// findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or nil.
 func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uint32 {
 	getVoter := func(index int) cluster.NodeID { return c.status.Voters[ranks[index]&7-1] }
 	for k := range ranks {
@@ -170,7 +171,7 @@ func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uin
 			}
 		}
 	}
-	return ranks
+	return nil
 }
 
 // blameSigners returns the signers for which a round has timed out. One signer of an interactive scheme holds

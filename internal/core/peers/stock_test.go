@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
@@ -22,14 +23,51 @@ func TestUnstockedOperatorsCoverEveryPairWithoutStock(t *testing.T) {
 		"a pair of other nodes":    {reports{4: newSet(2)}, newSet(4, 5)},
 		"two disjoint pairs":       {reports{1: newSet(2), 3: newSet(4)}, cluster.AllOperators},
 	} {
-		var view View
-		for operator := range cluster.AllOperators.All() {
-			view.Peers = append(view.Peers, Peer{
-				ID: cluster.NewNodeID(operator, 1), IsResponsive: operator != 5, Status: &wire.NodeStatus{Unstocked: test.reported[operator]},
-			})
+		view := newStockView(func(operator cluster.Operator, status *wire.NodeStatus) {
+			for other := range test.reported[operator].All() {
+				status.Unstocked = append(status.Unstocked, cluster.NewNodeID(other, 1))
+			}
+		})
+		if actual := view.GetUnstockedOperators(scheme.ECDSA, 0); actual != test.expected || view.IsStockExhausted != (actual == cluster.AllOperators) {
+			t.Errorf("%s: got %v with IsStockExhausted = %t, expected %v", name, actual.ListNumbers(), view.IsStockExhausted, test.expected.ListNumbers())
 		}
-		if actual := view.findUnstockedOperators(3); actual != test.expected {
-			t.Errorf("%s: got %v, expected %v", name, actual.ListNumbers(), test.expected.ListNumbers())
+	}
+}
+
+// newStockView returns the view of node 3.1 in one shard whose voters are the first nodes. Operator 5 is silent.
+func newStockView(editStatus func(cluster.Operator, *wire.NodeStatus)) *View {
+	view := &View{shards: make([]ShardView, 1)}
+	for operator := range cluster.AllOperators.All() {
+		status := &wire.NodeStatus{
+			Shards:     []wire.ShardStatus{{IsCaughtUp: true, VoterNumbers: [...]uint8{1, 1, 1, 1, 1}}},
+			Responsive: []cluster.NodeID{getFirstNode(1), getFirstNode(2), getFirstNode(3), getFirstNode(4)},
+		}
+		editStatus(operator, status)
+		view.Peers = append(view.Peers, Peer{ID: cluster.NewNodeID(operator, 1), IsResponsive: operator != 5, Status: status})
+	}
+	view.collectSigners()
+	view.collectStock(getFirstNode(3))
+	return view
+}
+
+func TestStockIsExhaustedOnlyWithoutThreeVotersThatCanUseIt(t *testing.T) {
+	// Operator 4 has no stock, and edit changes the status of operator 1.
+	for name, test := range map[string]struct {
+		edit     func(*wire.NodeStatus)
+		expected bool
+	}{
+		"no stock for a drained node": {func(status *wire.NodeStatus) { status.Unstocked = []cluster.NodeID{cluster.NewNodeID(2, 2)} }, false},
+		"a broken link":               {func(status *wire.NodeStatus) { status.Responsive[1] = 0 }, true},
+		"a ban":                       {func(status *wire.NodeStatus) { status.Banned = cluster.NewOperatorSet(2) }, true},
+	} {
+		view := newStockView(func(operator cluster.Operator, status *wire.NodeStatus) {
+			if operator == 1 {
+				test.edit(status)
+			}
+			status.Unstocked = append(status.Unstocked, getFirstNode(4))
+		})
+		if view.IsStockExhausted != test.expected {
+			t.Errorf("%s: IsStockExhausted = %t, expected %t", name, view.IsStockExhausted, test.expected)
 		}
 	}
 }

@@ -148,7 +148,7 @@ func (t *Table) Refresh() {
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.collectSigners()
 	view.IsIsolated = view.isIsolated(t.self)
-	view.unstocked = view.findUnstockedOperators(t.self.Operator())
+	view.collectStock(t.self)
 	t.view.Store(view)
 }
 

@@ -18,11 +18,12 @@ type View struct {
 	// IsIsolated says that this node is connected to no node that hears a quorum, itself included. It can
 	// then neither lead nor forward a call.
 	IsIsolated bool
+	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
+	IsStockExhausted bool
 
 	// clockOffset converts this node's monotonic clock, in milliseconds, to cluster time.
 	clockOffset    int64
 	hasClockQuorum bool
-	unstocked      cluster.OperatorSet
 	shards         []ShardView
 	silentTicks    [cluster.OperatorCount]uint64
 }
@@ -84,6 +85,7 @@ type ShardView struct {
 	Applied, Load, WalletCount uint64
 
 	term, leaderTerm uint64
+	unstocked        cluster.OperatorSet
 }
 
 // GetShardCount returns the number of shards in the cluster.

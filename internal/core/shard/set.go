@@ -9,6 +9,7 @@ package shard
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -137,7 +138,7 @@ func (s *Set) GetShards() []*Shard { return s.shards }
 // GetPaymentLimit returns the largest number of a chain's payments that this node should have admitted and
 // unfinished. It is math.MaxInt unless signing is limited by its precomputation.
 func (s *Set) GetPaymentLimit(chain api.Chain) int {
-	if s.Peers.GetView().GetUnstockedOperators(scheme.GetByChain(chain)) != 0 {
+	if scheme.GetByChain(chain).UsesStock() && s.Peers.GetView().IsStockExhausted {
 		return unstockedPaymentLimit
 	}
 	return math.MaxInt
@@ -145,6 +146,19 @@ func (s *Set) GetPaymentLimit(chain api.Chain) int {
 
 // GetStockStatus describes the stock of ECDSA correlations. It returns nil if the node has had no use for one.
 func (s *Set) GetStockStatus() *dkls.StockStatus { return s.signer.GetStockStatus() }
+
+// listCosigners returns the voters of the shards in which this node votes.
+func (s *Set) listCosigners() (nodes []cluster.NodeID) {
+	for _, shard := range s.shards {
+		voters := shard.GetStatus().Voters
+		for _, voter := range voters {
+			if voters[s.config.Self.Operator()-1] == s.config.Self && !slices.Contains(nodes, voter) {
+				nodes = append(nodes, voter)
+			}
+		}
+	}
+	return nodes
+}
 
 // Tick advances the timers of the node and of all its shards.
 func (s *Set) Tick() {
@@ -159,7 +173,7 @@ func (s *Set) Tick() {
 	}
 	s.Peers.Tick()
 	s.Pool.Tick(now)
-	s.signer.Tick()
+	s.signer.Tick(s.listCosigners)
 	s.throttle.tick(s.GetInputDelay())
 	s.updateFreshness(now)
 	s.reviewPlacement(now)

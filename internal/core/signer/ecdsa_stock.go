@@ -46,17 +46,19 @@ func (s *Signer) RecordDemand(sealed []*ledger.Payment, voters []cluster.NodeID)
 	}
 }
 
-// Tick must be called every dkls.TickInterval.
-func (s *Signer) Tick() {
+// Tick must be called every dkls.TickInterval. listCosigners returns the voters of the shards in which this node votes.
+func (s *Signer) Tick(listCosigners func() []cluster.NodeID) {
 	p := s.ecdsa
 	counts := p.demand.takeCounts()
 	if counts == nil && p.stock.Load() == nil && !p.isNeeded.Load() {
 		return
 	}
+	cosigners := listCosigners()
 	p.useEngine(func(engine *dkls.Engine) {
 		for node, count := range counts {
 			engine.AddDemand(node, count)
 		}
+		engine.SetCosigners(cosigners)
 		engine.Tick()
 		p.stock.Store(new(engine.GetStockStatus()))
 	})

@@ -28,8 +28,8 @@ type NodeStatus struct {
 	IsDraining bool
 	// Banned holds the operators that the sender has banned. Only its operator's other nodes adopt them.
 	Banned cluster.OperatorSet
-	// Unstocked holds the operators for which the sender's stock of ECDSA correlations is exhausted.
-	Unstocked cluster.OperatorSet
+	// Unstocked lists the nodes for which the sender's stock of ECDSA correlations is exhausted.
+	Unstocked []cluster.NodeID
 	// Shards is ordered by shard.
 	Shards []ShardStatus
 	// Responsive lists, in order, the nodes that the sender has heard from lately, itself included.
@@ -60,11 +60,8 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(data, uint64(m.Weight))
-	data = binary.AppendUvarint(data, uint64(len(m.Responsive)))
-	for _, node := range m.Responsive {
-		data = binary.AppendUvarint(data, uint64(node))
-	}
-	data = append(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned), byte(m.Unstocked))
+	data = appendNodes(appendNodes(data, m.Responsive), m.Unstocked)
+	data = append(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.WalletCount} {
@@ -83,18 +80,9 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())
 	m.Latency = time.Duration(decoder.ReadVarint())
 	m.Weight = readUint16[uint16](decoder)
-	nodeCount := decoder.ReadCount(1)
-	if nodeCount > cluster.OperatorCount*cluster.MaxNodeNumber {
-		decoder.Fail("too many responsive nodes")
-		return
-	}
-	m.Responsive = make([]cluster.NodeID, nodeCount)
-	for i := range m.Responsive {
-		m.Responsive[i] = readUint16[cluster.NodeID](decoder)
-	}
+	m.Responsive, m.Unstocked = readNodes(decoder), readNodes(decoder)
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())
-	m.Unstocked = cluster.OperatorSet(decoder.ReadUint8())
 	count := decoder.ReadCount(minShardStatusSize)
 	if count > cluster.MaxShardCount {
 		decoder.Fail("too many shards")
@@ -112,4 +100,25 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
 	}
+}
+
+func appendNodes(data []byte, nodes []cluster.NodeID) []byte {
+	data = binary.AppendUvarint(data, uint64(len(nodes)))
+	for _, node := range nodes {
+		data = binary.AppendUvarint(data, uint64(node))
+	}
+	return data
+}
+
+func readNodes(decoder *Decoder) []cluster.NodeID {
+	count := decoder.ReadCount(1)
+	if count > cluster.OperatorCount*cluster.MaxNodeNumber {
+		decoder.Fail("too many nodes in a status")
+		return nil
+	}
+	nodes := make([]cluster.NodeID, count)
+	for i := range nodes {
+		nodes[i] = readUint16[cluster.NodeID](decoder)
+	}
+	return nodes
 }

@@ -80,6 +80,9 @@ func (e *Engine) AddDemand(peer cluster.NodeID, paymentCount int) {
 	e.supplier.AddDemand(peer, paymentCount)
 }
 
+// SetCosigners takes the nodes that vote in a shard in which this node votes. No other node has demand.
+func (e *Engine) SetCosigners(nodes []cluster.NodeID) { e.supplier.SetCosigners(nodes) }
+
 // StockStatus describes a node's stock of correlations.
 type StockStatus struct {
 	Bytes int
@@ -90,8 +93,8 @@ type StockStatus struct {
 	IsStalled bool
 	// IsLow says that the stock for a peer with demand is below half of its target.
 	IsLow bool
-	// Exhausted holds the operators of the peers with demand with which signing is limited to the rate of OT.
-	Exhausted cluster.OperatorSet
+	// Exhausted holds the peers with demand with which signing is limited to the rate of OT.
+	Exhausted []cluster.NodeID
 }
 
 // GetStockStatus returns the present state of the stock.
@@ -110,7 +113,7 @@ func (e *Engine) GetStockStatus() StockStatus {
 		isNearlyEmpty := float64(status.CorrelationCount) <= status.PeakRate*exhaustionMargin.Seconds()
 		// A long queue shows a supply that runs, but more slowly than the demand.
 		if isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize) {
-			result.Exhausted = result.Exhausted.With(status.Node.Operator())
+			result.Exhausted = append(result.Exhausted, status.Node)
 		}
 	}
 	return result

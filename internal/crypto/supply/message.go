@@ -34,6 +34,7 @@ const (
 	kindAcknowledgement                        // contributor to Alice: Alice's label, Bob's node
 	kindProof                                  // Alice to Bob: Bob's label, T, μ, η
 	kindAbort                                  // Bob to Alice: Bob's label of a run that he has abandoned
+	kindDemand                                 // on connecting and after each demandWindow: the peak of the pair's payments in one window
 )
 
 const (
@@ -50,6 +51,7 @@ var bodySizes = map[messageKind]int{
 	kindAcknowledgement: fieldSize + nodeIDSize,
 	kindProof:           3*fieldSize + modq.VectorSize,
 	kindAbort:           fieldSize,
+	kindDemand:          8,
 }
 
 type contributionMessage = [headerSize + contributionSize]byte

@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"math"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -19,11 +18,6 @@ const (
 	minBatches = 8
 	// maxBatches bounds the stock for one peer to 2 GiB (S8).
 	maxBatches = 1 << 16
-
-	// Demand is measured over windows of demandWindow, and its peak halves in peakHalfLife.
-	demandWindow      = 5 * time.Second
-	demandWindowTicks = uint64(demandWindow / TickInterval)
-	peakHalfLife      = time.Hour
 
 	// A used batch is replaced at once. Beyond that, the stock grows by at most growthPerTick batches, which
 	// is 33 MB/s into a node and 1 GiB in three minutes. It does not grow while a peer has maxGrowthRuns
@@ -51,23 +45,6 @@ func (g *growthPacer) recordRun(startTick, endTick uint64) {
 	g.resumeTick = max(g.resumeTick, startTick+backoffFactor*(duration-g.shortestTicks))
 }
 
-// demand estimates how many correlations this node would need with a peer if both signed every payment of
-// the shards that they share, as they must when two other operators are down.
-type demand struct {
-	windowCount int
-	// peakRate is in payments a second.
-	peakRate float64
-	// targetBatches is the stock to hold.
-	targetBatches int
-}
-
-// AddDemand counts payments that this node and peer could have signed together, whoever did sign them.
-func (s *Supplier) AddDemand(peer cluster.NodeID, paymentCount int) {
-	if index, isPresent := s.locatePeer(peer); isPresent {
-		s.peers[index].demand.windowCount += paymentCount
-	}
-}
-
 func (s *Supplier) getCapacity() int { return s.config.MaxStockBytes / BatchBytes }
 
 func (b *bobSide) countBatches() int { return len(b.stock) + len(b.runs) }
@@ -93,13 +70,7 @@ func (s *Supplier) updateTargets() {
 
 // maintainStock runs on each tick.
 func (s *Supplier) maintainStock() {
-	for _, p := range s.peers {
-		d := &p.demand
-		d.peakRate = max(d.peakRate, float64(d.windowCount)/demandWindow.Seconds())
-		if s.tickCount%demandWindowTicks == 0 {
-			d.peakRate, d.windowCount = d.peakRate*math.Exp2(-demandWindow.Seconds()/peakHalfLife.Seconds()), 0
-		}
-	}
+	s.updateDemand()
 	s.updateTargets()
 	for _, p := range s.peers {
 		for range minBatches - p.bob.countBatches() {

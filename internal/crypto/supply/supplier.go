@@ -59,6 +59,8 @@ type peer struct {
 	// isSynchronized says that the peer's inventory has arrived on the current connection.
 	isConnected, isSynchronized bool
 	disconnectTick              uint64
+	// sharesNoShard says that the latest call to SetCosigners did not list the peer.
+	sharesNoShard bool
 
 	alice  aliceSide
 	bob    bobSide
@@ -92,6 +94,7 @@ func (s *Supplier) Connect(node cluster.NodeID) {
 	p := s.peers[index]
 	p.isConnected, p.bob.pacer = true, growthPacer{shortestTicks: timeoutTicks}
 	s.updateTargets()
+	s.sendDemand(p)
 	s.sendInventory(p)
 }
 
@@ -150,6 +153,8 @@ func (s *Supplier) HandleMessage(node cluster.NodeID, message []byte) error {
 		s.handleAcknowledgement(from, content)
 	case kindProof:
 		s.handleProof(from, content)
+	case kindDemand:
+		from.demand.handleReport(content)
 	case kindAbort:
 		from.alice.handleAbort(content.readField())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // blockOT leaves the stock as the only supplier.
@@ -116,5 +117,42 @@ func TestCoordinatorAvoidsTheSignerWithoutStock(t *testing.T) {
 		if count := leader.process.set.Coordinators.Counters.Hedges.Load(); count > 0 {
 			w.fail("the leader hedged %d rounds, expected none", count)
 		}
+		if limit := leader.process.set.GetPaymentLimit(api.ChainBase); limit != math.MaxInt {
+			w.fail("the leader admits %d Base payments although three signers have stock", limit)
+		}
 	})
+}
+
+// Each round uses stock, which three operators cannot replace.
+func TestSignersThatCannotFinishGetFewRounds(t *testing.T) {
+	t.Parallel()
+	const paymentCount, faultSeconds = 40, 5
+	for name, test := range map[string]struct {
+		injectFault   func(w *world, leader *node, followers []*node)
+		maxRoundCount uint64
+	}{
+		"broken link": {func(w *world, _ *node, followers []*node) { w.network.partition(followers[:1], followers[1:]) }, 0},
+		"abstaining signer": {func(_ *world, leader *node, _ []*node) {
+			leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) { request.Parameters = nil })
+		}, 2*paymentCount + 10*faultSeconds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				leader, followers := w.startThreeBaseSigners()
+				test.injectFault(w, leader, followers)
+				w.runFor(2 * deadLinkTimeout)
+				for range paymentCount {
+					w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
+				}
+				w.runFor(faultSeconds * time.Second)
+				if count := leader.process.set.Coordinators.Counters.Rounds.Load(); count > test.maxRoundCount {
+					w.fail("the leader started %d rounds, expected at most %d", count, test.maxRoundCount)
+				}
+				w.network.heal()
+				leader.rewrite = nil
+				w.waitUntil(history.MaxWait, "the backlog is signed", w.arePaymentsFinal)
+			})
+		})
+	}
 }
