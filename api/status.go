@@ -61,7 +61,7 @@ type BaseStock struct {
 	IsStalled bool `json:"stalled"`
 	// IsLow says that the stock for a peer is below half of its target, as it is after a restart.
 	IsLow bool `json:"low"`
-	// IsExhausted says that the stock for a peer has ended, so that signing with it is slow.
+	// IsExhausted says that one of the node's shards has no three signers with stock, so that signing is slow.
 	IsExhausted bool `json:"exhausted"`
 }
 

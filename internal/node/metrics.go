@@ -145,7 +145,7 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(stock.Bytes))
 		s.addGauge("cuvane_base_stock_cover_seconds", "How long the stock would last at the recent peak rate.", float64(stock.CoverSeconds))
 		s.addFlag("cuvane_base_stock_stalled", "Whether the stock is not being replenished.", stock.IsStalled)
-		s.addFlag("cuvane_base_stock_exhausted", "Whether the stock for a peer has ended.", stock.IsExhausted)
+		s.addFlag("cuvane_base_stock_exhausted", "Whether a shard of this node has no three signers with stock.", stock.IsExhausted)
 	}
 }
 
