@@ -38,7 +38,7 @@ and get_budget for one wallet.`,
 				return err
 			}
 		}
-		if err := mcpserver.New(wallet).Run(s.ctx, &mcp.StdioTransport{}); !errors.Is(err, context.Canceled) {
+		if err := mcpserver.New(s.ctx, wallet).Run(s.ctx, &mcp.StdioTransport{}); !errors.Is(err, context.Canceled) {
 			return err
 		}
 		return nil

@@ -55,18 +55,19 @@ var nextSteps = map[api.Status]string{
 	api.StatusFailed:          "The payment may still reach the chain. Do not pay again; ask a person to run `cuvane settlement`.",
 }
 
-// New returns a server with the tools pay, get_payment and get_budget.
-func New(wallet *Wallet) *mcp.Server {
+// New returns a server with the tools pay, get_payment and get_budget. Their running calls end with ctx,
+// because [mcp.Server.Run] does not cancel them.
+func New(ctx context.Context, wallet *Wallet) *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "cuvane", Version: "1"}, &mcp.ServerOptions{Instructions: instructions})
-	addTool(server, wallet.pay, &mcp.Tool{
+	addTool(ctx, server, wallet.pay, &mcp.Tool{
 		Name: "pay", Annotations: &mcp.ToolAnnotations{IdempotentHint: true},
 		Description: "Have a USDC payment signed, or resume the payment with this request_id. Check the result's status, and follow its next_step.",
 	})
-	addTool(server, wallet.getPayment, &mcp.Tool{
+	addTool(ctx, server, wallet.getPayment, &mcp.Tool{
 		Name: "get_payment", Annotations: &mcp.ToolAnnotations{ReadOnlyHint: true},
 		Description: "Read whether a payment waits for approval, is signed or was refused. It does not read the chain.",
 	})
-	addTool(server, wallet.getBudget, &mcp.Tool{
+	addTool(ctx, server, wallet.getBudget, &mcp.Tool{
 		Name: "get_budget", Annotations: &mcp.ToolAnnotations{ReadOnlyHint: true},
 		Description: "Read what the wallet may still spend under its caps, and its policy with the allowed payees. This is not its balance.",
 	})
@@ -74,8 +75,14 @@ func New(wallet *Wallet) *mcp.Server {
 }
 
 // addTool registers handle, whose result the SDK encodes as JSON and whose error becomes a tool error.
-func addTool[Input any](server *mcp.Server, handle func(context.Context, Input) (any, error), tool *mcp.Tool) {
+func addTool[Input any](serverContext context.Context, server *mcp.Server, handle func(context.Context, Input) (any, error), tool *mcp.Tool) {
 	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, input Input) (*mcp.CallToolResult, any, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(serverContext, cancel)()
+		if err := serverContext.Err(); err != nil {
+			return nil, nil, err
+		}
 		output, err := handle(ctx, input)
 		return nil, output, err
 	})

@@ -1,0 +1,36 @@
+package mcpserver
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+func TestShutdownCancelsRunningToolCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, shutDown := context.WithCancel(t.Context())
+		defer shutDown()
+		var callContext context.Context
+		server := mcp.NewServer(&mcp.Implementation{Name: "server"}, nil)
+		addTool(ctx, server, func(ctx context.Context, _ struct{}) (any, error) {
+			callContext = ctx
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}, &mcp.Tool{Name: "pay"})
+		serverTransport, clientTransport := mcp.NewInMemoryTransports()
+		go func() { _ = server.Run(ctx, serverTransport) }()
+		session, err := mcp.NewClient(&mcp.Implementation{Name: "client"}, nil).Connect(t.Context(), clientTransport, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _, _ = session.CallTool(t.Context(), &mcp.CallToolParams{Name: "pay"}) }()
+		synctest.Wait()
+		shutDown()
+		synctest.Wait()
+		if callContext.Err() == nil {
+			t.Error("the tool call still runs after the server's context has ended")
+		}
+	})
+}
