@@ -598,8 +598,9 @@ components:
   headers:
     Receipt:
       description: >
-        The proof of a verdict. It is set on the 200 of every admin change, and on every answer about one
-        payment that is `refused`. Without a valid one the outcome is unknown. docs/api.md says how to check it.
+        The proof of a verdict. It is set on the 200 of every admin change, on every answer about one
+        payment that is `refused`, and on the answer to a GET of one `signed` payment.
+        Without a valid one the outcome is unknown. docs/api.md says how to check it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
 
   responses:

@@ -6,8 +6,8 @@ import (
 	"fmt"
 )
 
-// HeaderReceipt holds a [Receipt] as JSON. It is set on the 200 of every admin change, and on every
-// answer about one payment whose status is refused.
+// HeaderReceipt holds a [Receipt] as JSON. It is set on the 200 of every admin change, on every
+// answer about one payment whose status is refused, and on the answer to a GET of one signed payment.
 const HeaderReceipt = "Cuvane-Receipt"
 
 // ReceiptLevel says what the signers of a receipt had checked.
@@ -49,6 +49,19 @@ func HashRefusalLeaf(business string, payment *Payment) Hash {
 		intent.Asset, intent.Payee, intent.Amount, sha256.Sum256([]byte(intent.Description)),
 		payment.PolicyVersion.Business, payment.PolicyVersion.Wallet,
 		reason.Code, formatOptionalAmount(reason.Limit), formatOptionalAmount(reason.Remaining), reason.Objector))
+}
+
+// HashSealLeaf returns the Merkle leaf of a sealed payment. It binds the transaction to the request ID and
+// the intent, which the wallet's signature does not.
+func HashSealLeaf(business string, payment *Payment) Hash {
+	intent, units := &payment.Intent, ""
+	if payment.Withdrawal != nil {
+		units = payment.Withdrawal.Units.String()
+	}
+	return sha256.Sum256(fmt.Appendf(make([]byte, 0, 512), "\x00seal\n%s\n%s\n%s\n%s\n%s\n%s\n%x\n%s\n%x",
+		business, payment.Wallet, payment.RequestID,
+		intent.Asset, intent.Payee, intent.Amount, sha256.Sum256([]byte(intent.Description)),
+		units, sha256.Sum256(payment.Transaction)))
 }
 
 func formatOptionalAmount(amount *Amount) string {

@@ -39,6 +39,10 @@ type call struct {
 	isPublic bool
 	// isMutation marks a call whose outcome is unknown if no answer arrives.
 	isMutation bool
+	// needsSealReceipt marks a read whose transaction the caller may submit to the chain.
+	needsSealReceipt bool
+	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment.
+	resolvesConflict bool
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
 	hold time.Duration
 	// err is the first invalid argument. Such a call is never sent.

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -67,6 +68,7 @@ type session struct {
 	transport           *transport
 	router              *router
 	hedgeDelay, timeout time.Duration
+	mayHaveChangedState atomic.Bool
 }
 
 // Connect fetches the manifest from the first node that answers, and checks it against
@@ -115,6 +117,10 @@ func (c *Client) WithKey(key PrivateKey) *Client {
 
 // PublicKey returns the key that identifies the caller in policies.
 func (c *Client) PublicKey() api.Key { return c.publicKey }
+
+// MayHaveChangedState reports whether a call of c, or of a client that shares its connections, has changed
+// the cluster's state or may have. A program with several steps needs it to tell whether it changed nothing.
+func (c *Client) MayHaveChangedState() bool { return c.mayHaveChangedState.Load() }
 
 // Close closes the idle connections of c and of all clients that share them.
 func (c *Client) Close() { c.transport.closeIdle() }

@@ -11,13 +11,38 @@ import (
 // It is not a failure: repeat the call with the same request ID, never with a new one.
 var ErrOutcomeUnknown = errors.New("outcome unknown")
 
-// newUnknownOutcomeError wraps cause, unless that is a problem: a caller that tests for
-// *api.Problem first must not mistake an unknown outcome for a rejection.
+// newUnknownOutcomeError wraps cause, unless that says that nothing changed: a caller that tests for
+// *api.Problem or *InvalidTransactionError first must not mistake an unknown outcome for one.
 func newUnknownOutcomeError(cause error) error {
-	if _, isProblem := errors.AsType[*api.Problem](cause); isProblem {
+	switch {
+	case errors.Is(cause, ErrOutcomeUnknown):
+		return cause
+	case getProblemCode(cause) != "" || isInvalidTransaction(cause):
 		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
 	}
 	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+}
+
+// wrapErrorAfterEffect returns the error of a call whose earlier step has taken effect. It keeps an
+// *InvalidTransactionError, which also asks for the same request ID: a retry without a correction would never end.
+func wrapErrorAfterEffect(err error) error {
+	if err == nil || isInvalidTransaction(err) || getProblemCode(err) == api.ProblemReconciliationRequired {
+		return err
+	}
+	return newUnknownOutcomeError(err)
+}
+
+// getProblemCode returns "" unless err is an *api.Problem.
+func getProblemCode(err error) api.ProblemCode {
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+		return problem.Code
+	}
+	return ""
+}
+
+func isInvalidTransaction(err error) bool {
+	_, isInvalid := errors.AsType[*InvalidTransactionError](err)
+	return isInvalid
 }
 
 // RefusedError reports a payment that is refused for good. No signature exists or ever will.

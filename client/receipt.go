@@ -12,16 +12,19 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 )
 
-// errInvalidReceipt marks a refusal or an admin acknowledgement that rests on one node's word.
+// errInvalidReceipt marks a verdict that rests on one node's word.
 var errInvalidReceipt = errors.New("the answer has no valid receipt")
 
-// verifyReceipt returns an error if result, the decoded answer to request, is a refusal or an admin
-// acknowledgement that a quorum of operators has not signed. Every call that changes state and does not
+// verifyReceipt returns an error if result, the decoded answer to request, is a refusal, a stored transaction or
+// an admin acknowledgement that a quorum of operators has not signed. Every call that changes state and does not
 // return a payment counts as an admin change.
 func (c *Client) verifyReceipt(request *call, answer *response, result any) (err error) {
 	switch payment, isPayment := result.(*api.Payment); {
 	case isPayment && payment.Status == api.StatusRefused:
-		err = c.verifyRefusal(request, answer, payment)
+		err = c.verifyPaymentLeaf(request, answer, payment, api.HashRefusalLeaf)
+	case isPayment && payment.Status == api.StatusSigned && request.needsSealReceipt:
+		//guard:effect I1 TestRejectsTransactionOfAnotherPayment
+		err = c.verifyPaymentLeaf(request, answer, payment, api.HashSealLeaf)
 	case !isPayment && request.isMutation:
 		signature, _ := hex.DecodeString(answer.requestHeader.Get(api.HeaderSignature)) // signCall encoded it
 		err = c.verifyLeaf(request, answer, api.HashAcknowledgementLeaf(c.publicKey, [64]byte(signature)))
@@ -32,15 +35,15 @@ func (c *Client) verifyReceipt(request *call, answer *response, result any) (err
 	return nil
 }
 
-func (c *Client) verifyRefusal(request *call, answer *response, payment *api.Payment) error {
+func (c *Client) verifyPaymentLeaf(request *call, answer *response, payment *api.Payment, hashLeaf func(string, *api.Payment) api.Hash) error {
 	business, wallet, requestID := request.ids[0], request.ids[1], request.ids[2]
 	if payment.Wallet != wallet || payment.RequestID != requestID {
 		return fmt.Errorf("it is payment %q of wallet %q, expected %q of %q", payment.RequestID, payment.Wallet, requestID, wallet)
 	}
-	if payment.Reason == nil {
+	if payment.Status == api.StatusRefused && payment.Reason == nil {
 		return errors.New("the refusal has no reason")
 	}
-	return c.verifyLeaf(request, answer, api.HashRefusalLeaf(business, payment))
+	return c.verifyLeaf(request, answer, hashLeaf(business, payment))
 }
 
 func (c *Client) verifyLeaf(request *call, answer *response, leaf api.Hash) error {

@@ -22,6 +22,8 @@ const (
 	maxBackoff = 200 * time.Millisecond
 	// resignInterval keeps the timestamp of a long series of retries within api.MaxClockSkew.
 	resignInterval = time.Minute
+	// rejectionTimeout is how long a rejected call waits for its other attempts, which may have taken effect.
+	rejectionTimeout = time.Second
 )
 
 type attempt struct {
@@ -67,10 +69,15 @@ type execution struct {
 
 // execute sends request until accept takes an answer, the cluster rejects it, or time runs out.
 // accept runs on the caller's goroutine.
-func (c *Client) execute(ctx context.Context, request *call, accept func(*response) error) error {
+func (c *Client) execute(ctx context.Context, request *call, accept func(*response) error) (err error) {
 	if request.err != nil {
 		return request.err
 	}
+	defer func() {
+		if request.isMutation && (err == nil || errors.Is(err, ErrOutcomeUnknown)) {
+			c.mayHaveChangedState.Store(true)
+		}
+	}()
 	e := &execution{
 		client: c, request: request, accept: accept, backoff: minBackoff, budget: c.router.getBudget(request.shard),
 		timer: time.NewTimer(c.timeout), finished: make(chan *attempt, maxConcurrentAttempts),
@@ -89,6 +96,9 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 		case <-deadline:
 			return e.abandon(context.DeadlineExceeded)
 		case <-e.timer.C:
+			if e.rejection != nil {
+				return e.reportRejection()
+			}
 			if !e.requestAttempt() {
 				return e.lastErr
 			}
@@ -178,7 +188,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 	}
 	problem, _ := errors.AsType[*api.Problem](err)
 	switch {
-	case problem == nil || problem.Status >= http.StatusInternalServerError:
+	case problem == nil || isNodeFailure(problem.Status):
 		if !errors.Is(err, context.Canceled) {
 			router.recordFailure(finished.node, time.Now())
 		}
@@ -188,8 +198,10 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		e.stopWaitingForBudget()
 	default:
 		router.recordAnswer(finished.node)
+		if e.rejection == nil {
+			e.timer.Reset(rejectionTimeout)
+		}
 		e.rejection = problem
-		e.timer.Stop()
 		e.stopWaitingForBudget()
 		e.budget.addCredit(finished.credit)
 		return false
@@ -203,19 +215,27 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 	return false
 }
 
-// isRejectionAmbiguous reports whether another attempt of the same call could have succeeded before
-// the rejection, for example before a key was revoked or the policy moved on.
+// isNodeFailure reports whether status says only that a node could not read or serve the request.
+func isNodeFailure(status int) bool {
+	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusRequestHeaderFieldsTooLarge
+}
+
+// isRejectionAmbiguous reports whether the rejection would hide the effect of another attempt. Any code can
+// depend on state that has changed since that attempt, as when a key was revoked or the wallet was closed.
 func (e *execution) isRejectionAmbiguous() bool {
 	switch e.rejection.Code {
-	case api.ProblemUnauthenticated, api.ProblemForbidden, api.ProblemNotFound, api.ProblemVersionConflict:
-		return e.request.isMutation
+	case api.ProblemReconciliationRequired: // It says itself that the outcome is unknown.
+		return false
+	case api.ProblemRequestIDConflict:
+		return e.request.isMutation && !e.request.resolvesConflict
 	}
-	return false
+	return e.request.isMutation
 }
 
 func (e *execution) reportRejection() error {
-	if e.mayHaveApplied && e.isRejectionAmbiguous() {
-		return newUnknownOutcomeError(fmt.Errorf("one attempt ended with %s, and another with %w", e.lastErr.Error(), e.rejection))
+	if e.isRejectionAmbiguous() && (e.mayHaveApplied || len(e.running) > 0) {
+		earlier := cmp.Or(e.lastErr, errors.New("no answer"))
+		return newUnknownOutcomeError(fmt.Errorf("one attempt ended with %s, and another with %w", earlier.Error(), e.rejection))
 	}
 	return e.rejection
 }

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -54,32 +51,41 @@ func (w *Wallet) Address() api.Address { return w.address }
 // Bytes that the cluster would refuse give an [*InvalidTransactionError], and do not use up requestID.
 func (w *Wallet) Pay(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
 	payment, err := w.StartPayment(ctx, requestID, intent, builder)
-	for err == nil && payment.Status != api.StatusSigned {
-		payment, err = w.GetPayment(ctx, requestID, pollWait)
-		if err == nil && payment.Status == api.StatusApproved {
-			payment, err = w.resubmitApproved(ctx, requestID, intent, builder)
-		}
-		if _, isInvalid := errors.AsType[*InvalidTransactionError](err); isInvalid {
-			return nil, err
-		}
-		if err != nil { // Whatever else went wrong here, the payment exists and may still be signed.
-			return nil, newUnknownOutcomeError(err)
-		}
-		if payment.Intent != intent {
-			return nil, newUnknownOutcomeError(fmt.Errorf("a node returned intent %+v, expected %+v", payment.Intent, intent))
-		}
-		payment, err = reportVerdict(payment, nil)
+	if err != nil || payment.Status == api.StatusSigned {
+		return payment, err
 	}
-	return payment, err
+	return w.ResumePayment(ctx, requestID, intent, builder)
 }
 
-// resubmitApproved first lets time pass, because the cluster evaluates an approved payment again
-// only for a request with a later timestamp.
-func (w *Wallet) resubmitApproved(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
-	if err := sleep(ctx, minBackoff); err != nil {
+// ResumePayment is the part of [Wallet.Pay] that follows a [Wallet.StartPayment] that returned an open
+// payment. It builds no transaction before the approval.
+func (w *Wallet) ResumePayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	if err := api.CheckID("request_id", requestID); err != nil {
 		return nil, err
 	}
-	return w.buildAndSubmit(ctx, requestID, intent, builder)
+	for {
+		payment, err := w.advancePayment(ctx, requestID, intent, builder)
+		if err != nil || payment.Status.IsFinal() {
+			return reportVerdict(payment, wrapErrorAfterEffect(err))
+		}
+	}
+}
+
+// advancePayment waits for the next status of an open payment, and has fresh bytes signed if that is approved.
+func (w *Wallet) advancePayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
+	payment, err := w.GetPayment(ctx, requestID, pollWait)
+	switch {
+	case err != nil:
+		return nil, err
+	case payment.Intent != intent:
+		return nil, fmt.Errorf("a node returned intent %+v, expected %+v", payment.Intent, intent)
+	case payment.Status == api.StatusApproved:
+		if err := sleep(ctx, minBackoff); err != nil {
+			return nil, err
+		}
+		return w.buildAndSubmit(ctx, requestID, intent, builder)
+	}
+	return payment, nil
 }
 
 // StartPayment is like [Wallet.Pay], but does not wait for approvers: with a nil error, the payment
@@ -88,73 +94,18 @@ func (w *Wallet) StartPayment(ctx context.Context, requestID string, intent api.
 	return reportVerdict(w.buildAndSubmit(ctx, requestID, intent, builder))
 }
 
-func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
-	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
-		return nil, err
-	}
-	transaction, err := w.buildTransaction(ctx, requestID, intent, builder)
-	if err != nil {
-		return nil, err
-	}
-	request := api.PaymentRequest{Intent: intent, Transaction: transaction}
-	if !isAlwaysValid(builder, w.limits) {
-		if err := w.checkTransaction(ctx, requestID, request); err != nil {
-			return nil, err
-		}
-	}
-	payment, err := w.submit(ctx, requestID, request)
-	conflict, _ := errors.AsType[*api.Problem](err)
-	if conflict == nil || conflict.Code != api.ProblemRequestIDConflict {
-		return payment, err
-	}
-	return w.getEarlierPayment(ctx, requestID, intent, conflict)
-}
-
-func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {
-	transaction, err := builder.BuildTransaction(context.WithValue(ctx, solanaNetworkKey{}, w.client.manifest.Solana), w.address, requestID, intent)
-	if err != nil {
-		return nil, fmt.Errorf("build the transaction of payment %q: %w", requestID, err)
-	}
-	return transaction, nil
-}
-
-// getEarlierPayment returns the payment of an earlier call that sent other bytes under requestID, or
-// conflict if that has another intent.
-func (w *Wallet) getEarlierPayment(ctx context.Context, requestID string, intent api.Intent, conflict *api.Problem) (*api.Payment, error) {
-	payment, err := w.GetPayment(ctx, requestID, 0)
-	if err == nil && payment.Status == api.StatusSigning {
-		payment, err = w.GetPayment(ctx, requestID, pollWait)
-	}
-	if err != nil {
-		return nil, newUnknownOutcomeError(err)
-	}
-	if payment.Intent != intent {
-		return nil, conflict
-	}
-	return payment, nil
-}
-
 // SubmitPayment has the caller's own transaction signed. With a nil error, the payment is either
 // signed or waits for approval. A retry must send the same bytes, unless the payment is approved.
 // It makes no dry run, so invalid bytes are a final refusal; [PrebuiltTransaction] avoids that.
 func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request api.PaymentRequest) (*api.Payment, error) {
-	return reportVerdict(w.submit(ctx, requestID, request))
+	return reportVerdict(w.submit(ctx, w.newPaymentSubmission(requestID, request)))
 }
 
-func (w *Wallet) submit(ctx context.Context, requestID string, sent api.PaymentRequest) (*api.Payment, error) {
-	request := w.client.newCall(http.MethodPut, paymentPath, w.business, w.id, requestID).withBody(sent, api.MaxPaymentBodySize)
-	return fetch(ctx, w.client, request, func(payment *api.Payment) error {
-		if payment.Intent != sent.Intent {
-			return fmt.Errorf("the answer has intent %+v, expected %+v", payment.Intent, sent.Intent)
-		}
-		payment.Transaction = bytes.Clone(sent.Transaction)
-		return w.verifyPayment(requestID, payment)
-	})
-}
-
-// GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment.
+// GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment and
+// the receipt that binds its transaction to requestID.
 func (w *Wallet) GetPayment(ctx context.Context, requestID string, wait time.Duration) (*api.Payment, error) {
 	request := w.client.newGetPaymentCall(w.business, w.id, requestID, wait)
+	request.needsSealReceipt = true
 	return fetch(ctx, w.client, request, func(payment *api.Payment) error { return w.verifyPayment(requestID, payment) })
 }
 

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -40,46 +38,40 @@ func newTransfer(ctx context.Context, wallet api.Address, intent api.Intent) cha
 //
 // Calling it again with the same arguments, as any admin, returns the stored transaction and signature.
 // Bytes that the cluster would refuse give an [*InvalidTransactionError], and keep the authorization.
+// Any other fault after the authorization gives [ErrOutcomeUnknown].
 func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
 	if err := w.client.AuthorizeWithdrawal(ctx, w.business, w.id, requestID, withdrawal); err != nil {
 		return nil, err
 	}
 	payment, err := w.signWithdrawal(ctx, requestID, &withdrawal, builder)
 	if err == nil && !payment.Status.IsFinal() {
-		return nil, newUnknownOutcomeError(fmt.Errorf("withdrawal %q is %s", requestID, payment.Status))
+		err = fmt.Errorf("its status is %s", payment.Status)
 	}
-	return reportVerdict(payment, err)
+	if err != nil {
+		return nil, wrapErrorAfterEffect(fmt.Errorf("withdrawal %q is authorized, and this call has no signature for it: %w", requestID, err))
+	}
+	return reportVerdict(payment, nil)
 }
 
 // signWithdrawal first looks for the stored payment, because a builder may fail once the funds are gone.
 func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawal *api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
+	s := &submission{PaymentRequest: api.PaymentRequest{Intent: withdrawal.GetIntent()}, requestID: requestID, withdrawal: withdrawal}
 	payment, err := w.GetPayment(ctx, requestID, pollWait)
-	if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Code != api.ProblemNotFound {
-		if err == nil && (payment.Withdrawal == nil || payment.Intent != withdrawal.GetIntent()) {
-			err = fmt.Errorf("payment %q is not this withdrawal", requestID)
-		}
-		if err != nil {
-			return nil, newUnknownOutcomeError(err)
-		}
-		return payment, nil
+	if err == nil && !s.matchesPayment(payment) {
+		return nil, fmt.Errorf("payment %q is not this withdrawal", requestID)
 	}
-	transaction, err := w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, withdrawal.GetIntent(), builder)
-	if err != nil {
+	if getProblemCode(err) != api.ProblemNotFound {
+		return payment, err
+	}
+	if s.Transaction, err = w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, s.Intent, builder); err != nil {
 		return nil, err
 	}
-	if reason := w.checkWithdrawalTransaction(withdrawal, transaction); reason != nil {
+	if reason := w.checkWithdrawalTransaction(withdrawal, s.Transaction); reason != nil {
 		return nil, &InvalidTransactionError{Reason: *reason, RequestID: requestID}
 	}
-	request := w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, requestID).
-		withBody(api.WithdrawalTransaction{Transaction: transaction}, api.MaxPaymentBodySize)
-	payment, err = fetch(ctx, w.client, request, func(payment *api.Payment) error {
-		payment.Transaction = bytes.Clone(transaction)
-		return w.verifyPayment(requestID, payment)
-	})
-	if conflict, _ := errors.AsType[*api.Problem](err); conflict != nil && conflict.Code == api.ProblemRequestIDConflict {
-		return w.getEarlierPayment(ctx, requestID, withdrawal.GetIntent(), conflict)
-	}
-	return payment, err
+	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, requestID).
+		withBody(api.WithdrawalTransaction{Transaction: s.Transaction}, api.MaxPaymentBodySize)
+	return w.submitOrResume(ctx, s)
 }
 
 // checkWithdrawalTransaction makes the cluster's check first, because a refusal uses up the authorization.

@@ -92,8 +92,8 @@ func (a *agent) makePurchase(ctx context.Context, p purchase) error {
 	payment, err := a.wallet.StartPayment(ctx, p.id, intent, builder)
 	if err == nil && payment.Status != api.StatusSigned {
 		fmt.Fprintf(a.output, "%s: waiting for a person: cuvane approve %s %[1]s\n", p.id, payment.Wallet)
-		// Pay waits for the decision, and then has a transaction with a fresh blockhash signed.
-		payment, err = a.wallet.Pay(ctx, p.id, intent, builder)
+		// ResumePayment waits for the decision, and then has a transaction with a fresh blockhash signed.
+		payment, err = a.wallet.ResumePayment(ctx, p.id, intent, builder)
 	}
 	if refusal, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 		// A refusal is final, and no signature exists.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,9 @@ func (c *Client) FetchBaseOptions(ctx context.Context, wallet api.Address) (opti
 	return options, err
 }
 
+// ErrSimulationFailed matches the error of a message that the server ran and that did not succeed.
+var ErrSimulationFailed = errors.New("its simulation failed")
+
 // SimulateSolanaMessage returns an error if a message with one signer would fail now.
 func (c *Client) SimulateSolanaMessage(ctx context.Context, message []byte) error {
 	type simulation struct {
@@ -45,7 +49,7 @@ func (c *Client) SimulateSolanaMessage(ctx context.Context, message []byte) erro
 	result, err := Call[struct{ Value simulation }](ctx, c, "simulateTransaction",
 		encodeSolanaTransaction(message, make([]byte, ed25519.SignatureSize)), map[string]any{"encoding": "base64", "commitment": "confirmed"})
 	if err == nil && result.Value.Err != nil {
-		return fmt.Errorf("its simulation failed with %.200s and the log %.1000s", fmt.Sprint(result.Value.Err), fmt.Sprint(result.Value.Logs))
+		return fmt.Errorf("%w with %.200s and the log %.1000s", ErrSimulationFailed, fmt.Sprint(result.Value.Err), fmt.Sprint(result.Value.Logs))
 	}
 	return err
 }

@@ -71,8 +71,12 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 			return err
 		}
 		p := &printer{input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), messages: command.ErrOrStderr(), isJSON: *isJSON}
-		err = run(&session{printer: p, ctx: command.Context(), store: store}, arguments)
-		return newExitError(cmp.Or(err, p.output.Flush()))
+		s := &session{printer: p, ctx: command.Context(), store: store}
+		err = run(s, arguments)
+		if err = newExitError(cmp.Or(err, p.output.Flush())); s.client != nil && s.client.MayHaveChangedState() {
+			return adjustExitAfterEffect(err)
+		}
+		return err
 	}
 	return command
 }

@@ -73,4 +73,13 @@ func newExitError(err error) error {
 	return &exitError{exitInvalid, err}
 }
 
+// adjustExitAfterEffect replaces the exit code that says that nothing changed, for a command whose earlier
+// call has taken effect or may have.
+func adjustExitAfterEffect(err error) error {
+	if coded, ok := errors.AsType[*exitError](err); ok && coded.code == exitUnavailable {
+		return newExitError(fmt.Errorf("%w: an earlier step may have taken effect: %s", client.ErrOutcomeUnknown, coded.err.Error()))
+	}
+	return err
+}
+
 func abbreviateID(id api.Hash) string { return id.String()[:review.MinIDPrefixLength] }

@@ -28,3 +28,15 @@ func TestExitCodesOfFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestNoExitCodeDeniesAnEarlierEffect(t *testing.T) {
+	for err, expected := range map[error]int{
+		context.DeadlineExceeded:                            5,
+		api.NewProblem(api.ProblemOverloaded, "busy"):       5,
+		api.NewProblem(api.ProblemVersionConflict, "stale"): 6,
+	} {
+		if coded, _ := errors.AsType[*exitError](adjustExitAfterEffect(newExitError(err))); coded.GetExitCode() != expected {
+			t.Errorf("%v has exit code %d after an effect, expected %d", err, coded.GetExitCode(), expected)
+		}
+	}
+}

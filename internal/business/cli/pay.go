@@ -121,15 +121,15 @@ func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *
 	s.printMessage("Waiting up to %s. An approver runs: cuvane approve %s %s", options.wait, payment.Wallet, requestID)
 	ctx, cancel := context.WithTimeout(s.ctx, options.wait)
 	defer cancel()
-	payment, err = wallet.Pay(ctx, requestID, options.intent, builder)
+	payment, err = unwrapVerdict(wallet.ResumePayment(ctx, requestID, options.intent, builder))
 	if err == nil || ctx.Err() == nil {
 		return payment, err
 	}
-	// The wait is over. Unless the cluster tells the status, the reserved payment's outcome is unknown.
-	if current, readError := wallet.GetPayment(s.ctx, requestID, 0); readError == nil {
+	// The wait is over. An approved payment's last submission may still take effect.
+	if current, readError := wallet.GetPayment(s.ctx, requestID, 0); readError == nil && current.Intent == options.intent && current.Status != api.StatusApproved {
 		return current, nil
 	}
-	return nil, fmt.Errorf("%w: the cluster did not report the status of payment %s after --wait", client.ErrOutcomeUnknown, requestID)
+	return nil, fmt.Errorf("%w: payment %s has no result after --wait", client.ErrOutcomeUnknown, requestID)
 }
 
 // getVerdict returns nil only for a signed payment.

@@ -169,7 +169,10 @@ func (b simulatingBuilder) BuildTransaction(ctx context.Context, wallet api.Addr
 	if err != nil {
 		return nil, err
 	}
-	return message, b.server.SimulateSolanaMessage(ctx, message)
+	if err = b.server.SimulateSolanaMessage(ctx, message); errors.Is(err, chainrpc.ErrSimulationFailed) {
+		return nil, &client.InvalidTransactionError{Reason: api.Reason{Code: api.ReasonTransactionInvalid, Message: err.Error()}, RequestID: requestID}
+	}
+	return message, err
 }
 
 func newWalletCloseCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-// LookUpVerdict returns the Merkle leaf of a refusal or of an admin request that has taken effect.
-// Neither ever changes, so all replicas that have the verdict return the same leaf, whatever their heads.
+// LookUpVerdict returns the Merkle leaf of a refusal, of a seal or of an admin request that has taken effect.
+// None of them ever changes, so all replicas that have the verdict return the same leaf, whatever their heads.
 func (l *Ledger) LookUpVerdict(key *wire.VerdictKey) (leaf api.Hash, found bool, err error) {
 	if key.Business == "" {
 		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.err
@@ -18,9 +18,16 @@ func (l *Ledger) LookUpVerdict(key *wire.VerdictKey) (leaf api.Hash, found bool,
 		return leaf, false, l.err
 	}
 	p := l.findPayment(b, w, makeWalletIndexKey(prefixRequestID, w.walletKey, key.RequestID))
-	//guard:reject I1 only=Status TestOnlyRefusedPaymentHasVerdict
-	if l.err != nil || p == nil || p.record.Status != api.StatusRefused {
+	if l.err != nil || p == nil {
 		return leaf, false, l.err
+	}
+	//guard:require I1 TestOnlyRefusedOrSealedPaymentHasVerdict
+	if p.record.Signers != 0 {
+		return api.HashSealLeaf(b.id, p.Describe()), true, nil
+	}
+	//guard:reject I1 TestOnlyRefusedOrSealedPaymentHasVerdict
+	if p.record.Status != api.StatusRefused {
+		return leaf, false, nil
 	}
 	return api.HashRefusalLeaf(b.id, p.Describe()), true, nil
 }

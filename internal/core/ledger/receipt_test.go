@@ -8,15 +8,17 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-func TestOnlyRefusedPaymentHasVerdict(t *testing.T) {
+func TestOnlyRefusedOrSealedPaymentHasVerdict(t *testing.T) {
 	f := newFixture(t)
-	f.finish(f.reserve("signed", 1))
 	f.reserve("signing", 1)
 	f.reserve("pending", 300)
-	expectedLeaf := api.HashRefusalLeaf("acme", f.reserve("refused", 501).Payment)
+	expectedLeaves := map[string]api.Hash{
+		"signed":  api.HashSealLeaf("acme", f.finish(f.reserve("signed", 1)).Payment),
+		"refused": api.HashRefusalLeaf("acme", f.reserve("refused", 501).Payment),
+	}
 	for range 2 {
 		for _, ids := range [][3]string{
-			{"acme", "w", "signed"}, {"acme", "w", "signing"}, {"acme", "w", "pending"},
+			{"acme", "w", "signing"}, {"acme", "w", "pending"},
 			{"acme", "w", "other"}, {"acme", "other", "refused"}, {"other", "w", "refused"},
 		} {
 			_, found, err := f.LookUpVerdict(&wire.VerdictKey{Business: ids[0], Wallet: ids[1], RequestID: ids[2]})
@@ -24,9 +26,11 @@ func TestOnlyRefusedPaymentHasVerdict(t *testing.T) {
 				t.Errorf("payment %v has found = %v and error %v, expected neither", ids, found, err)
 			}
 		}
-		leaf, _, err := f.LookUpVerdict(&wire.VerdictKey{Business: "acme", Wallet: "w", RequestID: "refused"})
-		f.check(err)
-		expectEqual(t, "leaf", leaf, expectedLeaf)
+		for requestID, expectedLeaf := range expectedLeaves {
+			leaf, _, err := f.LookUpVerdict(&wire.VerdictKey{Business: "acme", Wallet: "w", RequestID: requestID})
+			f.check(err)
+			expectEqual(t, "leaf of "+requestID, leaf, expectedLeaf)
+		}
 		f.editWallet(func(p *api.WalletPolicy) { p.PerPaymentLimit++ })
 		f.check(f.Flush())
 	}

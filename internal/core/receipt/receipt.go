@@ -1,5 +1,5 @@
-// Package receipt proves refusals and admin acknowledgements to clients, so that no operator can
-// report a signed payment as refused, or a freeze that did not happen.
+// Package receipt proves refusals, seals and admin acknowledgements to clients, so that no operator can report
+// a signed payment as refused, one payment's transaction as another's, or a freeze that did not happen.
 //
 // The node that answers a client gives the verdict to its shard's [Collector], which sends the
 // verdicts' keys to all replicas, in batches. Each replica's [Witness] looks them up in its own ledger
@@ -27,6 +27,14 @@ func NewRefusalLeaf(business string, payment *api.Payment) VerdictLeaf {
 	return VerdictLeaf{
 		Key:  wire.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
 		Leaf: api.HashRefusalLeaf(business, payment),
+	}
+}
+
+// NewSealLeaf returns the VerdictLeaf of a business's signed payment.
+func NewSealLeaf(business string, payment *api.Payment) VerdictLeaf {
+	return VerdictLeaf{
+		Key:  wire.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
+		Leaf: api.HashSealLeaf(business, payment),
 	}
 }
 

@@ -11,13 +11,16 @@ import (
 // maxReceiptSize bounds the JSON of a receipt. One with the longest path has about 1,100 bytes.
 const maxReceiptSize = 2048
 
-// attachReceipt adds the receipt that the answer for a refusal or an admin acknowledgement needs.
+// attachReceipt adds the receipt that the answer for a refusal, a stored transaction or an admin acknowledgement needs.
 // Without one the verdict may be from a fork of the log, so the caller gets a 503 instead.
 func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response) response {
 	var verdict receipt.VerdictLeaf
 	switch {
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused:
 		verdict = receipt.NewRefusalLeaf(c.business, outcome.Payment)
+	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && c.method == http.MethodGet:
+		// The sender of a PUT needs none, because it verifies the signature against its own bytes.
+		verdict = receipt.NewSealLeaf(c.business, outcome.Payment)
 	case answer.status == http.StatusOK && outcome.IsAcknowledgement():
 		verdict = receipt.NewAcknowledgementLeaf(c.key, c.signature)
 	default:

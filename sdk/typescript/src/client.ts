@@ -21,6 +21,7 @@ import type {
   BusinessSummary,
   Change,
   CheckResult,
+  CreatedWallet,
   Intent,
   NewWallet,
   Page,
@@ -36,6 +37,8 @@ import { Wallet } from "./wallet.js";
 
 /** How long a healthy node may take to create wallets. */
 const KEY_GENERATION_MS = 10_000;
+/** Tells a node which keys of a wallet policy this SDK knows, and so may remove. */
+const POLICY_SCHEMA_VERSION = "2";
 
 /** Selects payments. `since` is inclusive and `until` is exclusive. */
 export interface PaymentFilter {
@@ -103,7 +106,7 @@ export class Client {
   }
 
   /** Creates up to 1,000 wallets, all or none, with confirmed addresses. A repeat returns the same wallets. */
-  async createWallets(business: string, wallets: NewWallet[], options?: CallOptions): Promise<WalletDetails[]> {
+  async createWallets(business: string, wallets: NewWallet[], options?: CallOptions): Promise<CreatedWallet[]> {
     const listIds = (list: NewWallet[]): string => JSON.stringify(list.map(({ id, chain }) => [id, chain]));
     const expectedIds = listIds(wallets);
     const created = await this.#connection.request<{ wallets: WalletDetails[] }>("POST", [business], {
@@ -143,7 +146,12 @@ export class Client {
     policy: WalletPolicy,
     options?: CallOptions,
   ): Promise<WalletPolicy> {
-    return this.#connection.request("PUT", [business, wallet], { ...options, suffix: "/policy", body: policy });
+    return this.#connection.request("PUT", [business, wallet], {
+      ...options,
+      suffix: "/policy",
+      query: { policy_schema: POLICY_SCHEMA_VERSION },
+      body: policy,
+    });
   }
 
   /** Stops a wallet's payments. One admin suffices; lifting the freeze is a policy change. */

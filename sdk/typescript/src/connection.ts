@@ -7,7 +7,7 @@ import { formatValue, PendingChangeError } from "./errors.js";
 import { executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import { Manifest } from "./manifest.js";
-import { hashAcknowledgementLeaf, hashRefusalLeaf, verifyReceipt } from "./receipt.js";
+import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { Router } from "./router.js";
 import { decodeResponse, Transport, type HttpRequest } from "./transport.js";
 import type { Change, ClusterDescription, Payment, PublicKey } from "./types.js";
@@ -59,6 +59,9 @@ export interface RequestOptions<T> extends WaitOptions {
   body?: object;
   holdMs?: number;
   isMutation?: boolean;
+  resolvesConflict?: boolean;
+  /** Marks a read whose transaction the caller may submit to the chain. */
+  needsSealReceipt?: boolean;
   /** Throws if an answer is invalid, which sends the call on to another node. */
   verify?: (answer: T) => void;
 }
@@ -126,6 +129,7 @@ export class Connection {
       body: encodeBody(options.body),
       holdMs: options.holdMs ?? waitMs,
       isMutation,
+      resolvesConflict: options.resolvesConflict,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request) },
       accept: (response, { "Cuvane-Signature": signature = "" }) => {
@@ -135,6 +139,8 @@ export class Connection {
         }
         if (isPayment && (answer as Payment).status === "refused") {
           verifyReceipt(this.manifest, shard, response.receipt, () => hashRefusalLeaf(resource, answer as Payment));
+        } else if (options.needsSealReceipt && (answer as Payment).status === "signed") {
+          verifyReceipt(this.manifest, shard, response.receipt, () => hashSealLeaf(resource, answer as Payment));
         } else if (!isPayment && isMutation) {
           verifyReceipt(this.manifest, shard, response.receipt, () =>
             hashAcknowledgementLeaf(this.publicKey, signature),

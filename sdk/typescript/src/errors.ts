@@ -81,12 +81,21 @@ export class InvalidTransactionError extends Error {
   }
 }
 
-/** The wallet can pay none of an x402 seller's offers. `reasons` is in the order of the offers. */
+/**
+ * The wallet can pay none of an x402 seller's offers. `reasons` is in the order of the offers.
+ * `payment` is set if the call had submitted one for an earlier offer. Its amount stays reserved.
+ */
 export class NoPayableOfferError extends Error {
   override readonly name = "NoPayableOfferError";
 
-  constructor(readonly reasons: string[]) {
-    super(`no offer is payable, so this call submitted nothing: ${reasons.join("; ")}`);
+  constructor(
+    readonly reasons: string[],
+    readonly payment?: Payment,
+  ) {
+    const effect = payment
+      ? `and payment "${payment.request_id}" for an earlier offer has status ${payment.status}; retry with the same ID, or cancel it`
+      : "so this call submitted nothing";
+    super(`no offer is payable, ${effect}: ${reasons.join("; ")}`);
   }
 }
 
@@ -136,16 +145,33 @@ export class TimeoutError extends Error {
   override readonly name = "TimeoutError";
 }
 
-/** Reports every error of `operation` as an unknown outcome. */
-export async function withUnknownOutcome<T>(operation: Promise<T>): Promise<T> {
+/** Reports each error of `operation` that does not state the payment's result as an unknown outcome. */
+export async function withUnknownOutcome<T>(operation: Promise<T>, context = ""): Promise<T> {
   try {
     return await operation;
   } catch (error) {
-    // An InvalidTransactionError also asks for the same ID, and a retry without a correction would never end.
-    throw error instanceof OutcomeUnknownError || error instanceof InvalidTransactionError
-      ? error
-      : new OutcomeUnknownError(error);
+    throw wrapErrorAfterEffect(error, context);
   }
+}
+
+/** Returns the error of a call whose earlier step may have taken effect. `context` precedes its message. */
+export function wrapErrorAfterEffect(error: unknown, context = ""): unknown {
+  // An InvalidTransactionError also asks for the same ID, and a retry without a correction would never end.
+  const resultTypes = [
+    OutcomeUnknownError,
+    InvalidTransactionError,
+    RefusedError,
+    FailedError,
+    AlreadySignedError,
+    UnusablePaymentError,
+  ];
+  return resultTypes.some((type) => error instanceof type) || isProblem(error, "reconciliation_required")
+    ? error
+    : new OutcomeUnknownError(error, context + getErrorMessage(error));
+}
+
+export function isProblem(error: unknown, code: ProblemCode): boolean {
+  return error instanceof ProblemError && error.code === code;
 }
 
 /**

@@ -5,7 +5,6 @@ import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from
 import { InvalidReceiptError } from "./receipt.js";
 import type { ClusterNode, Router } from "./router.js";
 import { isConnectError, type HttpRequest, type HttpResponse, type Transport } from "./transport.js";
-import type { ProblemCode } from "./types.js";
 
 /** Lets a call pass two nodes that hang. */
 const MAX_CONCURRENT_ATTEMPTS = 3;
@@ -14,8 +13,10 @@ const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 200;
 /** Keeps the timestamp of a long series of retries within the cluster's 5 minutes. */
 const RESIGN_INTERVAL_MS = 60_000;
-/** Another attempt of the same call may have succeeded before these, for example before a key was revoked. */
-const AMBIGUOUS_REJECTIONS: ProblemCode[] = ["unauthenticated", "forbidden", "not_found", "version_conflict"];
+/** How long a rejected call waits for its other attempts, which may have taken effect. */
+const REJECTION_TIMEOUT_MS = 1000;
+/** Like a 5xx, these say only that a node could not read the request. */
+const TRANSPORT_FAILURE_STATUSES = [408, 431];
 
 /** The state that all calls to one cluster share. */
 export interface Session {
@@ -30,6 +31,8 @@ export interface Call<T> extends HttpRequest {
   route?: { shard: number; signRequest: (request: HttpRequest) => Record<string, string> };
   /** Marks a call whose outcome is unknown if no answer arrives. */
   isMutation: boolean;
+  /** Marks a call whose caller learns the outcome of a `request_id_conflict` by reading the payment. */
+  resolvesConflict?: boolean;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
   accept: (response: HttpResponse, requestHeaders: Record<string, string>) => T;
 }
@@ -63,7 +66,7 @@ class Execution<T> {
   /** Says that a node gave a verdict without a valid receipt. */
   #hasUnprovenVerdict = false;
   #rejection?: ProblemError;
-  #lastError = "none";
+  #lastError = "no answer";
 
   constructor(
     private readonly session: Session,
@@ -172,7 +175,10 @@ class Execution<T> {
 
   #handleError(node: ClusterNode, credit: number, error: unknown): void {
     this.#running.delete(node);
-    const problem = error instanceof ProblemError && error.status < 500 ? error : undefined;
+    const problem =
+      error instanceof ProblemError && error.status < 500 && !TRANSPORT_FAILURE_STATUSES.includes(error.status)
+        ? error
+        : undefined;
     if (problem === undefined) {
       this.session.router.recordFailure(node, performance.now());
     } else {
@@ -184,24 +190,33 @@ class Execution<T> {
       this.#hasUnprovenVerdict ||= error instanceof InvalidReceiptError;
       this.#lastError = `${node.url}: ${getErrorMessage(error)}`;
     } else {
+      if (this.#rejection === undefined) {
+        clearTimeout(this.#attemptTimer);
+        this.#attemptTimer = setTimeout(() => this.#reportRejection(problem), REJECTION_TIMEOUT_MS);
+      }
       this.#rejection = problem;
       this.#budget.withdrawRequest(this.#startExtraAttempt);
       this.#budget.addCredit(credit);
     }
     if (this.#rejection === undefined) {
       this.#scheduleAttempt(Math.max(this.#nextRoundAt - performance.now(), 0));
-    } else {
-      this.#handleRejection(this.#rejection);
+    } else if (this.#running.size === 0 || !this.#isAmbiguous(this.#rejection)) {
+      // An attempt that is still running may take effect despite the rejection.
+      this.#reportRejection(this.#rejection);
     }
   }
 
-  #handleRejection(rejection: ProblemError): void {
-    clearTimeout(this.#attemptTimer);
-    const isAmbiguous = this.call.isMutation && AMBIGUOUS_REJECTIONS.includes(rejection.code);
-    if (isAmbiguous && this.#running.size > 0) {
-      return; // An attempt that is still running may take effect despite the rejection.
-    }
-    if (isAmbiguous && this.#mayHaveApplied) {
+  /**
+   * Reports whether a rejection would hide the effect of another attempt. Any code can depend on state that has
+   * changed since that attempt. `reconciliation_required` says itself that the outcome is unknown.
+   */
+  #isAmbiguous({ code }: ProblemError): boolean {
+    const isResolved = code === "request_id_conflict" && this.call.resolvesConflict;
+    return this.call.isMutation && code !== "reconciliation_required" && !isResolved;
+  }
+
+  #reportRejection(rejection: ProblemError): void {
+    if (this.#isAmbiguous(rejection) && (this.#mayHaveApplied || this.#running.size > 0)) {
       this.#abandon(new Error(`one attempt ended with ${this.#lastError}, and another with ${rejection.message}`));
     } else {
       this.#fail(rejection);

@@ -1,5 +1,5 @@
 import { sha256 } from "@noble/hashes/sha2";
-import { hex } from "@scure/base";
+import { base64, hex } from "@scure/base";
 
 import { formatValue, getErrorMessage } from "./errors.js";
 import { computeMerkleRoot, type Manifest } from "./manifest.js";
@@ -16,7 +16,7 @@ interface Receipt extends Pick<AddressProof, "path" | "signatures"> {
   level: string;
 }
 
-/** A refusal or an admin acknowledgement rests on one node's word, so the call's outcome is still unknown. */
+/** A verdict rests on one node's word, so the call's outcome is still unknown. */
 export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";
 
@@ -57,23 +57,36 @@ export function verifyReceipt(
   }
 }
 
-/** Returns the Merkle leaf of a refused payment. It throws unless that is the payment that the IDs name. */
-export function hashRefusalLeaf([business, wallet, requestId]: (string | undefined)[], payment: Payment): Uint8Array {
-  const { intent, reason, policy_version: version } = payment;
+/** Returns the lines that identify a payment in its leaf. It throws unless that is the payment that the IDs name. */
+function listPaymentLines([business, wallet, requestId]: (string | undefined)[], payment: Payment): unknown[] {
+  const { asset, payee, amount, description = "" } = payment.intent;
   if (payment.wallet !== wallet || payment.request_id !== requestId) {
     const actual = `${formatValue(payment.request_id)} of wallet ${formatValue(payment.wallet)}`;
     throw new Error(`it is payment ${actual}, expected ${formatValue(requestId)} of ${formatValue(wallet)}`);
   }
+  return [business, wallet, requestId, asset, payee, amount, hex.encode(sha256(description))];
+}
+
+/** Returns the Merkle leaf of a refused payment. */
+export function hashRefusalLeaf(ids: (string | undefined)[], payment: Payment): Uint8Array {
+  const { reason, policy_version: version } = payment;
   if (!reason) {
     throw new Error("the refusal has no reason");
   }
   const lines = [
-    ["\x00refusal", business, wallet, requestId],
-    [intent.asset, intent.payee, intent.amount, hex.encode(sha256(intent.description ?? ""))],
+    ["\x00refusal", ...listPaymentLines(ids, payment)],
     [version.business, version.wallet],
     [reason.code, reason.limit ?? "", reason.remaining ?? "", reason.objector ?? 0],
   ];
   return sha256(lines.flat().join("\n"));
+}
+
+/** Returns the Merkle leaf of a signed payment, which binds its transaction to its request ID and intent. */
+export function hashSealLeaf(ids: (string | undefined)[], payment: Payment): Uint8Array {
+  const transactionHash = hex.encode(sha256(base64.decode(payment.transaction ?? "")));
+  return sha256(
+    ["\x00seal", ...listPaymentLines(ids, payment), payment.withdrawal?.units ?? "", transactionHash].join("\n"),
+  );
 }
 
 /** Returns the Merkle leaf of an admin request that has taken effect. `signature` is the request's, in hex. */

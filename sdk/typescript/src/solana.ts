@@ -40,6 +40,7 @@ import {
 
 import { combineSignals } from "./abort.js";
 import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
+import { withUnknownOutcome } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
 import type { SignedPayment } from "./types.js";
@@ -147,7 +148,7 @@ export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transf
       const message = Buffer.from(transaction.messageBytes);
       const signal = combineSignals(purchase.signal, config?.abortSignal);
       const payment = await signPurchase(wallet, { ...purchase, signal }, purchase, message);
-      const signed = await getSignedTransaction(wallet, payment);
+      const signed = await withUnknownOutcome(getSignedTransaction(wallet, payment));
       if (!message.equals(Buffer.from(signed.messageBytes))) {
         return [signed];
       }

@@ -197,6 +197,10 @@ export interface WalletDetails extends NewWallet {
   unconfirmed_operators?: number[];
 }
 
+/** The answer to a very large repeated creation omits the policies and budgets of its later wallets. */
+export type CreatedWallet = Omit<WalletDetails, "policy" | "budget"> &
+  Partial<Pick<WalletDetails, "policy" | "budget">>;
+
 /** An admin change that is pending or has taken effect. */
 export interface Change {
   id: string;

@@ -19,9 +19,11 @@ import {
   formatValue,
   ignoreProblem,
   InvalidTransactionError,
+  isProblem,
   ProblemError,
   RefusedError,
   withUnknownOutcome,
+  wrapErrorAfterEffect,
 } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { verifySignature } from "./signature.js";
@@ -42,6 +44,11 @@ import { checkId, checkPayeeChain, isSameIntent, normalizeIntent } from "./valid
 
 /** The cluster evaluates an approved payment again only for a request with a later timestamp. */
 const RESUBMIT_DELAY_MS = 50;
+/**
+ * Bounds the submissions of one call that end without a result.
+ * It lets the call pass two nodes that report a conflict falsely.
+ */
+const MAX_SUBMISSION_COUNT = 3;
 const OPEN_STATUSES = ["pending_approval", "approved", "signing"];
 /** The refusals that other bytes for the same intent can avoid. */
 const TRANSACTION_REASONS: ReasonCode[] = [
@@ -142,7 +149,7 @@ export class Wallet {
    * Votes for a withdrawal, with an admin's key. Below the quorum it throws PendingChangeError. Otherwise
    * it builds fresh bytes and returns their signed payment. Another call with the same arguments, as any
    * admin, returns the stored transaction and signature. Bytes that the cluster would refuse throw
-   * InvalidTransactionError, and keep the authorization.
+   * InvalidTransactionError, and keep the authorization. Any other fault after it is an OutcomeUnknownError.
    */
   async withdraw(
     requestId: string,
@@ -152,16 +159,8 @@ export class Wallet {
   ): Promise<SignedPayment> {
     await this.#client.authorizeWithdrawal(this.business, this.id, requestId, withdrawal, options);
     const request = { wallet: this, requestId, ...describeWithdrawal(withdrawal) };
-    // The stored payment comes first, because a builder may fail once the funds are gone.
-    const stored = await withUnknownOutcome(ignoreProblem(this.getPayment(requestId, options)));
-    if (stored !== undefined) {
-      checkIntent(stored, request.intent);
-    }
-    let payment = reportVerdict(stored ?? (await this.#buildAndSubmitWithdrawal(request, build, options)));
-    while (payment.status !== "signed") {
-      payment = await this.waitForDecision(requestId, options);
-    }
-    return payment;
+    const context = `withdrawal "${requestId}" is authorized, and this call has no signature for it: `;
+    return withUnknownOutcome(this.#signWithdrawal(request, build, options), context);
   }
 
   /** Resolves once a payment is approved or signed, and throws RefusedError if it is rejected or expires. */
@@ -171,12 +170,16 @@ export class Wallet {
   }
 
   /**
-   * Returns a payment in any state, and verifies the signature of a signed one. `waitMs` holds the
-   * call while the payment is `pending_approval` or `signing`.
+   * Returns a payment in any state, and verifies the signature of a signed one and the receipt that binds its
+   * transaction to `requestId`. `waitMs` holds the call while the payment is `pending_approval` or `signing`.
    */
   getPayment(requestId: string, options?: WaitOptions): Promise<Payment> {
     const verify = (answer: Payment): void => this.#verifyPayment(requestId, answer);
-    return this.#connection.request("GET", [this.business, this.id, requestId], { ...options, verify });
+    return this.#connection.request("GET", [this.business, this.id, requestId], {
+      ...options,
+      verify,
+      needsSealReceipt: true,
+    });
   }
 
   /** Returns what the policy would say to a payment now. It reserves nothing. */
@@ -190,13 +193,17 @@ export class Wallet {
     return request;
   }
 
-  async #pollDecision(requestId: string, options?: CallOptions): Promise<Payment> {
+  async #pollDecision(
+    requestId: string,
+    options?: CallOptions,
+    waitingStatuses = ["pending_approval", "signing"],
+  ): Promise<Payment> {
     for (;;) {
       const payment = await this.getPayment(requestId, { ...options, waitMs: POLL_WAIT_MS });
       if (payment.status === "approved") {
         await sleep(RESUBMIT_DELAY_MS, undefined, { signal: options?.signal });
       }
-      if (payment.status !== "pending_approval" && payment.status !== "signing") {
+      if (!waitingStatuses.includes(payment.status)) {
         return payment;
       }
     }
@@ -204,7 +211,7 @@ export class Wallet {
 
   async #advancePayment(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
     const payment = await this.#pollDecision(request.requestId, options);
-    checkIntent(payment, request.intent);
+    checkTransfer(payment, request);
     return payment.status === "approved" ? this.#buildAndSubmit(request, build, options) : payment;
   }
 
@@ -256,6 +263,24 @@ export class Wallet {
     return this.#submitTransaction(request, transaction, { ...options, body: { intent: request.intent, transaction } });
   }
 
+  /** The stored payment comes first, because a builder may fail once the funds are gone. */
+  async #signWithdrawal(
+    request: BuildRequest,
+    build: TransactionBuilder,
+    options?: CallOptions,
+  ): Promise<SignedPayment> {
+    let payment = await ignoreProblem(this.getPayment(request.requestId, options));
+    payment ??= await this.#buildAndSubmitWithdrawal(request, build, options);
+    for (;;) {
+      checkTransfer(payment, request, true);
+      const result = reportVerdict(payment);
+      if (result.status === "signed") {
+        return result;
+      }
+      payment = await this.#pollDecision(request.requestId, options);
+    }
+  }
+
   async #buildAndSubmitWithdrawal(
     request: BuildRequest,
     build: TransactionBuilder,
@@ -275,35 +300,51 @@ export class Wallet {
     return this.#submitTransaction(request, transaction, { ...call, suffix: "/transaction" });
   }
 
+  /** Returns the stored payment if an earlier call sent other bytes for the same transfer. */
   async #submitTransaction(
-    { requestId, intent }: BuildRequest,
+    request: BuildRequest,
     transaction: string,
     call: RequestOptions<Payment>,
   ): Promise<Payment> {
+    const { requestId, intent } = request;
+    const isWithdrawal = call.collection === "withdrawals";
     const verify = (answer: Payment): void => {
-      checkIntent(answer, intent);
+      checkTransfer(answer, request, isWithdrawal);
       answer.transaction = transaction; // The response to a PUT omits it.
       this.#verifyPayment(requestId, answer);
     };
-    try {
-      return await this.#connection.request("PUT", [this.business, this.id, requestId], { ...call, verify });
-    } catch (error) {
-      if (!(error instanceof ProblemError) || error.code !== "request_id_conflict") {
-        throw error;
+    for (let count = 1; ; count++) {
+      try {
+        return await this.#connection.request("PUT", [this.business, this.id, requestId], {
+          ...call,
+          verify,
+          resolvesConflict: true,
+        });
+      } catch (error) {
+        if (!isProblem(error, "request_id_conflict")) {
+          // A node that has reported a conflict falsely may still pass the request on.
+          throw count === 1 ? error : wrapErrorAfterEffect(error);
+        }
       }
-      // An earlier call sent other bytes under this ID. With the same intent, it is this payment.
-      const stored = await withUnknownOutcome(this.#getStoredPayment(requestId, { signal: call.signal }));
-      if (!isSameIntent(stored.intent, intent)) {
-        const detail = `payment "${requestId}" has intent ${JSON.stringify(stored.intent)}, and this call has ${JSON.stringify(intent)}; its status is ${stored.status}, and a new ID would be a separate payment`;
-        throw new ProblemError({ status: error.status, code: error.code, detail });
+      const stored = await this.#getStoredPayment(requestId, { signal: call.signal }).catch((error: unknown) => {
+        if (!isProblem(error, "not_found") || count === MAX_SUBMISSION_COUNT) {
+          throw wrapErrorAfterEffect(error);
+        }
+        return undefined;
+      });
+      if (stored !== undefined && isSameTransfer(stored, request, isWithdrawal)) {
+        return stored;
       }
-      return stored;
+      if (stored !== undefined) {
+        const detail = `${stored.withdrawal ? "withdrawal" : "payment"} "${requestId}" has intent ${JSON.stringify(stored.intent)}, and this call has ${JSON.stringify(intent)}; its status is ${stored.status}, and a new ID would be a separate payment`;
+        throw new ProblemError({ status: 409, code: "request_id_conflict", detail });
+      }
     }
   }
 
   async #getStoredPayment(requestId: string, options?: CallOptions): Promise<Payment> {
     const payment = await this.getPayment(requestId, options);
-    return payment.status === "signing" ? this.#pollDecision(requestId, options) : payment;
+    return payment.status === "signing" ? this.#pollDecision(requestId, options, ["signing"]) : payment;
   }
 
   #verifyPayment(requestId: string, payment: Payment): void {
@@ -341,9 +382,17 @@ function describeWithdrawal({
   return asset === "USDC" ? { intent } : { intent, otherAsset: { token, units: BigInt(units) } };
 }
 
-function checkIntent(payment: Payment, expected: Intent): void {
-  if (!isSameIntent(payment.intent, expected)) {
-    throw new Error(`the answer has intent ${formatValue(payment.intent)}, expected ${formatValue(expected)}`);
+/** Reports whether `payment` makes the transfer that the request asks for, with any bytes. */
+function isSameTransfer(payment: Payment, { intent, otherAsset }: BuildRequest, isWithdrawal: boolean): boolean {
+  const units = isWithdrawal ? String(otherAsset?.units ?? parseAmount(intent.amount)) : undefined;
+  return isSameIntent(payment.intent, intent) && payment.withdrawal?.units === units;
+}
+
+function checkTransfer(payment: Payment, request: BuildRequest, isWithdrawal = false): void {
+  if (!isSameTransfer(payment, request, isWithdrawal)) {
+    throw new Error(
+      `the answer has intent ${formatValue(payment.intent)} and withdrawal ${formatValue(payment.withdrawal)}, expected ${formatValue(request.intent)}`,
+    );
   }
 }
 

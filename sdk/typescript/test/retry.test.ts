@@ -161,6 +161,37 @@ test("a payment that fails a check is that node's failure", async (context) => {
   await assert.rejects(wallet.pay("order-2", INTENT, builder), FailedError);
 });
 
+test("a node cannot pass off an earlier payment's transaction, even for the same intent", async (context) => {
+  const fixture = await createProxiedFixture(context);
+  const { wallet, proxies } = fixture;
+  const earlier = await wallet.pay("earlier", INTENT, builder);
+  let stored: Reply = { status: 0, body: "" };
+  proxies.intercept = async ({ forward }) => (stored = await forward());
+  await wallet.getPayment("earlier");
+  const forged = { ...stored, body: stored.body.replace('"earlier"', '"order-1"') };
+  proxies.intercept = ({ proxyIndex, method, forward }) =>
+    proxyIndex > 0 ? forward() : method === "PUT" ? createProblem(409, "request_id_conflict") : forged;
+  assert.notEqual((await wallet.pay("order-1", INTENT, builder)).transaction, earlier.transaction);
+  assert.equal(await getSignedTotal(fixture), "2.000000");
+});
+
+test("any rejection after a lost answer is an unknown outcome", async (context) => {
+  const { agent, adminKey, business, policy, proxies } = await createProxiedFixture(context);
+  const edit = (): Promise<unknown> =>
+    agent.withKey(adminKey).putWalletPolicy(business, "buyer", { ...policy, version: 2 });
+  for (const [status, code] of [
+    [400, "invalid_request"],
+    [409, "request_id_conflict"],
+    [413, "too_large"],
+  ] as const) {
+    proxies.requests.length = 0;
+    proxies.intercept = ({ forward }) =>
+      proxies.requests.length === 1 ? forward().then(() => "reset") : createProblem(status, code);
+    await assert.rejects(edit(), OutcomeUnknownError);
+    await assert.rejects(edit(), { name: "ProblemError", code });
+  }
+});
+
 test("an address needs the signatures of three different operators", async (context) => {
   const { agent, business, wallet, proxies } = await createProxiedFixture(context);
   const selectSignatures = ({ address_proof: proof }: WalletDetails, indexes: number[]): Partial<WalletDetails> => ({

@@ -129,3 +129,24 @@ test("admins rotate a key and close a wallet, and the platform lists and freezes
   }
   assert.deepEqual(frozenIds, [business]);
 });
+
+test("a builder's error names the authorization, and a withdrawal is no payment of an agent", async () => {
+  const fixture = await createFixture(cluster, "solana");
+  const wallet = await fixture.admin.openWallet(fixture.business, "buyer");
+  const withdrawal = { asset: "USDC", payee, units: "1000000" };
+  await assert.rejects(
+    wallet.withdraw("exit", withdrawal, () => Promise.reject(new Error("no blockhash"))),
+    {
+      name: "OutcomeUnknownError",
+      message: /is authorized.*no blockhash/,
+    },
+  );
+  const solana = new LocalSolana();
+  const build = createTransferBuilder({
+    getBlockhash: () => (solana.svm.expireBlockhash(), solana.svm.latestBlockhash()),
+  });
+  await wallet.withdraw("exit", withdrawal, build);
+  await assert.rejects(fixture.wallet.pay("exit", { asset: "USDC", payee, amount: "1" }, build), {
+    code: "request_id_conflict",
+  });
+});

@@ -5,12 +5,15 @@ import { combineSignals } from "../abort.js";
 import {
   formatValue,
   getErrorMessage,
+  isProblem,
   NoPayableOfferError,
   OutcomeUnknownError,
   PendingApprovalError,
   UnusablePaymentError,
   withUnknownOutcome,
+  wrapErrorAfterEffect,
 } from "../errors.js";
+import type { Payment } from "../types.js";
 import type { PurchaseScheme } from "./scheme.js";
 
 export type { X402Purchase } from "./offer.js";
@@ -19,6 +22,18 @@ export type { PurchaseScheme } from "./scheme.js";
 const PAYMENT_HEADERS = ["Payment-Signature", "X-Payment"];
 /** The statuses with which x402 sellers reject a payment. After any other, a retry may still succeed. */
 const REJECTION_STATUSES = [400, 402];
+/**
+ * Keeps a purchase's signals reachable for as long as a response's body is. A combined signal and a Request's
+ * signal refer to their sources weakly, and an `AbortSignal.timeout` that has been collected never fires.
+ */
+const signalSources = new WeakMap<object, unknown[]>();
+
+/** What one call of fetchPurchase has done in the cluster so far. */
+interface PurchaseEffect {
+  /** The latest state of a payment that had to wait for approvers. */
+  payment?: Payment;
+  isSigned: boolean;
+}
 
 /**
  * Fetches a resource, and pays the cheapest payable offer through `scheme` if the seller asks. It
@@ -41,29 +56,39 @@ export async function fetchPurchase(
     throw new TypeError(`the request already has the header ${presetHeader}, which fetchPurchase sets`);
   }
   const signal = combineSignals(scheme.purchase.signal, init?.signal, input instanceof Request ? input.signal : null);
-  const client = createStockClient(scheme, signal);
-  const sendRequest = (paymentHeaders: Record<string, string> = {}): Promise<Response> => {
+  const effect: PurchaseEffect = { isSigned: false };
+  const client = createStockClient(scheme, signal, effect);
+  const sendRequest = async (paymentHeaders: Record<string, string> = {}): Promise<Response> => {
     const headers = new Headers(request.headers);
     Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
-    return fetch(request.clone(), { ...init, body: undefined, headers, signal });
+    const response = await fetch(request.clone(), { ...init, body: undefined, headers, signal });
+    signalSources.set(response.body ?? response, [scheme.purchase.signal, init?.signal, input]);
+    return response;
   };
 
   let paymentHeaders: Record<string, string> | undefined;
   while (paymentHeaders === undefined) {
-    const response = await sendRequest();
-    if (response.status !== 402) {
-      return response;
-    }
-    const required = await readPaymentRequired(client, response, signal);
-    const accepts = [await scheme.selectOffer(required, { signal })];
     try {
+      const response = await sendRequest();
+      if (response.status !== 402) {
+        if (response.ok || effect.payment === undefined) {
+          return response;
+        }
+        const { request_id: requestId, status } = effect.payment;
+        throw new OutcomeUnknownError(
+          response,
+          `payment "${requestId}" is ${status}, and the seller answered with HTTP status ${response.status}`,
+        );
+      }
+      const required = await readPaymentRequired(client, response, signal);
+      const accepts = [await scheme.selectOffer(required, { signal })];
       paymentHeaders = client.encodePaymentSignatureHeader(await client.createPaymentPayload({ ...required, accepts }));
     } catch (error) {
       if (!(error instanceof PendingApprovalError)) {
-        throw error;
+        throw describeFailure(error, effect);
       }
       // The offer can change while approvers decide, so the next iteration fetches it again before signing.
-      await scheme.wallet.waitForDecision(scheme.purchase.purchaseId, { signal });
+      effect.payment = await scheme.wallet.waitForDecision(scheme.purchase.purchaseId, { signal });
     }
   }
 
@@ -82,11 +107,24 @@ export async function fetchPurchase(
   throw new OutcomeUnknownError(response, rejection);
 }
 
-function createStockClient(scheme: PurchaseScheme, signal: AbortSignal): x402HTTPClient {
+/** Replaces an error that would deny `effect`. */
+function describeFailure(error: unknown, { payment, isSigned }: PurchaseEffect): unknown {
+  if ((payment === undefined && !isSigned) || isProblem(error, "request_id_conflict")) {
+    return error;
+  }
+  return error instanceof NoPayableOfferError
+    ? new NoPayableOfferError(error.reasons, payment)
+    : wrapErrorAfterEffect(error);
+}
+
+function createStockClient(scheme: PurchaseScheme, signal: AbortSignal, effect: PurchaseEffect): x402HTTPClient {
   const boundScheme: SchemeNetworkClient = {
     ...scheme,
-    createPaymentPayload: (x402Version, requirements) =>
-      scheme.createPaymentPayload(x402Version, requirements, { signal, waitsForApproval: false }),
+    createPaymentPayload: async (x402Version, requirements) => {
+      const payload = await scheme.createPaymentPayload(x402Version, requirements, { signal, waitsForApproval: false });
+      effect.isSigned = true;
+      return payload;
+    },
   };
   return new x402HTTPClient(
     new x402Client()
@@ -104,7 +142,9 @@ async function readPaymentRequired(
 ): Promise<PaymentRequired> {
   const body: unknown = await response.json().catch(() => signal.throwIfAborted());
   try {
-    return client.getPaymentRequiredResponse((name) => response.headers.get(name), body);
+    const required = client.getPaymentRequiredResponse((name) => response.headers.get(name), body);
+    JSON.stringify(required); // The payment's header repeats the seller's fields, so they must be encodable.
+    return required;
   } catch (error) {
     throw new NoPayableOfferError([`the response with HTTP status 402 is not x402: ${getErrorMessage(error)}`]);
   }

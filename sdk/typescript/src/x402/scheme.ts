@@ -125,6 +125,14 @@ async function payOffer(
   if (payment.status !== "signed") {
     throw new PendingApprovalError(payment);
   }
+  return withUnknownOutcome(encodeSignedPayment(adapter, offer, payment));
+}
+
+async function encodeSignedPayment(
+  adapter: ChainAdapter,
+  offer: Offer,
+  payment: SignedPayment,
+): Promise<Record<string, unknown>> {
   const mismatch = offer.findMismatch?.(payment.transaction);
   if (mismatch !== undefined) {
     throw new UnusablePaymentError(payment, mismatch);

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+)
+
+var failingTransfer = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
+	return [32]byte{}, context.DeadlineExceeded
+}}
+
+func expectOnlyUnknownOutcome(t *testing.T, name string, err error) {
+	t.Helper()
+	if _, isProblem := errors.AsType[*api.Problem](err); isProblem || !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("%s: error = %v, expected only ErrOutcomeUnknown", name, err)
+	}
+}
+
+// Node 0 reports a conflict, and then shows an earlier payment's transaction, signature and receipt.
+func TestRejectsTransactionOfAnotherPayment(t *testing.T) {
+	for name, earlierIntent := range map[string]api.Intent{"other amount": newIntent(90), "same intent": newIntent(1)} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newFixture(t), t.Context()
+			earlier := *must(f.wallet.Pay(ctx, "earlier", earlierIntent, transfer))
+			forged := f.captureReply(func() { must(f.wallet.GetPayment(ctx, "earlier", 0)) })
+			earlier.RequestID, earlier.Intent = "order", newIntent(1)
+			forged.body = string(must(api.Encode(earlier)))
+			f.intercept(func(node int, request *http.Request, forward func() reply) reply {
+				switch {
+				case node != 0:
+					return forward()
+				case request.Method == http.MethodPut:
+					return newProblemReply(api.ProblemRequestIDConflict)
+				}
+				return forged
+			})
+			payment, err := f.wallet.Pay(ctx, "order", newIntent(1), transfer)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if bytes.Equal(payment.Transaction, earlier.Transaction) {
+				t.Error("Pay returned the earlier payment's transaction")
+			}
+		})
+	}
+}
+
+func TestWithdrawalIsNoPaymentOfAnAgent(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(uint64(api.Dollar))}
+	must(must(f.admin.OpenWallet(ctx, "acme", "travel")).Withdraw(ctx, "order", withdrawal, transfer))
+	_, err := f.wallet.Pay(ctx, "order", withdrawal.GetIntent(), transfer)
+	expectProblem(t, err, api.ProblemRequestIDConflict)
+}
+
+func TestRejectionAfterLostAnswerIsUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	for _, code := range []api.ProblemCode{
+		api.ProblemInvalidRequest, api.ProblemUnauthenticated, api.ProblemForbidden, api.ProblemNotFound,
+		api.ProblemRequestIDConflict, api.ProblemVersionConflict, api.ProblemTooLarge,
+	} {
+		var requestCount atomic.Int32
+		f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+			if requestCount.Add(1) > 1 {
+				return newProblemReply(code)
+			}
+			forward()
+			return reply{status: http.StatusBadGateway}
+		})
+		_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
+		expectOnlyUnknownOutcome(t, string(code), err)
+		_, err = f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
+		expectProblem(t, err, code)
+	}
+}
+
+func TestBuilderErrorAfterEffectIsUnknownOutcome(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	wallet := must(f.admin.OpenWallet(ctx, "acme", "travel"))
+	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(1)}
+	_, err := wallet.Withdraw(ctx, "exit", withdrawal, failingTransfer)
+	if expectOnlyUnknownOutcome(t, "Withdraw", err); !strings.Contains(err.Error(), "is authorized") {
+		t.Errorf("Withdraw = %v, expected an error that names the authorization", err)
+	}
+	must(wallet.Withdraw(ctx, "exit", withdrawal, transfer))
+}

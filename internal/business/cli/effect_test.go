@@ -1,0 +1,44 @@
+package cli_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
+)
+
+// The RPC server gives one blockhash, so the command must build nothing more while the payment waits.
+func TestPayExitCodeStatesItsEffect(t *testing.T) {
+	binary := devclustertest.BuildBinary(t)
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	var remainingRPCCount atomic.Int32
+	rpcServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body := must(io.ReadAll(request.Body))
+		if bytes.Contains(body, []byte("getLatestBlockhash")) && remainingRPCCount.Add(-1) < 0 {
+			http.Error(writer, "injected", http.StatusBadRequest)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		serveSolanaRPC(writer, request)
+	}))
+	defer rpcServer.Close()
+
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin approver agent")
+	runCommand(0, "profile set dev --key admin --business acme", "--url", proxyURL, "--ca-file", caFile, "--solana-rpc-url", rpcServer.URL,
+		"--cluster-id", cluster.Description().ClusterID.String(), "--platform-key", cluster.Description().PlatformKeyFile)
+	runCommand(0, "business create acme --admin admin --approver approver")
+	runCommand(0, "wallet create travel --agent agent --per-payment-limit 5 --daily-cap 10 --approval-above 1 --payee", solanaPayee)
+
+	const pay = "pay travel order --key agent --amount 2 --to " + solanaPayee
+	remainingRPCCount.Store(1)
+	runCommand(4, pay+" --wait 1s")
+}

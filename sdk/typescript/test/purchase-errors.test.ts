@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+
+import { NoPayableOfferError, OutcomeUnknownError } from "cuvane";
+import { fetchPurchase, type PurchaseScheme } from "cuvane/x402";
+
+import { decideNextPayment, getSignedTotal } from "./support/cluster.js";
+import { buyReport, createBaseMarket } from "./support/market.js";
+import { startServer } from "./support/server.js";
+
+const ORDER = { purchaseId: "order-1", maxAmount: "250" };
+
+test("an offer that becomes unpayable during an approval gives an error with the payment", async (context) => {
+  const market = await createBaseMarket(context);
+  market.seller.offer.amount = "250000000";
+  await Promise.all([
+    assert.rejects(buyReport(market, ORDER), (error) => {
+      assert.doesNotMatch(String(error), /submitted nothing/);
+      return error instanceof NoPayableOfferError && error.payment?.status === "approved";
+    }),
+    decideNextPayment(market, "approve", () => (market.seller.offer.amount = "251000000")),
+  ]);
+});
+
+for (const [fault, respond] of [
+  ["a network error", () => Promise.reject(new TypeError("fetch failed"))],
+  ["a 503", () => Promise.resolve(new Response(null, { status: 503 }))],
+] as const) {
+  test(`${fault} of the seller after an approval is an unknown outcome`, async (context) => {
+    const market = await createBaseMarket(context);
+    market.seller.offer.amount = "250000000";
+    await Promise.all([
+      assert.rejects(buyReport(market, ORDER), OutcomeUnknownError),
+      decideNextPayment(market, "approve", () => context.mock.method(globalThis, "fetch", respond)),
+    ]);
+  });
+}
+
+test("a header that cannot be encoded after signing is an unknown outcome", async (context) => {
+  const market = await createBaseMarket(context);
+  const inner = market.createScheme(ORDER);
+  const scheme: PurchaseScheme = {
+    ...inner,
+    createPaymentPayload: async (...parameters) => ({
+      ...(await inner.createPaymentPayload(...parameters)),
+      payload: { toJSON: () => assert.fail("the payload is not encodable") },
+    }),
+  };
+  await assert.rejects(fetchPurchase(scheme, market.seller.url), OutcomeUnknownError);
+  assert.equal(await getSignedTotal(market), "0.012345");
+});
+
+test("the request's signal survives a garbage collection, and ends the read of the body", async (context) => {
+  const market = await createBaseMarket(context);
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.write("the first half");
+    return Promise.resolve();
+  });
+  // Like the timer of AbortSignal.timeout, the test refers to the signal only weakly.
+  const controllers = new WeakMap<AbortSignal, AbortController>();
+  const startDownload = async (): Promise<[Promise<string>, WeakRef<AbortSignal>]> => {
+    const controller = new AbortController();
+    const { signal } = controller;
+    controllers.set(signal, controller);
+    const response = await fetchPurchase(market.createScheme(ORDER), `http://${host}/`, { signal });
+    return [response.text(), new WeakRef(signal)];
+  };
+  const [text, reference] = await startDownload();
+  await yieldToEventLoop();
+  setFlagsFromString("--expose-gc");
+  (runInNewContext("gc") as () => void)();
+  const signal = reference.deref();
+  assert(signal !== undefined, "the signal was collected");
+  controllers.get(signal)?.abort();
+  await assert.rejects(text, { name: "AbortError" });
+});
