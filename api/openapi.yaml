@@ -280,6 +280,7 @@ paths:
       parameters:
         - {name: prefix, in: query, description: Selects the IDs that start with it., schema: {type: string}}
         - {name: search, in: query, description: Selects the IDs that contain it in upper or lower case., schema: {type: string}}
+        - {name: include, in: query, description: Adds the wallets whose keys are still being generated. They have no address yet., schema: {type: string, enum: [generating]}}
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -932,7 +933,10 @@ components:
     Wallet:
       type: object
       additionalProperties: false
-      required: [id, chain, address, policy, budget, address_proof]
+      required: [id, chain]
+      description: >
+        `address` and `address_proof` are absent only in a list with `include=generating`. `policy` and `budget` are
+        absent only in the answer to a repeated creation, once the policies before them have more than 60,000 payees and agents.
       properties:
         id: {$ref: "#/components/schemas/ID"}
         chain: {$ref: "#/components/schemas/Chain"}

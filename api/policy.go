@@ -2,6 +2,14 @@ package api
 
 import "time"
 
+// A client that replaces a wallet's policy sends the query parameter PolicySchemaParameter, with the version of
+// the set of policy keys that it knows. The default is 1, and version 2 adds the daily fee caps. The cluster
+// rejects an edit that removes a key which its client cannot know.
+const (
+	PolicySchemaParameter = "policy_schema"
+	PolicySchemaVersion   = 2
+)
+
 // BusinessPolicy governs a business and all its wallets. A nil cap means no cap.
 type BusinessPolicy struct {
 	Version uint64 `json:"version"`

@@ -45,14 +45,16 @@ type CreateWalletsResponse struct {
 	Wallets []Wallet `json:"wallets"`
 }
 
-// Wallet is a wallet with its current policy and budget.
+// Wallet is a wallet with its current policy and budget. Address and Proof are zero while its key is being
+// generated; only a list that asks for such wallets has them. Policy and Budget are zero in the answer to a
+// repeated creation, once the policies before them exceed MaxItemsPerCreation.
 type Wallet struct {
 	ID      string       `json:"id"`
 	Chain   Chain        `json:"chain"`
-	Address Address      `json:"address"`
-	Policy  WalletPolicy `json:"policy"`
-	Budget  Budget       `json:"budget"`
-	Proof   AddressProof `json:"address_proof"`
+	Address Address      `json:"address,omitzero"`
+	Policy  WalletPolicy `json:"policy,omitzero"`
+	Budget  Budget       `json:"budget,omitzero"`
+	Proof   AddressProof `json:"address_proof,omitzero"`
 	// Closed says that the wallet takes no more payments or edits. Withdrawals remain possible.
 	Closed bool `json:"closed,omitzero"`
 	// UnconfirmedOperators lists the operators that have not yet confirmed that they hold a share of the

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -40,10 +41,37 @@ func (s *session) rotateAgent(keyReferences []string, options *rotateOptions) er
 	if len(keys) > 1 {
 		rotation.NewKey = &keys[1]
 	}
-	batches, err := s.findAgentWallets(rotation.OldKey, options.prefix)
-	if err != nil {
-		return err
+	// A wallet can get the key while the command runs, so only a search that finds none ends it.
+	for hasRotated := false; ; hasRotated = true {
+		// The pending changes come first, so one that takes effect between the two lists is in at least one.
+		changeIDs, err := s.findChangesWithAgent(rotation.OldKey, options.prefix)
+		var batches [][]string
+		if err == nil {
+			batches, err = s.findAgentWallets(rotation.OldKey, options.prefix)
+		}
+		switch {
+		case err != nil && hasRotated:
+			return &exitError{exitOutcomeUnknown, fmt.Errorf("search for further wallets of key %s: %w; repeat this command", rotation.OldKey, err)}
+		case err != nil:
+			return err
+		case len(batches) == 0 && len(changeIDs) > 0:
+			return &exitError{exitConflict, fmt.Errorf("key %s is not an agent, but these pending changes would make it one; "+
+				"do not sign them: %s", rotation.OldKey, strings.Join(changeIDs, ", "))}
+		case len(batches) == 0 && hasRotated:
+			return nil
+		case len(batches) == 0:
+			return api.NewProblem(api.ProblemNotFound, "key %s is an agent of no wallet with the prefix %q", rotation.OldKey, options.prefix)
+		case len(changeIDs) > 0:
+			s.printMessage("These pending changes also have key %s as an agent: %s", rotation.OldKey, strings.Join(changeIDs, ", "))
+		}
+		if err := s.sendRotations(rotation, batches, options); err != nil {
+			return err
+		}
 	}
+}
+
+// sendRotations asks for a confirmation, and sends rotation for each batch of wallets.
+func (s *session) sendRotations(rotation api.AgentRotation, batches [][]string, options *rotateOptions) error {
 	rotation.Wallets = slices.Concat(batches...)
 	s.printContext(strings.Join(rotation.Wallets, "\n") + "\n")
 	if err := s.confirm(options.isConfirmed, review.Summarize(&api.Change{Kind: api.ChangeRotateAgent, Rotation: &rotation})+"?"); err != nil {
@@ -67,7 +95,7 @@ func (s *session) rotateAgent(keyReferences []string, options *rotateOptions) er
 // findAgentWallets returns the IDs of agent's wallets, in batches that each fit one change.
 func (s *session) findAgentWallets(agent api.Key, prefix string) (batches [][]string, err error) {
 	batchItemCount := 0
-	for wallet, err := range s.client.ListWallets(s.business, prefix).All(s.ctx) {
+	for wallet, err := range s.client.ListWalletPolicies(s.business, prefix).All(s.ctx) {
 		if err != nil {
 			return nil, err
 		}
@@ -80,8 +108,24 @@ func (s *session) findAgentWallets(agent api.Key, prefix string) (batches [][]st
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], wallet.ID)
 	}
-	if len(batches) == 0 {
-		return nil, api.NewProblem(api.ProblemNotFound, "key %s is an agent of no wallet with the prefix %q", agent, prefix)
-	}
 	return batches, nil
+}
+
+// findChangesWithAgent returns the abbreviated IDs of the pending changes that list agent for a wallet whose ID has prefix.
+func (s *session) findChangesWithAgent(agent api.Key, prefix string) (ids []string, err error) {
+	hasPrefix := func(walletID string) bool { return strings.HasPrefix(walletID, prefix) }
+	hasAgent := func(wallet api.NewWallet) bool {
+		return hasPrefix(wallet.ID) && slices.Contains(wallet.Policy.Agents, agent)
+	}
+	for change, err := range s.client.ListChanges(s.business).All(s.ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if rotation := change.Rotation; slices.ContainsFunc(change.Wallets, hasAgent) ||
+			change.WalletPolicy != nil && hasAgent(api.NewWallet{ID: change.Wallet, Policy: *change.WalletPolicy}) ||
+			rotation != nil && rotation.NewKey != nil && *rotation.NewKey == agent && slices.ContainsFunc(rotation.Wallets, hasPrefix) {
+			ids = append(ids, abbreviateID(change.ID))
+		}
+	}
+	return ids, nil
 }

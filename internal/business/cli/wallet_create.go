@@ -166,5 +166,14 @@ func (s *session) createWallets(wallets []api.NewWallet) error {
 	if len(pendingErrors) > 0 {
 		return pendingErrors[0]
 	}
-	return s.printWallets(loadEach(created, func(wallet api.Wallet) (api.Wallet, error) { return wallet, nil }), 0)
+	return s.printWallets(loadEach(created, func(wallet api.Wallet) (api.Wallet, error) {
+		if wallet.Policy.Version != 0 {
+			return wallet, nil
+		}
+		complete, err := s.client.GetWallet(s.ctx, s.business, wallet.ID) // The answer had no room for this policy.
+		if err != nil {
+			return wallet, &exitError{exitOutcomeUnknown, fmt.Errorf("all %d wallets exist, but reading %q failed: %w", len(created), wallet.ID, err)}
+		}
+		return *complete, nil
+	}), 0)
 }

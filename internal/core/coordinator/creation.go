@@ -23,6 +23,20 @@ func (c *Coordinator) awaitsKeys(creation *SubmittedRequest) bool {
 	return c.now < creation.confirmationDeadline && c.config.Ledger.AwaitsConfirmations(creation.Request)
 }
 
+// answerCreation finishes a creation that has taken effect, or lets it wait for its keys. It does not check
+// the request again, because the sender may have lost its role since.
+func (c *Coordinator) answerCreation(creation *SubmittedRequest) error {
+	if c.awaitsKeys(creation) {
+		c.intake.awaitingKeys = append(c.intake.awaitingKeys, creation)
+		return nil
+	}
+	outcome, err := c.config.Ledger.DescribeCreation(creation.Request)
+	if err == nil {
+		c.deliver(creation, outcome)
+	}
+	return err
+}
+
 // HandleKeyBatch takes a key batch that the ledger has created or changed.
 func (c *Coordinator) HandleKeyBatch(batch *ledger.KeyBatch) {
 	if len(batch.Dealings) == 0 {

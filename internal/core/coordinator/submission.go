@@ -123,8 +123,10 @@ func (c *Coordinator) precheckSubmissions() error {
 		if submission.isFinished.Load() {
 			continue
 		}
-		if submission.hasCreatedWallets && c.awaitsKeys(submission) {
-			c.intake.awaitingKeys = append(c.intake.awaitingKeys, submission)
+		if submission.hasCreatedWallets {
+			if err := c.answerCreation(submission); err != nil {
+				return err
+			}
 			continue
 		}
 		if hasClockQuorum && ledger.IsFromFuture(submission.Request, clusterTime) {

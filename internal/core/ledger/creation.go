@@ -13,9 +13,14 @@ import (
 
 func countItems(wallets []api.NewWallet) (count int) {
 	for i := range wallets {
-		count += len(wallets[i].Policy.Payees) + len(wallets[i].Policy.Agents) + len(wallets[i].Policy.AgentExpiry)
+		count += countPolicyItems(&wallets[i].Policy)
 	}
 	return count
+}
+
+// countPolicyItems returns what document counts toward api.MaxItemsPerCreation in a creation.
+func countPolicyItems(document *api.WalletPolicy) int {
+	return len(document.Payees) + len(document.Agents) + len(document.AgentExpiry)
 }
 
 func (l *Ledger) checkCreation(request *wire.Request) changeCheck {
@@ -134,14 +139,29 @@ func (s *store) hasCreatedWallet(request *wire.Request, matches func(walletRecor
 	return false
 }
 
+// DescribeCreation returns the current outcome of a request that had an Outcome with AwaitsKeys.
+func (l *Ledger) DescribeCreation(request *wire.Request) (outcome Outcome, err error) {
+	l.TrimCaches()
+	if b := l.loadBusiness(request.Business); b != nil {
+		outcome = l.describeCreation(b, request)
+	}
+	return outcome, l.err
+}
+
+// describeCreation bounds the size of its result, because the policies may have grown since the wallets were
+// created. Once they exceed the limit of a creation, the remaining wallets have no policy and no budget.
 func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
 	if l.AwaitsKeys(request) {
 		return Outcome{AwaitsKeys: true}
 	}
-	wallets := make([]api.Wallet, len(request.Wallets))
+	wallets, itemCount := make([]api.Wallet, len(request.Wallets)), 0
 	for i := range wallets {
-		if w := l.loadWallet(b, request.Wallets[i].ID); w != nil {
+		if id := request.Wallets[i].ID; itemCount > api.MaxItemsPerCreation {
+			record, _ := l.loadWalletRecord(walletKey{b.number, id})
+			wallets[i] = l.describeWalletRecord(id, &record)
+		} else if w := l.loadWallet(b, id); w != nil {
 			wallets[i] = l.describeWallet(b, w, l.getRequestTime(request))
+			itemCount += countPolicyItems(&wallets[i].Policy)
 		}
 	}
 	return Outcome{Wallets: wallets}

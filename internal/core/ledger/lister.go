@@ -102,7 +102,14 @@ func newInvalidCursor(cursor string) error {
 
 // ListWallets lists for admins the wallets whose IDs start with prefix and, ignoring case, contain
 // search, by ID. It leaves out those whose keys are still being generated.
-func (r *Lister) ListWallets(prefix, search, cursor string, limit int) (page api.Page[api.Wallet], err error) {
+func (r *Lister) ListWallets(prefix, search, cursor string, limit int) (api.Page[api.Wallet], error) {
+	page, err := r.ListAllWallets(prefix, search, cursor, limit)
+	page.Items = slices.DeleteFunc(page.Items, func(w api.Wallet) bool { return w.Address == api.Address{} })
+	return page, err
+}
+
+// ListAllWallets is ListWallets with the wallets whose keys are still being generated.
+func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page api.Page[api.Wallet], err error) {
 	b, _, err := r.startPage(roleAdmin, "")
 	if err != nil {
 		return page, err
@@ -130,7 +137,7 @@ func (r *Lister) ListWallets(prefix, search, cursor string, limit int) (page api
 			page.NextCursor = id
 			break
 		}
-		if w := r.loadWallet(b, id); w != nil && w.isReady() {
+		if w := r.loadWallet(b, id); w != nil {
 			w.reservations = reservations[id]
 			page.Items = append(page.Items, r.describeWallet(b, w, r.now))
 			r.spend(2*pointReadCost, len(api.Address{}.Bytes)*(len(w.policy.Payees)+len(w.policy.Agents)))

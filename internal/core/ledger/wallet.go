@@ -149,19 +149,27 @@ func (s *store) loadPayeeTotal(w *wallet, payee api.Address) (total policy.DayTo
 	return total, key
 }
 
-// describeWallet requires a wallet that is ready.
 func (s *store) describeWallet(b *business, w *wallet, now int64) api.Wallet {
 	tightestCap, remaining := policy.FindTightestCap(b.policy, w.policy, w.getUsage(b, now), now)
-	description := api.Wallet{
-		ID: w.id, Chain: w.chainID, Address: w.address, Policy: w.policy.WalletPolicy, Closed: w.isClosed,
-		Budget: api.Budget{
-			Day: policy.FormatDay(now), DailyCap: &w.policy.DailyCap,
-			Signed: w.spending.GetDayTotal(now), Reserved: w.reservations.Total,
-			Remaining: &remaining, LimitedBy: tightestCap, Fees: new(w.computeFeeBudget(b, now)),
-		},
+	description := s.describeWalletRecord(w.id, &w.walletRecord)
+	description.Policy = w.policy.WalletPolicy
+	description.Budget = api.Budget{
+		Day: policy.FormatDay(now), DailyCap: &w.policy.DailyCap,
+		Signed: w.spending.GetDayTotal(now), Reserved: w.reservations.Total,
+		Remaining: &remaining, LimitedBy: tightestCap, Fees: new(w.computeFeeBudget(b, now)),
 	}
-	if batch := s.loadKeyBatch(w.key.Batch); batch != nil {
-		description.Proof = batch.MakeProof(w.key.Index)
+	return description
+}
+
+// describeWalletRecord returns a wallet without its policy and budget. One that is not ready has no address
+// and no proof.
+func (s *store) describeWalletRecord(id string, record *walletRecord) api.Wallet {
+	description := api.Wallet{ID: id, Chain: record.chainID, Address: record.address, Closed: record.isClosed}
+	if !record.isReady() {
+		return description
+	}
+	if batch := s.loadKeyBatch(record.key.Batch); batch != nil {
+		description.Proof = batch.MakeProof(record.key.Index)
 		description.UnconfirmedOperators = batch.Confirmed.ListMissingNumbers()
 	}
 	return description

@@ -29,14 +29,16 @@ const (
 func (s *Server) dispatch(c *call) response {
 	start := time.Now()
 	c.deadline = start.Add(max(callTimeout, c.getRoute().timeout))
+	copyCount := 0
 	if s.config.Backend.LocateLeader(c.shard) == s.config.Self {
 		if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
 			return answer
 		}
+		copyCount++
 	}
 	search := leaderSearch{
 		server: s, call: c, forward: s.forwards.open(), relayOffset: rand.IntN(1 << 16),
-		giveUpAt: start.Add(callTimeout), relayAt: start.Add(relayInterval),
+		giveUpAt: start.Add(callTimeout), relayAt: start.Add(relayInterval), copyCount: copyCount,
 	}
 	defer s.forwards.close(search.forward)
 	s.forwards.searchCount.Add(1)
@@ -44,8 +46,8 @@ func (s *Server) dispatch(c *call) response {
 	return search.run()
 }
 
-// leaderSearch sends copies of one call until one is answered. Every call is idempotent, so the
-// copies are harmless, and an answer to any of them ends the search.
+// leaderSearch sends copies of one call until one is answered. A signed call takes effect at most
+// once, so an answer to any of the copies ends the search.
 type leaderSearch struct {
 	server  *Server
 	call    *call
@@ -62,6 +64,17 @@ type leaderSearch struct {
 	hasRelayed  bool
 	// refusalCount is how often lastLeader has said that it is not the leader.
 	refusalCount int
+	// copyCount is the number of copies that a leader may have started.
+	copyCount int
+}
+
+// selectAnswer returns the answer to the call, given that to one of its copies. An error describes only
+// that copy: another may have taken effect before the state changed, or may still do so.
+func (l *leaderSearch) selectAnswer(answer response) response {
+	if l.copyCount > 1 && l.call.getRoute().prepareRead == nil && answer.deniesEffect() {
+		return ambiguousResponse
+	}
+	return answer
 }
 
 func (l *leaderSearch) run() response {
@@ -82,15 +95,21 @@ func (l *leaderSearch) run() response {
 				return overloadedResponse
 			}
 			l.sendCopies(leader, now)
-		} else if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
-			return answer
+		} else {
+			l.copyCount++
+			if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
+				return l.selectAnswer(answer)
+			}
 		}
 		answer, hasReply := l.forward.awaitReply(min(s.forwards.getRouteInterval(), c.deadline.Sub(now)))
 		if !hasReply {
 			continue
 		}
 		if answer.status != statusNotLeader {
-			return answer
+			return l.selectAnswer(answer)
+		}
+		if answer.isUndelivered {
+			l.copyCount--
 		}
 		if answer.via == l.direct.peer {
 			l.direct = link{}
@@ -107,6 +126,7 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 	transferTime := time.Duration(len(c.body)) * resendTimePerByte
 	if leader != 0 && l.direct.peer == 0 && (leader != l.lastLeader || !now.Before(l.resendAt)) {
 		if direct, isSent := s.sendCall(c, l.forward, leader, false); isSent {
+			l.copyCount++
 			if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
 				l.lastLeader, l.refusalCount, l.relayAt = leader, 0, now.Add(silenceTimeout+transferTime+c.getRoute().timeout)
 			}
@@ -128,6 +148,7 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 			continue
 		}
 		if _, isSent := s.sendCall(c, l.forward, peer, true); isSent {
+			l.copyCount++
 			l.relayAt = now.Add(silenceTimeout + transferTime)
 			return
 		}
@@ -153,7 +174,7 @@ func (s *Server) forwardOnce(c *call, peer cluster.NodeID, mayRelay bool) respon
 			break
 		}
 	}
-	return response{status: statusNotLeader}
+	return response{status: statusNotLeader, isUndelivered: !isSent}
 }
 
 func (s *Server) sendCall(c *call, pending *forward, peer cluster.NodeID, mayRelay bool) (link, bool) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ type forwardTable struct {
 	mutex   sync.Mutex
 	nextID  uint64
 	waiting map[uint64]*forward
+	// fragmentBytes sums, for each peer, the sizes of its partial replies to all waiting calls.
+	fragmentBytes map[cluster.NodeID]int
 
 	// These have one element for each valid cluster.NodeID. A reply time is a duration since createdAt.
 	replyTimes       [(cluster.OperatorCount + 1) << 8]atomic.Int64
@@ -41,6 +44,8 @@ type forward struct {
 	id      uint64
 	replies chan response
 	timer   *time.Timer
+	// partialReplies is guarded by the table's mutex.
+	partialReplies map[cluster.NodeID]partialReply
 }
 
 // link names one connection to a peer.
@@ -51,13 +56,14 @@ type link struct {
 
 var forwardPool = sync.Pool{New: func() any {
 	const maxQueuedReplies = 4
-	return &forward{replies: make(chan response, maxQueuedReplies), timer: time.NewTimer(0)}
+	return &forward{replies: make(chan response, maxQueuedReplies), timer: time.NewTimer(0), partialReplies: make(map[cluster.NodeID]partialReply)}
 }}
 
 // initialize starts the IDs at random, so a reply to the node's previous process matches no call.
 func (t *forwardTable) initialize(coreCount int) {
 	t.pollingCallCount, t.createdAt = int64(coreCount*pollingCallsPerCore), time.Now()
 	t.nextID, t.waiting = rand.Uint64(), make(map[uint64]*forward)
+	t.fragmentBytes = make(map[cluster.NodeID]int)
 }
 
 func (t *forwardTable) open() *forward {
@@ -72,6 +78,9 @@ func (t *forwardTable) open() *forward {
 func (t *forwardTable) close(f *forward) {
 	t.mutex.Lock()
 	delete(t.waiting, f.id)
+	for peer := range f.partialReplies {
+		t.removePartialReply(f, peer)
+	}
 	t.mutex.Unlock()
 	f.timer.Stop()
 	for len(f.replies) > 0 {
@@ -131,6 +140,16 @@ func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) { s.forwards.disconne
 func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 	decoder := wire.NewDecoder(message)
 	kind, id := readMessageHeader(&decoder)
+	if kind == messageFragment {
+		part := readFragment(&decoder)
+		if decoder.Finish() != nil {
+			return
+		}
+		decoder = wire.NewDecoder(slices.Concat(s.forwards.addFragment(from, id, part)...))
+		if kind, id = readMessageHeader(&decoder); kind != messageReply {
+			return
+		}
+	}
 	if kind == messageReply {
 		if answer := readReply(&decoder); decoder.Finish() == nil {
 			answer.via = from
@@ -153,7 +172,7 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 	isLeader := leader == s.config.Self
 	switch {
 	case !isLeader && (!mayRelay || leader == 0 || leader == from):
-		s.reply(from, id, c, response{status: statusNotLeader})
+		s.reply(from, id, c, undeliveredResponse)
 	case isLeader && (s.forwards.executionCount.Load() >= maxPeerCalls || s.tryShed(c)):
 		s.reply(from, id, c, s.markAsOwn(overloadedResponse))
 	case isLeader:
@@ -163,7 +182,7 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 			s.reply(from, id, c, s.executeAsLeader(c))
 		}()
 	case s.forwards.relayCount.Load() >= maxPeerCalls:
-		s.reply(from, id, c, response{status: statusNotLeader})
+		s.reply(from, id, c, undeliveredResponse)
 	default:
 		s.forwards.relayCount.Add(1)
 		go func() {
@@ -176,12 +195,13 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 // reply releases c. A lost reply needs no handling, because the sender routes its call again.
 func (s *Server) reply(to cluster.NodeID, id uint64, c *call, answer response) {
 	defer c.release()
-	if len(answer.body) > transport.MaxMessageSize-maxReplyOverhead {
-		answer = s.markAsOwn(newProblemResponse(api.NewProblem(api.ProblemTooLarge,
-			"the response has %d bytes, which is too large to forward: ask for fewer items", len(answer.body))))
-	} else if !s.hasRoomOnLink(to, answer.body) {
+	if !s.hasRoomOnLink(to, answer.body) {
 		answer = s.markAsOwn(overloadedResponse)
 	}
 	c.messageBuffer = appendReply(c.messageBuffer[:0], id, &answer)
+	if len(c.messageBuffer) > transport.MaxMessageSize {
+		s.sendFragments(to, id, c.messageBuffer, c.deadline)
+		return
+	}
 	s.config.Peers.Send(to, c.messageBuffer)
 }

@@ -11,15 +11,13 @@ import (
 )
 
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
-// fields of a call or a reply. Durations are relative, because the nodes' clocks differ.
+// fields of a call, a reply or a fragment. Durations are relative, because the nodes' clocks differ.
 const (
-	messageVersion = 1
+	messageVersion = 2
 
-	messageCall  = 1
-	messageReply = 2
-
-	// maxReplyOverhead bounds the size of a reply without its body.
-	maxReplyOverhead = 64 + maxReceiptSize
+	messageCall     = 1
+	messageReply    = 2
+	messageFragment = 3
 )
 
 func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
@@ -28,7 +26,7 @@ func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
 
 func readMessageHeader(d *wire.Decoder) (kind uint8, id uint64) {
 	version, kind := d.ReadUint8(), d.ReadUint8()
-	if version != messageVersion || kind != messageCall && kind != messageReply {
+	if version != messageVersion || kind < messageCall || kind > messageFragment {
 		d.Fail("unknown message version or kind")
 	}
 	return kind, d.ReadUvarint()
@@ -67,6 +65,7 @@ func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
 func appendReply(message []byte, id uint64, answer *response) []byte {
 	message = binary.AppendUvarint(appendMessageHeader(message, messageReply, id), uint64(answer.status))
 	message = appendDuration(binary.AppendUvarint(message, uint64(answer.leader)), answer.wait)
+	message = wire.AppendBool(message, answer.isUndelivered)
 	return wire.AppendBytes(wire.AppendBytes(message, answer.receipt), answer.body)
 }
 
@@ -76,8 +75,18 @@ func readReply(d *wire.Decoder) response {
 		d.Fail("invalid HTTP status")
 	}
 	answer := response{status: int(status), leader: cluster.NodeID(d.ReadUvarint()), wait: readDuration(d, api.MaxWait)}
+	answer.isUndelivered = d.ReadBool()
 	if answer.receipt, answer.body = d.ReadBytes(), d.ReadBytes(); !isValidReceiptHeader(answer.receipt) {
 		d.Fail("receipt is too long or is not printable ASCII")
 	}
 	return answer
+}
+
+func appendFragment(message []byte, id uint64, part fragment) []byte {
+	message = binary.AppendUvarint(appendMessageHeader(message, messageFragment, id), part.transferID)
+	return wire.AppendBytes(wire.AppendBool(binary.AppendUvarint(message, part.offset), part.isLast), part.data)
+}
+
+func readFragment(d *wire.Decoder) fragment {
+	return fragment{transferID: d.ReadUvarint(), offset: d.ReadUvarint(), isLast: d.ReadBool(), data: d.ReadBytes()}
 }

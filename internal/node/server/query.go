@@ -59,6 +59,11 @@ func (q *query) takeText(name string) string {
 	return takeParameter(q, name, "text", func(text string) (string, bool) { return text, true })
 }
 
+// takeInclusion reports whether the parameter include is set. value is the only one that it may have.
+func (q *query) takeInclusion(value string) bool {
+	return takeParameter(q, "include", value, func(text string) (bool, bool) { return true, text == value })
+}
+
 func (q *query) takeID(name string) string {
 	return takeParameter(q, name, "an ID", func(text string) (string, bool) { return text, api.CheckID(name, text) == nil })
 }

@@ -202,7 +202,11 @@ func prepareCheckPayment(c *call, _ *query) (reader, error) {
 
 func prepareListWallets(_ *call, q *query) (reader, error) {
 	prefix, search, cursor, limit := q.takeText("prefix"), q.takeText("search"), q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListWallets(prefix, search, cursor, limit) }}, nil
+	list := (*ledger.Lister).ListWallets
+	if q.takeInclusion("generating") {
+		list = (*ledger.Lister).ListAllWallets
+	}
+	return reader{list: func(l *ledger.Lister) (any, error) { return list(l, prefix, search, cursor, limit) }}, nil
 }
 
 func prepareListPayments(c *call, q *query) (reader, error) {
@@ -229,7 +233,7 @@ func prepareListHistory(_ *call, q *query) (reader, error) {
 
 func prepareListEvents(_ *call, q *query) (reader, error) {
 	after, limit := max(q.takeSequence("after"), q.takeSequence("cursor")), q.takeLimit()
-	includesPending := takeParameter(q, "include", "pending_changes", func(text string) (bool, bool) { return true, text == "pending_changes" })
+	includesPending := q.takeInclusion("pending_changes")
 	return reader{
 		list: func(l *ledger.Lister) (any, error) {
 			page, err := l.ListEvents(after, limit)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvane/cuvane/api"
@@ -30,6 +31,8 @@ type response struct {
 	wait time.Duration
 	// leader is the node that produced the answer, and via the node that this one had it from.
 	leader, via cluster.NodeID
+	// isUndelivered says, with statusNotLeader, that no leader started this copy of the call.
+	isUndelivered bool
 }
 
 // The responses of a node under stress are encoded once.
@@ -37,7 +40,10 @@ var (
 	overloadedResponse  = newProblemResponse(errOverloaded)
 	unavailableResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
 		"no quorum of operators answered in time, and the outcome is unknown: retry with the same request ID"))
-	isolatedResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
+	ambiguousResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
+		"the answer to an earlier copy of this call was lost, and the outcome is unknown: retry with the same request ID"))
+	undeliveredResponse = response{status: statusNotLeader, isUndelivered: true}
+	isolatedResponse    = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
 		"this node reaches no quorum of operators, and the outcome is unknown: retry at another node with the same request ID"))
 )
 
@@ -63,6 +69,15 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 	case http.StatusTooManyRequests, statusUnavailable:
 		set("Retry-After", "1")
 	}
+}
+
+// deniesEffect reports whether the response is an error that tells its caller that the call changed nothing.
+func (r *response) deniesEffect() bool {
+	if r.status == http.StatusTooManyRequests {
+		var problem api.Problem
+		return json.Unmarshal(r.body, &problem) != nil || problem.Code != api.ProblemOverloaded
+	}
+	return r.status >= http.StatusBadRequest && r.status < http.StatusInternalServerError && !r.isCompleted()
 }
 
 func newInvalidRequest(err error) *api.Problem {

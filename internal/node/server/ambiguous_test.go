@@ -1,0 +1,66 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/server"
+	"github.com/cuvane/cuvane/internal/node/server/servertest"
+	"github.com/cuvane/cuvane/internal/node/transport"
+)
+
+func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
+	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, entryIndex)
+			var hasApplied atomic.Bool
+			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
+				return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+					outcome, err := submit(ctx, request)
+					if hasApplied.Swap(true) {
+						return outcome, err
+					}
+					f.expect(200, secondAdmin, "POST", walletPath+"/freeze", nil, `"version":3`)
+					f.SetLeader(f.Nodes[4])
+					return ledger.Outcome{}, server.ErrNotLeader
+				}
+			})
+			f.expect(503, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), "the outcome is unknown")
+			f.expect(409, admin, "PUT", walletPath+"/policy", newWalletPolicy(2))
+		})
+	}
+}
+
+func TestUndeliveredCopyKeepsARejectionDefinite(t *testing.T) {
+	f := newFixture(t, 1)
+	f.SetLeader(f.Nodes[3], f.entry)
+	f.expect(409, admin, "PUT", walletPath+"/policy", newWalletPolicy(9))
+}
+
+func TestAnswerAboveTheMessageSizeIsForwarded(t *testing.T) {
+	f := newFixture(t, 1)
+	large := &api.Change{Kind: api.ChangeCloseWallet, Wallet: strings.Repeat("0123456", transport.MaxMessageSize/6)}
+	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
+		return func(context.Context, *wire.Request) (ledger.Outcome, error) {
+			return ledger.Outcome{Pending: large}, nil
+		}
+	})
+	for _, state := range []servertest.LinkState{servertest.LinkUp, servertest.LinkDown} {
+		f.SetLinks(state, f.entry, f.Nodes[0])
+		waitUntil(t, "the answer is not a timeout", func() bool {
+			response := must(f.httpClient.Do(f.newRequest(admin, "POST", walletPath+"/close", nil)))
+			defer response.Body.Close()
+			if body := must(io.ReadAll(response.Body)); response.StatusCode != 503 && !bytes.Equal(body, must(api.Encode(large))) {
+				t.Fatalf("the answer is %d %.200s, expected the leader's", response.StatusCode, body)
+			}
+			return response.StatusCode != 503
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// A reply above transport.MaxMessageSize travels in fragments. One audit record can have that size,
+// because it holds the signed body of each admin.
+
+const (
+	fragmentSize = 1 << 20
+	// linkPollInterval is how often the sender of a fragment checks for room on its link.
+	linkPollInterval = time.Millisecond
+)
+
+// A fragment is a part of an encoded reply.
+type fragment struct {
+	// transferID distinguishes one peer's replies to two copies of a call.
+	transferID, offset uint64
+	isLast             bool
+	data               []byte
+}
+
+type partialReply struct {
+	transferID uint64
+	chunks     [][]byte
+	size       int
+}
+
+// sendFragments blocks until the link to peer has accepted all of message, has failed, or deadline passes.
+func (s *Server) sendFragments(peer cluster.NodeID, id uint64, message []byte, deadline time.Time) {
+	part := fragment{transferID: rand.Uint64()}
+	var buffer []byte
+	for part.data = range slices.Chunk(message, fragmentSize) {
+		for !s.hasRoomOnLink(peer, part.data) {
+			if time.Sleep(linkPollInterval); time.Now().After(deadline) {
+				return
+			}
+		}
+		end := part.offset + uint64(len(part.data))
+		part.isLast = end == uint64(len(message))
+		if buffer = appendFragment(buffer[:0], id, part); !s.config.Peers.Send(peer, buffer) {
+			return
+		}
+		part.offset = end
+	}
+}
+
+// addFragment returns the chunks of the message that part completes, or nil. It drops a fragment that is out of
+// order, and a reply that would make peer's partial replies exceed memoryWindow.
+func (t *forwardTable) addFragment(peer cluster.NodeID, id uint64, part fragment) [][]byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	f := t.waiting[id]
+	if f == nil {
+		return nil
+	}
+	partial := f.partialReplies[peer]
+	if part.offset == 0 {
+		partial = partialReply{transferID: part.transferID}
+	}
+	if part.transferID != partial.transferID || part.offset != uint64(partial.size) {
+		return nil
+	}
+	t.removePartialReply(f, peer)
+	partial.chunks, partial.size = append(partial.chunks, part.data), partial.size+len(part.data)
+	if part.isLast {
+		return partial.chunks
+	}
+	if len(part.data) == fragmentSize && t.fragmentBytes[peer]+partial.size <= memoryWindow {
+		f.partialReplies[peer] = partial
+		t.fragmentBytes[peer] += partial.size
+	}
+	return nil
+}
+
+// removePartialReply requires t.mutex.
+func (t *forwardTable) removePartialReply(f *forward, peer cluster.NodeID) {
+	t.fragmentBytes[peer] -= f.partialReplies[peer].size
+	delete(f.partialReplies, peer)
+}

@@ -1,0 +1,26 @@
+package server_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/server/servertest"
+)
+
+func TestListIncludesWalletsInKeyGenerationOnRequest(t *testing.T) {
+	f := newFixture(t, 0)
+	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
+		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+			return ledger.Outcome{AwaitsKeys: true}, f.entry.Read(ctx, 0, func(l *ledger.Ledger) {
+				must(0, l.Apply(l.GetHead().Index+1, wire.EncodeEntry(request.Timestamp, l.AppendRequest(nil, request))))
+			})
+		}
+	})
+	creation := api.CreateWalletsRequest{Wallets: []api.NewWallet{{ID: "new", Chain: api.ChainSolana, Policy: newWalletPolicy(1)}}}
+	f.expect(503, admin, "POST", businessPath+"/wallets", creation)
+	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=new", nil, `"items":[]`)
+	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=new&include=generating", nil, `{"id":"new","chain":"solana","policy":`)
+}
