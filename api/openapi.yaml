@@ -153,7 +153,7 @@ paths:
       tags: [businesses]
       summary: Get this node's operator's signature on a recent head of the history (admins)
       description: >
-        The node answers from its own replica and never forwards the call. It returns 503 if it has
+        The leader checks the role, and the node answers from its own replica. It returns 503 if it has
         no caught-up replica or fewer events, and 409 if the hash is wrong or about 250,000 events old.
       parameters:
         - {name: count, in: query, required: true, schema: {type: integer, format: int64, minimum: 1}}
@@ -646,7 +646,7 @@ components:
               items: {type: array, items: {$ref: "#/components/schemas/Change"}}
               next_cursor: {$ref: "#/components/schemas/Cursor"}
     Problem:
-      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and changed nothing.
+      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and changed nothing. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
       description: The node is overloaded (429) or reached no quorum (503). The outcome is unknown.
@@ -677,7 +677,7 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, overloaded, unavailable]
+          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, unavailable]
         detail: {type: string, description: Names the field and the value.}
 
     Cluster:

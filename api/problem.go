@@ -24,6 +24,10 @@ const (
 	// ProblemQuotaExceeded means that a quota stopped this copy of the request, and lasts longer than a call
 	// should wait. Nothing was recorded, so the request is not refused for good.
 	ProblemQuotaExceeded ProblemCode = "quota_exceeded"
+	// ProblemIncompleteRequest and ProblemHeadersTooLarge mean that this copy of the request did not arrive
+	// as its sender signed it. Nothing was recorded, so another copy can take effect.
+	ProblemIncompleteRequest ProblemCode = "incomplete_request"
+	ProblemHeadersTooLarge   ProblemCode = "headers_too_large"
 )
 
 var problemStatuses = map[ProblemCode]int{
@@ -31,12 +35,14 @@ var problemStatuses = map[ProblemCode]int{
 	ProblemUnauthenticated:        401,
 	ProblemForbidden:              403,
 	ProblemNotFound:               404,
+	ProblemIncompleteRequest:      408,
 	ProblemRequestIDConflict:      409,
 	ProblemVersionConflict:        409,
 	ProblemReconciliationRequired: 409,
 	ProblemTooLarge:               413,
 	ProblemOverloaded:             429,
 	ProblemQuotaExceeded:          429,
+	ProblemHeadersTooLarge:        431,
 	ProblemUnavailable:            503,
 }
 

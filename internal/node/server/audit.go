@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"net/http"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -22,4 +23,22 @@ func prepareAttestHistory(_ *call, q *query) (reader, error) {
 		return reader{}, errors.New("query parameters count and hash are required, and must not be zero")
 	}
 	return reader{list: func(l *ledger.Lister) (any, error) { return nil, l.CheckAuditHead(head) }, attested: &head}, nil
+}
+
+// readOwnReplica answers a call of a local route. The leader checks the role first, because this node's
+// replica may not have applied the caller's removal yet.
+func (s *Server) readOwnReplica(c *call) response {
+	if answer := s.dispatch(c); answer.status != http.StatusOK {
+		return answer
+	}
+	c.readsOwnReplica = true
+	return s.executeAsLeader(c)
+}
+
+func prepareCheckAdmin(c *call) reader {
+	caller, business := c.key, c.business
+	return reader{get: func(l *ledger.Ledger, now int64) (any, error) {
+		_, err := l.GetBusiness(caller, business, now)
+		return nil, err
+	}}
 }

@@ -23,6 +23,8 @@ type call struct {
 	routeIndex                  int
 	business, wallet, requestID string
 	shard                       cluster.Shard
+	// readsOwnReplica is set in a call of a local route once the leader has confirmed the caller's role.
+	readsOwnReplica bool
 	// isLastShard is set only in a call of businessesPath.
 	isLastShard bool
 

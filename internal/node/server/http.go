@@ -108,8 +108,8 @@ func (r largeResponse) Close() error {
 }
 
 func (s *Server) serveMalformedRequest(exchange *fasthttp.RequestCtx, err error) {
-	answer := newProblemResponse(api.NewProblem(api.ProblemInvalidRequest,
-		"the request is not well-formed HTTP/1.1, or took more than %v to arrive", transferTimeout))
+	answer := newProblemResponse(api.NewProblem(api.ProblemIncompleteRequest,
+		"the request is cut off, is not well-formed HTTP/1.1, or took more than %v to arrive", transferTimeout))
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		answer = largeHeaderResponse
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {

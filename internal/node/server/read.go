@@ -38,6 +38,9 @@ func (s *Server) read(c *call) response {
 	if err = cmp.Or(err, parameters.finish()); err != nil {
 		return newProblemResponse(newInvalidRequest(err))
 	}
+	if c.getRoute().isLocal && !c.readsOwnReplica {
+		r = prepareCheckAdmin(c)
+	}
 	for holdEnd := time.Now().Add(c.hold); ; {
 		var changed <-chan struct{}
 		if time.Now().Before(holdEnd) && s.stopping.Err() == nil {
@@ -137,7 +140,7 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 	})
 }
 
-// readLedger runs get behind a read barrier, unless the route is local. If get succeeds after the backend
+// readLedger runs get behind a read barrier, unless c.readsOwnReplica. If get succeeds after the backend
 // has given up on it, its result goes to discard.
 func readLedger[T any](ctx context.Context, s *Server, c *call, get func(*ledger.Ledger, int64) (T, error), discard func(T)) (T, error) {
 	var result T
@@ -146,7 +149,7 @@ func readLedger[T any](ctx context.Context, s *Server, c *call, get func(*ledger
 	var isSettled atomic.Bool
 	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	read := s.config.Backend.Read
-	if c.getRoute().isLocal {
+	if c.readsOwnReplica {
 		read = s.config.Backend.ReadReplica
 	} else if !hasClockQuorum {
 		return result, ErrNotLeader // The day of a budget is unknown, and this leader will hand over.

@@ -59,8 +59,7 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	case c.hasLargeBody() && !s.isAuthentic(c): // It would delay other calls on the link to the leader.
 		return s.newErrorResponse(c, ErrBadSignature)
 	case c.getRoute().isLocal:
-		c.deadline = time.Now().Add(callTimeout)
-		return s.executeAsLeader(c)
+		return s.readOwnReplica(c)
 	case c.getRoute().prepareRead != nil:
 		return s.poll(c)
 	}
@@ -127,11 +126,11 @@ func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 		if len(body) > maxSize {
 			return api.NewProblem(api.ProblemTooLarge, "body has more than the maximum of %d bytes", maxSize)
 		}
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && len(body) >= request.contentLength {
 			break
 		}
 		if err != nil {
-			return api.NewProblem(api.ProblemInvalidRequest, "body is incomplete after %d bytes", len(body))
+			return api.NewProblem(api.ProblemIncompleteRequest, "body is incomplete after %d bytes", len(body))
 		}
 	}
 	c.body, c.bodyBuffer = body, body

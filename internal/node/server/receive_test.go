@@ -92,5 +92,5 @@ func TestSizeLimits(t *testing.T) {
 	f := newFixture(t, 1)
 	request := f.newRequest(admin, "GET", businessPath, nil)
 	request.Header.Set("X-Padding", strings.Repeat("a", 9000))
-	f.expectAnswer(413, request, "headers exceed")
+	f.expectAnswer(431, request, "headers_too_large", "headers exceed")
 }

@@ -47,7 +47,7 @@ var (
 		"this node reaches no quorum of operators, and the outcome is unknown: retry at another node with the same request ID"))
 )
 
-var largeHeaderResponse = newProblemResponse(api.NewProblem(api.ProblemTooLarge,
+var largeHeaderResponse = newProblemResponse(api.NewProblem(api.ProblemHeadersTooLarge,
 	"the request line and headers exceed the maximum of %d bytes", maxHeaderSize))
 
 // visitHeaders calls set for each header of the response, apart from the framing.

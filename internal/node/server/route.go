@@ -23,7 +23,7 @@ type route struct {
 	maxBodySize  int
 	// timeout is how long the leader may take, if that is longer than callTimeout.
 	timeout time.Duration
-	// isLocal marks a read of the receiving node's own replica, which is never forwarded.
+	// isLocal marks a read of the receiving node's own replica. The leader only checks that its caller is an admin.
 	isLocal bool
 	// isList marks a read of a snapshot.
 	isList bool

@@ -62,6 +62,8 @@ type Cluster struct {
 type Node struct {
 	// QueuedBytes is what the node reports as queued on each of its links.
 	QueuedBytes atomic.Int64
+	// OwnReplica, if set, replaces the shared ledger in ReadReplica.
+	OwnReplica atomic.Pointer[ledger.Ledger]
 	// IsStockEmpty limits the node to one Base payment at a time.
 	IsStockEmpty atomic.Bool
 	// ClearingCount is the result of CountClearingPayments on each chain.
@@ -236,9 +238,13 @@ func (n *Node) Read(_ context.Context, shard cluster.Shard, read func(*ledger.Le
 	return nil
 }
 
-// ReadReplica implements server.Backend. All nodes share one replica.
+// ReadReplica implements server.Backend.
 func (n *Node) ReadReplica(_ context.Context, _ cluster.Shard, read func(*ledger.Ledger)) error {
 	n.ReplicaReadCount.Add(1)
+	if replica := n.OwnReplica.Load(); replica != nil {
+		read(replica)
+		return nil
+	}
 	n.cluster.shard.read(read)
 	return nil
 }

@@ -1,0 +1,44 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/server/servertest"
+)
+
+// silentObserver serves a ledger that only creates a business.
+type silentObserver struct{ ledger.Observer }
+
+func (silentObserver) AwaitsRequest(*[64]byte) bool { return false }
+func (silentObserver) HandleEvent(string)           {}
+
+func TestLaggingReplicaAttestsNothingForARemovedAdmin(t *testing.T) {
+	f := newFixture(t, 1)
+	manifest := must(cluster.ParseManifest(decode[api.Cluster](f.expect(200, nil, "GET", "/v1/cluster", nil)).Manifest))
+	lagging := must(ledger.Open(ledger.Config{
+		Manifest: manifest, State: memorydisk.New().State(), Observer: silentObserver{}, CacheBudget: ledger.NewCacheBudget(1 << 20),
+	}))
+	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
+		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+			if request.BusinessPolicy.Version == 1 {
+				must(0, lagging.Apply(1, wire.EncodeEntry(request.Timestamp, wire.AppendRequest(nil, request))))
+			}
+			return submit(ctx, request)
+		}
+	})
+	const path = "/v1/businesses/other"
+	f.expect(200, f.PlatformKey, "PUT", path, newBusinessPolicy(1))
+	f.expect(200, admin, "PUT", path, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(admin)})
+	head := lagging.GetAuditHead("other")
+	f.entry.OwnReplica.Store(lagging)
+	target := fmt.Sprintf("%s/audit/attestation?count=%d&hash=%s", path, head.Count, head.Hash)
+	f.expect(200, admin, "GET", target, nil, `"operator":2`)
+	f.expect(403, secondAdmin, "GET", target, nil)
+}
