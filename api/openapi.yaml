@@ -649,7 +649,7 @@ components:
       description: The call was rejected with 400, 401, 403, 404, 409 or 413, and changed nothing. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
-      description: The node is overloaded (429) or reached no quorum (503). The outcome is unknown.
+      description: The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer, minimum: 1}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -677,8 +677,9 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, unavailable]
+          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
+        latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
 
     Cluster:
       type: object
@@ -1057,6 +1058,7 @@ components:
         approval_digest: {$ref: "#/components/schemas/Hash"}
         approvals_required: {type: integer}
         approved_by: {$ref: "#/components/schemas/Keys"}
+        latest_timestamp: {type: integer, format: int64, description: "For an `approved` payment, outside lists and events. The timestamp of the `PUT` that completes it must exceed this."}
         created_at: {$ref: "#/components/schemas/Time"}
         expires_at: {$ref: "#/components/schemas/Time"}
         decided_at: {$ref: "#/components/schemas/Time"}
@@ -1071,7 +1073,7 @@ components:
             [payee_not_allowed, per_payment_limit_exceeded, daily_cap_exceeded, business_cap_exceeded, payee_cap_exceeded,
              monthly_cap_exceeded, rolling_cap_exceeded, fee_cap_exceeded, rate_limit_exceeded, transaction_mismatch, transaction_invalid,
              fee_limit_exceeded, duplicate_transaction, wallet_frozen, business_frozen, agent_revoked, approval_rejected,
-             canceled, expired, signer_disagreement, bad_share]
+             canceled, expired, signer_disagreement, bad_share, outcome_unknown]
         message: {type: string}
         limit: {$ref: "#/components/schemas/Amount"}
         remaining: {$ref: "#/components/schemas/Amount"}

@@ -103,6 +103,12 @@ func (v *verifier) checkSealedPayment(record *ledger.PaymentRecord, payment *api
 	if business == nil || wallet == nil {
 		return fmt.Errorf("policy versions %+v were not in force at %v", record.PolicyVersion, payment.DecidedAt)
 	}
+	if payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown {
+		if record.Status != api.StatusFailed || !business.Frozen || record.Signers != 0 || len(record.Signature) > 0 {
+			return errors.New("its outcome is unknown, but it was sealed, or its business was not frozen")
+		}
+		return nil
+	}
 	if !record.Signers.IsQuorum() {
 		return fmt.Errorf("its signers are %v, expected three operators", payment.Signers)
 	}

@@ -45,7 +45,7 @@ func (s *session) reconcileBusiness(isConfirmed bool) error {
 	current.Version++
 	applied, err := s.client.PutBusiness(s.ctx, s.business, *current)
 	return s.printOutcome(err, applied, "Business %s is reconciled and still frozen. "+
-		"Send each lost request ID once, so that it stays refused, and then run `cuvane unfreeze --all`.", s.business)
+		"Send each lost payment and withdrawal once more, so that its request ID is never signed again, and then run `cuvane unfreeze --all`.", s.business)
 }
 
 // warnOfRecovery prints a warning if the business is frozen because its operators lost data.

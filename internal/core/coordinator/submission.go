@@ -116,6 +116,9 @@ func (c *Coordinator) expireSubmissions() {
 // precheckSubmissions answers what needs no log entry, and sends the rest toward the log.
 func (c *Coordinator) precheckSubmissions() error {
 	clusterTime, hasClockQuorum := c.service.config.Peers.GetClusterTime()
+	if !hasClockQuorum {
+		clusterTime = 0
+	}
 	for i, submission := range c.intake.unchecked {
 		if i%ledger.PrefetchWindow == 0 {
 			c.prefetchRequests(c.intake.unchecked[i:])
@@ -136,7 +139,7 @@ func (c *Coordinator) precheckSubmissions() error {
 		if c.startRetryLookup(submission) {
 			continue
 		}
-		outcome, isDone, err := c.config.Ledger.Precheck(submission.Request)
+		outcome, isDone, err := c.config.Ledger.Precheck(submission.Request, clusterTime)
 		switch {
 		case err != nil:
 			return err

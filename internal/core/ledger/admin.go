@@ -118,6 +118,10 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 			l.commitChange(b, c)
 		}
 	}
+	if l.version >= wire.EntryVersion3 {
+		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+		l.endAllReservations()
+	}
 }
 
 // describeChangeInEffect returns the answer to an admin request that has taken effect.

@@ -37,7 +37,7 @@ func TestBusinessMustBelongToTheShard(t *testing.T) {
 	manifest.ShardCount = 2
 	request := newEmptyFixture(t, 1).sign(platform, "PUT", "", newBusinessPolicy())
 	l := must(Open(Config{Manifest: &manifest, Shard: 1 - manifest.LocateShard("acme"), State: memorydisk.New().State(), Observer: &recorder{}, CacheBudget: NewCacheBudget(0)}))
-	outcome, _, _ := l.Precheck(request)
+	outcome, _, _ := l.Precheck(request, 0)
 	expectEqual(t, "outcome", summarize(outcome), "forbidden")
 }
 
@@ -134,7 +134,7 @@ func TestOneAdminCannotFillTheProposals(t *testing.T) {
 	}
 	f.apply(commands)
 	creation := newCreation(newWalletPolicy(), "new")
-	f.expect(f.call(admin1, "POST", "/wallets", creation), "overloaded")
+	f.expect(f.call(admin1, "POST", "/wallets", creation), "quota_exceeded")
 	f.expect(f.call(admin2, "POST", "/wallets", creation), "pending")
 	f.expect(f.call(admin1, "POST", "/wallets", creation), "ok")
 	lister := f.openLister(admin1.key)
@@ -185,7 +185,7 @@ func TestFreezeAll(t *testing.T) {
 	f.apply(f.signFreezeAll(1, 2, 7))
 	f.expect(f.reserve("a", 1), "signing")
 	f.apply(f.signFreezeAll(2, 2, 7))
-	f.expect(f.reserve("b", 1), "business_frozen")
+	f.expect(f.reserve("b", 1), "outcome_unknown")
 	f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false })
 	f.apply(f.signFreezeAll(2, 2, 7))
 	f.expect(f.reserve("c", 1), "signing")
@@ -216,7 +216,7 @@ func TestAgentExpiry(t *testing.T) {
 	expectEqual(t, "read ahead of log time", summarizeError(getError(f.GetWallet(agent1.key, "acme", "w", f.now+1))), "forbidden")
 	f.put(agent2, "other", f.newPayment("w", "other", 0, 501))
 	f.now += time.Hour.Milliseconds()
-	predicted, _, _ := f.Precheck(f.sign(agent1, "PUT", "/wallets/w/payments/other", f.newPayment("w", "other", 0, 501)))
+	predicted, _, _ := f.Precheck(f.sign(agent1, "PUT", "/wallets/w/payments/other", f.newPayment("w", "other", 0, 501)), f.now)
 	f.expect(predicted, "forbidden")
 	f.expect(f.reserve("b", 1), "forbidden")
 	f.decide(approver1, "a", api.DecisionApprove)

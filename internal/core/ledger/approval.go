@@ -22,8 +22,8 @@ func (l *Ledger) resolveDecision(request *wire.Request) answer {
 	//guard:reject I1 TestApprovals
 	case request.Intent != p.record.Intent:
 		problem = newIntentConflict(p)
-	//guard:reject I1 TestOldDecisionDoesNotUndoALaterOne
-	case p.Phase.isAwaiting():
+	//guard:reject I1 TestVersion2LogsGiveTheirStates
+	case p.Phase.isAwaiting() && l.version < wire.EntryVersion3:
 		problem = p.checkDecisionOrder(request)
 	}
 	return answer{problem: problem, payment: p}
@@ -35,13 +35,29 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 		return a
 	}
 	p, r := a.payment, &a.payment.record
+	l.expireIfOverdue(p)
+	isOrdered := l.version >= wire.EntryVersion3 && request.Kind == wire.DecidePayment
 	//guard:reject I3 TestApprovals only=isAwaiting
-	if l.expireIfOverdue(p); !p.Phase.isAwaiting() {
+	if !p.Phase.isAwaiting() {
+		if isOrdered && p.Phase == PhaseSigning { // The payment may wait for approvers again.
+			a.problem = l.orderDecision(p, request)
+		}
 		return a
 	}
 	//guard:reject I1 TestRejectedRequestNeverTakesEffect
 	if problem := l.checkNotRejected(request); problem != nil {
 		return answer{problem: problem}
+	}
+	if isOrdered {
+		if request.Decision == api.DecisionApprove && !hasCaller(r.Approvals, request.Key) {
+			if problem := p.checkApprovalLimits(request); problem != nil {
+				return answer{problem: problem}
+			}
+		}
+		//guard:reject I1 TestOldDecisionDoesNotUndoALaterOne
+		if problem := l.orderDecision(p, request); problem != nil {
+			return answer{problem: problem}
+		}
 	}
 	if request.Decision == api.DecisionRetract {
 		l.retractApproval(p, request)
@@ -58,7 +74,7 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 		return a
 	}
 	if !hasCaller(r.Approvals, request.Key) {
-		r.Approvals = append(r.Approvals, request.GetSignedCall())
+		r.addApproval(request.GetSignedCall())
 	}
 	l.markPaymentDirty(p)
 	phase, status := PhasePendingApproval, api.StatusPendingApproval
@@ -66,6 +82,9 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 		phase, status = PhaseApproved, api.StatusApproved
 	}
 	if phase != p.Phase {
+		if isOrdered && phase == PhaseApproved {
+			p.approvalCount++
+		}
 		l.detachPayment(p)
 		r.Status = status
 		l.enterPhase(p, phase)

@@ -193,6 +193,7 @@ func (l *Ledger) storeChange(b *business, c *ChangeRecord) {
 		if l.version >= wire.EntryVersion2 {
 			b.provenAdmins = b.selectProven(change.BusinessPolicy.Admins, change.SentBy)
 		}
+		l.updateDataLoss(b, c, change.BusinessPolicy)
 		b.policy, b.senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
 		l.setShared(l.makeBusinessKey(prefixBusinessPolicy, b.number), c.content)
 		l.businesses.put(b, len(c.content))

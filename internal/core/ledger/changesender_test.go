@@ -12,7 +12,7 @@ func TestUnparsedRequestIsOnlyRejected(t *testing.T) {
 	f := newFixture(t)
 	for expected, caller := range map[string]actor{"forbidden": agent1, "unavailable": admin1} {
 		request := must(wire.NewUnparsedRequest(api.Hash(f.clusterID), "PUT", businessPath, caller.key, f.now, [64]byte{}, nil))
-		outcome, done, err := f.Precheck(request)
+		outcome, done, err := f.Precheck(request, f.now)
 		f.check(err)
 		f.expect(outcome, expected)
 		expectEqual(t, "done", done, true)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -40,7 +41,7 @@ func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicat
 
 func (l *Ledger) findDuplicateByMemo(c *candidate, accepted *chain.Accepted) *Payment {
 	p := l.findPayment(c.business, c.wallet, makeWalletIndexKey(prefixRequestID, c.wallet.walletKey, accepted.Memo))
-	if p == nil || p.Phase == PhaseFinal && p.record.Signers == 0 {
+	if p == nil || p.record.Status == api.StatusRefused {
 		return nil
 	}
 	if payload, err := c.wallet.chain.DerivePayload(p.transaction); err == nil && !bytes.Equal(payload, accepted.Payload) {

@@ -136,11 +136,11 @@ func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api
 	switch {
 	//guard:reject I7 TestQuotasGive429AndLeaveNoRecord
 	case v.refusal != nil && !l.hasRefusalQuota(w, now):
-		return api.NewProblem(api.ProblemOverloaded,
-			"wallet %q has used its %d refusals for today, and this payment would be refused with %s",
+		return newQuotaExceeded(policy.GetNextMidnight(now)-now,
+			"wallet %q has used its %d refusals for this UTC day, so this payment was not recorded; it is not allowed now: %s",
 			w.id, MaxRefusalsPerDay, v.refusal.Code)
 	case v.refusal == nil && v.approvalsRequired > 0 && !l.hasAwaitingQuota(b, w):
-		return api.NewProblem(api.ProblemOverloaded,
+		return newQuotaExceeded(decisionPollInterval,
 			"too many payments wait for approval: the limits are %d a wallet, %d a business, and a fair share of %d a shard",
 			MaxAwaitingPerWallet, MaxAwaitingPerBusiness, MaxAwaitingPerShard)
 	//guard:reject I7 TestShardBoundsSigningPayments
@@ -170,7 +170,8 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *wire.Request) {
 func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
 	r, now := &p.record, l.head.Time
 	r.PolicyVersion, r.EvaluationIndex, r.EvaluatedAt = getPolicyVersion(p.business, p.wallet), l.head.Index, now
-	if v.refusal != nil {
+	//guard:reject I3 TestLostRequestIDsEndWithAnUnknownOutcome only=mayHaveLost
+	if v.refusal != nil || l.mayHaveLostPayments(p.business) {
 		l.refusePayment(p, v.refusal)
 		return
 	}
@@ -229,6 +230,10 @@ func (l *Ledger) reportPayment(p *Payment) {
 func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 	r := &p.record
 	r.Status, r.Refusal, r.ExpiresAt, r.DecidedAt = api.StatusRefused, refusal, 0, l.head.Time
+	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+	if l.mayHaveLostPayments(p.business) {
+		l.markOutcomeUnknown(p)
+	}
 	l.finishPayment(p)
 }
 
@@ -245,7 +250,7 @@ func (l *Ledger) finishPayment(p *Payment) {
 	l.markWalletDirty(w)
 	l.deleteOpenRecord(p)
 	l.index.addFinal(p.requestKey, sequence)
-	if p.Seal != nil && !p.hasOwnMemo {
+	if p.record.Status != api.StatusRefused && p.payloadKey != (indexKey{}) {
 		l.index.addFinal(p.payloadKey, sequence)
 	}
 	l.appendEvent(b, Event{Payment: &p.record, links: links})

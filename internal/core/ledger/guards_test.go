@@ -156,7 +156,7 @@ func TestBusinessAndShardBoundPendingPayments(t *testing.T) {
 		f.mirror = nil // The test sets the primary's counters instead of making that many payments.
 		fill(f)
 		f.expect(f.reserve("a", 300), "pending_approval")
-		f.expect(f.reserve("b", 300), "overloaded")
+		f.expect(f.reserve("b", 300), "quota_exceeded")
 	}
 }
 

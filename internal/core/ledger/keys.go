@@ -25,6 +25,7 @@ const (
 	prefixBusinessID       = 'n' // business: business ID
 	prefixBusinessPolicy   = 'B' // business: policy
 	prefixAdminState       = 'A' // business: adminState
+	prefixDataLoss         = 'L' // business that has been frozen ever since a recovery: nothing
 	prefixProposal         = 'Q' // business, change ID: ChangeRecord
 	prefixAdminRequest     = 'X' // hash of a signed admin request that was executed: nothing
 	prefixAcknowledgement  = 'V' // the receipt leaf of an admin request that took effect: nothing

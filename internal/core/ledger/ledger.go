@@ -82,6 +82,9 @@ type Ledger struct {
 	flushedIndex    uint64
 	hasBatchWrites  bool // whether an index of key batches changed since the last Flush
 
+	// clusterTime is the cluster's time while a request is checked outside Apply, and otherwise zero.
+	clusterTime int64
+
 	isApplying bool
 	hasher     hash.Hash
 	verdicts   []byte // those of the entry being applied
@@ -135,6 +138,10 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
 		if l.version != previousVersion {
 			l.updateDeadlines(nil)
+		}
+		if l.version >= wire.EntryVersion3 && previousVersion < wire.EntryVersion3 {
+			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
+			l.deriveDecisionTimes()
 		}
 		l.expireOverduePayments()
 		l.expireRejections()

@@ -54,7 +54,9 @@ func (m *model) findPayment(walletID, requestID string) *modelPayment {
 func (m *model) setTime(now int64) {
 	m.now = now
 	for _, p := range m.payments {
-		if p.isReserved() && now >= p.expiresAt {
+		if p.isReserved() && now >= p.expiresAt && now < p.approvalDeadline {
+			p.state, p.expiresAt = "approved", p.approvalDeadline
+		} else if p.isReserved() && now >= p.expiresAt {
 			p.state = "expired"
 		}
 	}

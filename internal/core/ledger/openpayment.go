@@ -12,6 +12,7 @@ import (
 type openPaymentRecord struct {
 	PaymentRecord
 	transactionTerms
+	callOrder
 	phase            Phase
 	approvalDeadline int64
 	request          wire.SignedCall
@@ -47,8 +48,11 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	if p.Phase == PhaseSealed {
 		data = append(wire.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
 	}
-	if p.transactionTerms != (transactionTerms{}) {
+	if p.transactionTerms != (transactionTerms{}) || p.hasCallOrder() {
 		data = wire.AppendBool(appendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
+	}
+	if p.hasCallOrder() {
+		data = p.appendCallOrder(data)
 	}
 	batch.Set(l.makeOpenPaymentKey(p), data)
 	l.buffer, p.isStored = data, true
@@ -64,6 +68,9 @@ func (r *openPaymentRecord) read(d *wire.Decoder) {
 	}
 	if d.Len() > 0 {
 		r.fee, r.validUntil, r.hasOwnMemo = d.ReadUvarint(), int64(d.ReadUvarint()), d.ReadBool()
+	}
+	if d.Len() > 0 {
+		r.readCallOrder(d)
 	}
 }
 
@@ -104,7 +111,7 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 	}
 	p := &Payment{
 		ID: id, record: stored.PaymentRecord, transaction: request.Transaction, business: b, wallet: w,
-		approvalDeadline: stored.approvalDeadline, isStored: true, transactionTerms: stored.transactionTerms,
+		approvalDeadline: stored.approvalDeadline, isStored: true, transactionTerms: stored.transactionTerms, callOrder: stored.callOrder,
 		requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, stored.RequestID),
 	}
 	l.setEvaluation(p, request, payload)

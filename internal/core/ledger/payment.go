@@ -61,6 +61,7 @@ type Payment struct {
 	business    *business
 	wallet      *wallet
 	transactionTerms
+	callOrder
 	// deadline is the result of Ledger.computeDeadline while the payment is reserved.
 	deadline int64
 	// approvalDeadline is set when the payment first needs approval, and never extended.
@@ -112,7 +113,15 @@ func (p *Payment) Describe() *api.Payment {
 		}
 		description.Reason = r.Refusal.Describe(p.wallet.chain, p.transaction, transfer)
 	}
+	if p.Phase == PhaseApproved {
+		description.LatestTimestamp = p.getLatestTimestamp()
+	}
 	return description
+}
+
+// getLatestTimestamp returns the timestamp that a PUT must exceed to complete p, which must be open.
+func (p *Payment) getLatestTimestamp() int64 {
+	return max(p.Evaluation.Request.Timestamp, p.conflictTimestamp)
 }
 
 // DescribeSigned returns what Describe will return once the log has recorded signature. p must have reached
@@ -134,9 +143,11 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 	} else {
 		description.DecidedAt = convertTime(r.DecidedAt)
 	}
+	if r.Signers != 0 || status == api.StatusFailed {
+		description.Day = policy.FormatDay(r.DecidedAt)
+	}
 	if r.Signers != 0 {
-		description.Day, description.ApprovalDigest = policy.FormatDay(r.DecidedAt), p.Evaluation.Digest
-		description.Signers = r.Signers.ListNumbers()
+		description.ApprovalDigest, description.Signers = p.Evaluation.Digest, r.Signers.ListNumbers()
 	}
 	return description
 }

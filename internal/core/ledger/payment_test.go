@@ -249,18 +249,18 @@ func TestQuotasGive429AndLeaveNoRecord(t *testing.T) {
 	w.refusalCount.Add(MaxRefusalsPerDay-1, f.now)
 	w.awaitingCount = MaxAwaitingPerWallet - 1
 	f.expect(f.reserve("a", 501), "per_payment_limit_exceeded")
-	f.expect(f.reserve("b", 501), "overloaded")
+	f.expect(f.reserve("b", 501), "quota_exceeded")
 	f.expect(f.reserve("c", 300), "pending_approval")
-	f.expect(f.reserve("d", 300), "overloaded")
+	f.expect(f.reserve("d", 300), "quota_exceeded")
 	f.expect(f.reserve("b", 1), "signing")
 
 	f.now += time.Hour.Milliseconds()
-	_, done, _ := f.Precheck(f.sign(agent1, "PUT", "/wallets/w/payments/e", f.newPayment("w", "e", 0, 501)))
+	_, done, _ := f.Precheck(f.sign(agent1, "PUT", "/wallets/w/payments/e", f.newPayment("w", "e", 0, 501)), f.now)
 	expectEqual(t, "done for a refusal on the next day, in an idle shard", done, false)
 	f.expect(f.reserve("e", 501), "per_payment_limit_exceeded")
 }
 
-func TestExpiryIsSpreadOverEntries(t *testing.T) {
+func TestOneEntryExpiresAllOverduePayments(t *testing.T) {
 	f := newFixture(t)
 	f.editWallet(func(p *api.WalletPolicy) { p.DailyCap = api.Dollar })
 	var commands []byte
@@ -270,8 +270,7 @@ func TestExpiryIsSpreadOverEntries(t *testing.T) {
 	f.apply(commands)
 	f.now += SigningTimeout
 	f.apply(wire.AppendSeal(nil, newSeal(f.GetOpenPayment(maxExpiriesPerEntry+2))))
-	f.expectBudget(0, 1)
-	f.apply(nil)
+	f.expectBudget(0, 0)
 	expectEqual(t, "next expiry", f.GetNextExpiry(), 0)
 }
 

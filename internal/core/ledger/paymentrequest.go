@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
@@ -14,6 +15,8 @@ type resolvedRequest struct {
 	requestKey indexKey
 	// approved is the payment that the PUT completes, or nil if the request ID is new.
 	approved *Payment
+	// conflicting is the reserved payment whose bytes differ, if its conflictTimestamp does not cover the PUT yet.
+	conflicting *Payment
 }
 
 // resolvePaymentRequest looks up the wallet and the request ID of a PUT. If that already decides the answer,
@@ -46,12 +49,16 @@ func (l *Ledger) resolvePaymentRequest(request *wire.Request, mayExpire bool) (s
 	case p.record.RequestID != request.RequestID || p.record.Intent != request.Intent:
 		return s, answer{problem: newIntentConflict(p), isPermanent: true}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
-	case p.Phase != PhaseApproved && !bytes.Equal(p.transaction, request.Transaction):
-		return s, answer{isPermanent: !p.Phase.isReserved(), problem: api.NewProblem(api.ProblemRequestIDConflict,
-			"request ID %q has another transaction, and its status is %s; only an approved payment takes new bytes",
+	case (p.Phase != PhaseApproved || request.Timestamp <= p.conflictTimestamp) && !bytes.Equal(p.transaction, request.Transaction):
+		hasConflictTimestamp := l.version >= wire.EntryVersion3
+		if hasConflictTimestamp && p.Phase.isReserved() && request.Timestamp > p.getLatestTimestamp() {
+			s.conflicting = p
+		}
+		return s, answer{isPermanent: hasConflictTimestamp || !p.Phase.isReserved(), problem: api.NewProblem(api.ProblemRequestIDConflict,
+			"request ID %q has another transaction, and its status is %s; only an approved payment takes new bytes, with a later timestamp",
 			request.RequestID, p.record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
-	case p.Phase != PhaseApproved || request.Timestamp <= p.Evaluation.Request.Timestamp:
+	case p.Phase != PhaseApproved || request.Timestamp <= p.getLatestTimestamp():
 		return s, answer{payment: p}, true
 	//guard:reject I1 TestApprovals
 	case hasCaller(p.record.Approvals, request.Key):
@@ -91,11 +98,9 @@ func (s *resolvedRequest) makeCandidate(request *wire.Request) candidate {
 func (l *Ledger) precheckPayment(request *wire.Request) (answer, bool) {
 	s, a, done := l.resolvePaymentRequest(request, false)
 	if done || s.approved != nil {
-		return a, done && !l.mayHaveExpired(s.wallet, request)
+		return a, done && s.conflicting == nil && !l.mayHaveExpired(s.wallet, request)
 	}
-	// Log time does not advance in an idle shard, so the request's timestamp may be the better estimate of the
-	// day. If it is too late, the request merely goes to the log, and Apply decides.
-	now := max(l.head.Time, request.Timestamp)
+	now := l.getRequestTime(request)
 	if l.hasRefusalQuota(s.wallet, now) && l.hasAwaitingQuota(s.business, s.wallet) && l.hasSigningQuota() {
 		return answer{}, false
 	}
@@ -107,6 +112,11 @@ func (l *Ledger) precheckPayment(request *wire.Request) (answer, bool) {
 // applyPayment executes a PUT. compactTransaction is nil if the entry did not have that form.
 func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) answer {
 	s, a, done := l.resolvePaymentRequest(request, true)
+	if p := s.conflicting; p != nil {
+		//guard:effect I1 TestResumingAWaitingPaymentUsesNoQuota
+		p.conflictTimestamp = request.Timestamp
+		l.markPaymentDirty(p)
+	}
 	if done {
 		return a
 	}
@@ -115,6 +125,9 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 		return answer{problem: problem}
 	}
 	if p := s.approved; p != nil {
+		if reason := l.checkNotExpired(s.wallet, request); reason != nil {
+			return answer{payment: p, reason: reason}
+		}
 		l.detachPayment(p)
 		l.setRequest(p, request, compactTransaction)
 		l.reevaluatePayment(p, request)
@@ -134,6 +147,21 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}
+}
+
+// checkNotExpired returns the reason against the transaction of request if its only fault is that its validity
+// has ended. A delay can cause that, so it does not end an approved payment.
+func (l *Ledger) checkNotExpired(w *wallet, request *wire.Request) *api.Reason {
+	if l.version < wire.EntryVersion3 {
+		return nil
+	}
+	transfer, limits := w.makeTransfer(&request.Intent), w.policy.GetChainLimits(l.head.Time)
+	_, reason := w.chain.Check(request.Transaction, transfer, limits)
+	limits.Now, limits.MaxValidity = 0, time.Duration(l.head.Time)*time.Millisecond
+	if _, otherReason := w.chain.Check(request.Transaction, transfer, limits); otherReason != nil {
+		return nil
+	}
+	return reason
 }
 
 func (l *Ledger) setRequest(p *Payment, request *wire.Request, compactTransaction []byte) {

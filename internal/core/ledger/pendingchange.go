@@ -124,7 +124,7 @@ func (b *business) checkProposalQuota(proposer api.Key, now int64) *api.Problem 
 	}
 	//guard:reject I7 TestOneAdminCannotFillTheProposals TestPendingChangesOfABusinessAreBounded
 	if ownCount >= MaxProposalsPerAdmin || totalCount >= MaxProposalsPerBusiness {
-		return api.NewProblem(api.ProblemOverloaded,
+		return newQuotaExceeded(decisionPollInterval,
 			"too many changes wait for other admins: key %s has %d of at most %d, and the business %d of at most %d",
 			proposer, ownCount, MaxProposalsPerAdmin, totalCount, MaxProposalsPerBusiness)
 	}

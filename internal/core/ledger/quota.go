@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/wire"
@@ -14,6 +16,16 @@ const GuaranteedShare = 100
 // as many as are still free, so heavy users leave room for light ones.
 func hasFairShare(ownCount, totalCount, capacity int) bool {
 	return ownCount < max(capacity-totalCount, GuaranteedShare)
+}
+
+// decisionPollInterval is the wait, in milliseconds, for a quota that has room again whenever a person decides.
+const decisionPollInterval = 60_000
+
+// newQuotaExceeded returns the problem of a quota that has no room for waitMilliseconds.
+func newQuotaExceeded(waitMilliseconds int64, format string, arguments ...any) *api.Problem {
+	problem := api.NewProblem(api.ProblemQuotaExceeded, format, arguments...)
+	problem.RetryAfter = time.Duration(max(waitMilliseconds, 0)) * time.Millisecond
+	return problem
 }
 
 // The limits on the bytes that a business's admin requests add to the log and the state in a UTC day.
@@ -89,7 +101,7 @@ func (l *Ledger) checkChangeQuota(request *wire.Request, check changeCheck) *api
 	if used+uint64(size) <= limit {
 		return nil
 	}
-	return api.NewProblem(api.ProblemOverloaded,
+	return newQuotaExceeded(policy.GetNextMidnight(now)-now,
 		"the changes of business %q have used %d of their %d bytes for this UTC day, and this one has %d: "+
 			"send it again after 00:00 UTC, or from an admin who has sent less than %d bytes today; a freeze is still accepted",
 		b.id, used, limit, size, ReservedChangeBytes)

@@ -59,18 +59,18 @@ func TestChangesHaveADailyQuota(t *testing.T) {
 	f.addChangeBytes(b, nil, MaxChangeBytesPerDay-100_000)
 	f.addChangeBytes(b, admin1.key[:], ReservedChangeBytes)
 	f.expect(f.editWallet(setPayees), "ok")
-	if detail := f.expect(f.editWallet(setPayees), "overloaded").Problem.Detail; !strings.Contains(detail, "after 00:00 UTC") {
+	if detail := f.expect(f.editWallet(setPayees), "quota_exceeded").Problem.Detail; !strings.Contains(detail, "after 00:00 UTC") {
 		t.Errorf("the detail is %q, expected the time of the next attempt", detail)
 	}
 	f.expect(f.call(admin1, "POST", "/wallets/w/freeze", nil), "ok")
 
-	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "overloaded")
+	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "quota_exceeded")
 	document := newBusinessPolicy()
 	document.Version++
 	f.expect(f.call(admin2, "PUT", "", document), "ok")
 	f.addChangeBytes(b, nil, MaxChangeBytesPerDay)
 	document.Version++
-	f.expect(f.call(admin3, "PUT", "", document), "overloaded")
+	f.expect(f.call(admin3, "PUT", "", document), "quota_exceeded")
 
 	f.advance(time.Hour) // startTime is shortly before midnight.
 	f.expect(f.editWallet(setPayees), "ok")
@@ -133,7 +133,7 @@ func BenchmarkMaximalChange(b *testing.B) {
 				entry := wire.EncodeEntry(f.now, wire.AppendRequest(nil, request))
 				f.NewPreparation(entry)()
 				start := time.Now()
-				if outcome, isDone, err := f.Precheck(request); isDone || err != nil {
+				if outcome, isDone, err := f.Precheck(request, f.now); isDone || err != nil {
 					b.Fatalf("Precheck = %+v, %v", outcome.Problem, err)
 				}
 				checkedAt := time.Now()

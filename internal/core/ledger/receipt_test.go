@@ -64,7 +64,7 @@ func TestRepeatedCreationGoesThroughTheLogOnce(t *testing.T) {
 	f.advance(time.Second)
 	repeated := f.sign(admin1, "POST", "/wallets", creation)
 	for _, isApplied := range []bool{false, true} {
-		_, isDone, err := f.Precheck(repeated)
+		_, isDone, err := f.Precheck(repeated, f.now)
 		f.check(err)
 		expectEqual(t, "isDone", isDone, isApplied)
 		expectEqual(t, "found", f.applyAndLookUp(repeated), true)

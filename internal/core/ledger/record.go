@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -36,6 +35,7 @@ type PaymentRecord struct {
 	// Approvals are the signed decisions that count, and Veto is the rejection or cancellation, if any.
 	Approvals, Veto []wire.SignedCall
 	// Retractions holds each approver's latest retraction, and RetractedApprovals the latest approval that it took back.
+	// maxRetractionBytes bounds them.
 	Retractions, RetractedApprovals []wire.SignedCall
 
 	// Signers is set once the payment is sealed, and Signature once it is signed.
@@ -147,10 +147,13 @@ func (r *PaymentRecord) read(d *wire.Decoder, baseTime int64) {
 // Each call is followed by the position, from 1, of the call that has its body, or by 0.
 func appendCalls(data []byte, calls []wire.SignedCall) []byte {
 	data = appendUvarints(data, uint64(len(calls)))
+	positions := map[string]int{}
 	for i, call := range calls {
-		position := 1 + slices.IndexFunc(calls[:i], func(c wire.SignedCall) bool { return bytes.Equal(c.Body, call.Body) })
+		position := positions[string(call.Body)]
 		if position > 0 {
 			call.Body = nil
+		} else if i+1 < len(calls) {
+			positions[string(call.Body)] = i + 1
 		}
 		data = appendUvarints(wire.AppendSignedCall(data, &call), uint64(position))
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -11,9 +12,9 @@ import (
 func (b *business) awaitsReconciliation() bool { return b != nil && len(b.senders) == 0 }
 
 // checkReconciliation returns a problem if request must stay out of the log because a recovery may
-// have lost payments of its business. A payment would be refused as if no signature existed, and a
-// policy could lift the freeze without any admin knowing of the loss. The admins end this state by
-// sending the frozen policy unchanged, as the next version.
+// have lost payments of its business. Each payment of an agent that still runs would end with an unknown
+// outcome, and a policy could lift the freeze without any admin knowing of the loss. The admins end this
+// state by sending the frozen policy unchanged, as the next version.
 //
 // Apply does not make this check, so the verdict on a log entry does not depend on it.
 func (l *Ledger) checkReconciliation(request *wire.Request) *api.Problem {
@@ -38,4 +39,56 @@ func (b *business) isReconciliation(document *api.BusinessPolicy) bool {
 	expected := *b.policy.BusinessPolicy
 	expected.Version++
 	return policy.HashBusiness(document) == policy.HashBusiness(&expected)
+}
+
+// mayHaveLostPayments reports whether b has been frozen ever since a recovery. Any of its unsealed request IDs
+// may then have a signature that only the lost entries held, so none is signed or refused.
+func (l *Ledger) mayHaveLostPayments(b *business) bool {
+	if !b.policy.Frozen {
+		return false
+	}
+	_, found := l.get(l.makeBusinessKey(prefixDataLoss, b.number))
+	return found
+}
+
+// updateDataLoss takes a change of b's policy to next, before it is in force.
+func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.BusinessPolicy) {
+	if c.FreezeAll != nil && l.version >= wire.EntryVersion3 {
+		l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
+	} else if !next.Frozen && b.policy != nil && l.mayHaveLostPayments(b) {
+		l.delete(l.makeBusinessKey(prefixDataLoss, b.number))
+	}
+}
+
+// endAllReservations makes every reserved payment overdue, so that the next entry ends it before any command.
+// A recovery's own entry has no stamp, and would charge the payments to the day of the last surviving entry.
+func (l *Ledger) endAllReservations() {
+	for _, entry := range l.deadlines {
+		entry.payment.record.ExpiresAt, entry.payment.approvalDeadline = l.head.Time, l.head.Time
+		l.markPaymentDirty(entry.payment)
+	}
+	l.updateDeadlines(nil)
+}
+
+// markOutcomeUnknown treats a detached, unsealed payment as one whose signature is not known: it counts against
+// the caps, and no other request ID can have its bytes.
+func (l *Ledger) markOutcomeUnknown(p *Payment) {
+	r, w, now := &p.record, p.wallet, l.head.Time
+	r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
+	r.PolicyVersion = getPolicyVersion(p.business, w)
+	if p.ID == 0 { // No evaluation has reached its bytes.
+		c := candidate{business: p.business, wallet: w, intent: &r.Intent, requestID: r.RequestID, transaction: p.transaction}
+		transfer, limits := w.makeTransfer(&r.Intent), w.policy.GetChainLimits(now)
+		if r.Withdrawal != nil {
+			transfer, limits = chain.NewWithdrawalTransfer(w.address, r.Withdrawal), policy.GetWithdrawalLimits(r.Withdrawal, now)
+		}
+		v := l.checkTransfer(c, transfer, limits)
+		if p.payloadKey, p.transactionTerms = v.payloadKey, v.transactionTerms; p.payloadKey != (indexKey{}) {
+			l.recordPayloadKey(w)
+		}
+	}
+	if r.usesBudget() {
+		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+		l.chargePayment(p)
+	}
 }

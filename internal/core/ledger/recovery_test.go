@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
@@ -34,11 +36,62 @@ func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
 	f.expect(putPolicy(admin1, unchanged), "pending")
 	f.expect(pay(agent1, "lost"), required)
 	f.expect(putPolicy(admin2, unchanged), "ok")
-	f.expect(pay(agent1, "lost"), "business_frozen")
+	f.expect(pay(agent1, "lost"), "outcome_unknown")
 
 	lifted.Version++
 	f.expect(putPolicy(admin1, lifted), "pending")
 	f.expect(putPolicy(admin2, lifted), "ok")
-	f.expect(pay(agent1, "lost"), "business_frozen")
+	f.expect(pay(agent1, "lost"), "outcome_unknown")
 	f.expect(pay(agent1, "new"), "signing")
+}
+
+// recoverAfter applies a recovery's entry, which has no stamp, and an entry after downtime.
+func (f *fixture) recoverAfter(downtime time.Duration) {
+	f.applyEntry(wire.EncodeEntry(0, f.signFreezeAll(2, 2, 7)))
+	f.advance(downtime)
+}
+
+func (f *fixture) expectUnknownOutcome(outcome Outcome) {
+	f.t.Helper()
+	expectEqual(f.t, "status", f.expect(outcome, "outcome_unknown").Payment.Status, api.StatusFailed)
+}
+
+func TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 72 * time.Hour} {
+		f := newFixture(t)
+		f.reserve("pending", 300)
+		f.reserve("approved", 301)
+		f.reserve("completed", 302)
+		f.decide(approver1, "approved", api.DecisionApprove)
+		f.decide(approver1, "completed", api.DecisionApprove)
+		f.expect(f.reserve("completed", 302), "signing")
+		f.put(agent1, "signing", f.newPayment("w", "memo", 0, 1))
+		f.call(admin1, "PUT", withdrawalPath, testWithdrawal)
+		f.expect(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)), "signing")
+
+		f.recoverAfter(downtime)
+		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+		for _, requestID := range []string{"pending", "approved", "completed", "signing", "out"} {
+			f.expectUnknownOutcome(f.getPayment(requestID))
+		}
+		f.expectBudget(904, 0)
+		f.expect(f.put(agent1, "copy-1", f.newPayment("w", "memo", 0, 1)), "duplicate_transaction")
+		f.expect(f.put(agent1, "copy-2", f.newPayment("w", "pending", 0, 300)), "duplicate_transaction")
+	}
+}
+
+func TestLostRequestIDsEndWithAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.recoverAfter(time.Hour)
+	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "ok")
+	f.expectUnknownOutcome(f.put(agent1, "lost", f.newPayment("w", "memo", 0, 700)))
+	f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok")
+	f.expectUnknownOutcome(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)))
+
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+	f.expectUnknownOutcome(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)))
+	f.expect(f.put(agent1, "copy", f.newPayment("w", "memo", 0, 700)), "duplicate_transaction")
+	f.expect(f.reserve("over-cap", 301), "daily_cap_exceeded")
+	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+	f.expect(f.reserve("frozen", 1), "business_frozen")
 }

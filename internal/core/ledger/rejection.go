@@ -160,8 +160,8 @@ func (l *Ledger) checkNotRejected(request *wire.Request) *api.Problem {
 
 // isDefinite reports whether problem tells its caller that the request has no effect.
 func isDefinite(problem *api.Problem) bool {
-	return problem != nil && problem.Status != 0 &&
-		problem.Code != api.ProblemUnauthenticated && problem.Code != api.ProblemOverloaded && problem.Code != api.ProblemUnavailable
+	return problem != nil && problem.Status != 0 && problem.Code != api.ProblemUnauthenticated &&
+		problem.Code != api.ProblemOverloaded && problem.Code != api.ProblemQuotaExceeded && problem.Code != api.ProblemUnavailable
 }
 
 // planRejection decides how to record the rejection of request, and returns the group whose limit it
@@ -171,9 +171,10 @@ func (l *Ledger) planRejection(request *wire.Request, code api.ProblemCode) (gro
 	if _, found := l.rejections.find(request); found {
 		return 0, false, nil
 	}
+	untilNextExpiry := l.rejections.nextExpiry - max(l.head.Time, l.clusterTime)
 	if code == api.ProblemUnauthenticated {
 		if !l.rejections.hasRoom(request.Key, futureGroup) {
-			return 0, false, api.NewProblem(api.ProblemOverloaded, "%s %d is more than %s ahead of the cluster's time: correct the client's clock",
+			return 0, false, newQuotaExceeded(untilNextExpiry, "%s %d is more than %s ahead of the cluster's time: correct the client's clock",
 				api.HeaderTimestamp, request.Timestamp, api.MaxClockSkew)
 		}
 		return futureGroup, true, nil
@@ -185,7 +186,7 @@ func (l *Ledger) planRejection(request *wire.Request, code api.ProblemCode) (gro
 		group = firstRolelessGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
 	}
 	if !l.rejections.hasRoom(request.Key, group) {
-		return 0, false, api.NewProblem(api.ProblemOverloaded, "this request would be rejected, and too many were rejected in the last minutes")
+		return 0, false, newQuotaExceeded(untilNextExpiry, "this request would be rejected as %s, and too many were rejected in the last minutes", code)
 	}
 	return group, true, nil
 }

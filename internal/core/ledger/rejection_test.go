@@ -12,7 +12,7 @@ import (
 
 // submitAsLeader takes the steps of a coordinator, so a request that Precheck rejects stays out of the log.
 func (f *fixture) submitAsLeader(request *wire.Request) Outcome {
-	outcome, done, err := f.Precheck(request)
+	outcome, done, err := f.Precheck(request, f.now)
 	f.check(err)
 	switch {
 	case !done:
@@ -111,19 +111,19 @@ func TestRejectionsAreBounded(t *testing.T) {
 		f.fillRejections(api.Key{byte(i)}, maxSingleRejections)
 	}
 	entryCount := len(f.entries)
-	f.expect(cancelUnknown(roleless), "overloaded")
+	f.expect(cancelUnknown(roleless), "quota_exceeded")
 	expectEqual(t, "entry count", len(f.entries), entryCount)
 	unchecked := f.signPayment(roleless, "a", "a", 1)
 	f.apply(f.AppendRequest(nil, unchecked))
-	f.expect(f.outcomes[unchecked.Signature], "overloaded")
+	f.expect(f.outcomes[unchecked.Signature], "quota_exceeded")
 
 	f.fillRejections(agent1.key, MaxRejectionsPerKey+1)
-	f.expect(cancelUnknown(agent1), "overloaded")
+	f.expect(cancelUnknown(agent1), "quota_exceeded")
 	f.expect(cancelUnknown(agent2), "not_found")
 	for _, key := range listKeys(admin1, admin2, admin3, approver1) {
 		f.fillRejections(key, MaxRejectionsPerKey)
 	}
-	f.expect(cancelUnknown(agent2), "overloaded")
+	f.expect(cancelUnknown(agent2), "quota_exceeded")
 	f.expect(f.finish(f.reserve("a", 1)), "signed")
 	f.expect(f.submitAsLeader(f.signPayment(agent1, "a", "other", 1)), "request_id_conflict")
 	expectEqual(t, "stored rejections", f.countStoredRejections(), MaxRolelessRejections/2+MaxRejectionsPerBusiness)
@@ -165,7 +165,7 @@ func TestFutureRequestStaysRejectedWhenItsTimeComes(t *testing.T) {
 	for _, id := range listIDs("p", MaxFutureRejectionsPerKey) {
 		f.apply(wire.AppendRejection(nil, f.signPayment(agent2, id, id, 1), api.ProblemUnauthenticated))
 	}
-	f.expect(f.RejectFutureRequest(f.signPayment(agent2, "c", "c", 1), f.now), "overloaded")
+	f.expect(f.RejectFutureRequest(f.signPayment(agent2, "c", "c", 1), f.now), "quota_exceeded")
 
 	f.now += time.Hour.Milliseconds()
 	f.expect(f.submit(applied), "unauthenticated")

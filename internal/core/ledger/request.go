@@ -18,6 +18,8 @@ type answer struct {
 	// isPermanent says that no later state can make the request take effect in spite of problem.
 	isPermanent bool
 	payment     *Payment
+	// reason says why an approved payment did not take the bytes of the request.
+	reason *api.Reason
 	// business is set for an admin request. If pending is nil, its change is in effect.
 	business *business
 	pending  *api.Change
@@ -35,6 +37,10 @@ func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
 		return l.describeChangeInEffect(a.business, request)
 	case (request.Kind == wire.PutPayment || request.Kind == wire.SignWithdrawal) && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
 		return Outcome{Open: a.payment}
+	case a.reason != nil:
+		outcome := a.payment.describeOutcome()
+		outcome.Payment.Reason = a.reason
+		return outcome
 	}
 	return a.payment.describeOutcome()
 }
@@ -60,7 +66,11 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 // For any other outcome, the leader must first confirm that no later entry has been committed.
 //
 // Version conflicts are left to Apply, because earlier edits may be in flight.
-func (l *Ledger) Precheck(request *wire.Request) (outcome Outcome, done bool, err error) {
+//
+// clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
+// because log time stands still in an idle shard.
+func (l *Ledger) Precheck(request *wire.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
+	defer l.useClusterTime(clusterTime)()
 	if outcome, done, err = l.predictOutcome(request); done && l.lacksAcknowledgement(request, &outcome) {
 		problem := l.checkChangeQuota(request, changeCheck{business: l.loadBusiness(request.Business), isInEffect: true})
 		return Outcome{Problem: problem}, problem != nil, l.err
@@ -80,6 +90,7 @@ func (l *Ledger) Precheck(request *wire.Request) (outcome Outcome, done bool, er
 // RejectFutureRequest returns the answer to a request for which IsFromFuture holds at clusterTime. Log time
 // cannot tell that, because it stands still in an idle shard.
 func (l *Ledger) RejectFutureRequest(request *wire.Request, clusterTime int64) Outcome {
+	defer l.useClusterTime(clusterTime)()
 	return l.predictRejection(request, checkTimestamp(request, clusterTime))
 }
 
@@ -141,10 +152,17 @@ func checkTimestamp(request *wire.Request, now int64) *api.Problem {
 	return nil
 }
 
+// useClusterTime lets the checks of a request see clusterTime until reset is called, which must precede Apply.
+func (l *Ledger) useClusterTime(clusterTime int64) (reset func()) {
+	l.clusterTime = clusterTime
+	return func() { l.clusterTime = 0 }
+}
+
 // getRequestTime returns a lower bound of the current time. In Apply that is log time. In Precheck, log time
-// may be old, because it stands still in an idle shard, and the timestamp of request gives a better bound.
+// may be old, because it stands still in an idle shard, and the cluster's time or the timestamp of request
+// gives a better bound.
 func (l *Ledger) getRequestTime(request *wire.Request) int64 {
-	return max(l.head.Time, request.Timestamp-api.MaxClockSkew.Milliseconds())
+	return max(l.head.Time, l.clusterTime, request.Timestamp-api.MaxClockSkew.Milliseconds())
 }
 
 // mayHaveExpired reports whether the caller's key expires so close to the request's timestamp that

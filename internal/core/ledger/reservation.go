@@ -12,8 +12,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-// maxExpiriesPerEntry bounds the time that one entry spends on overdue payments after an outage.
-// The rest expire in the next entries, or as soon as a command refers to them.
+// maxExpiriesPerEntry is the number of overdue payments that an entry ends before entry version 3. The rest
+// stay reserved until later entries, or until a command refers to them.
 const maxExpiriesPerEntry = 1000
 
 // attachPayment adds p to the index of open payments and, as phase requires, to the counts, the reserved
@@ -137,7 +137,11 @@ func (l *Ledger) isOverdue(p *Payment) bool {
 }
 
 func (l *Ledger) expireOverduePayments() {
-	for i := 0; i < maxExpiriesPerEntry && len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.head.Time; i++ {
+	for i := 0; len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.head.Time; i++ {
+		//guard:require I4 TestAnyNumberOfReservationsEndsInOneEntry only=version
+		if i == maxExpiriesPerEntry && l.version < wire.EntryVersion3 {
+			return
+		}
 		l.expireIfOverdue(l.deadlines[0].payment)
 	}
 }
@@ -156,6 +160,13 @@ func (l *Ledger) refuseOverduePayment(p *Payment) {
 			l.applyVerdict(p, nil, &verdict{refusal: refusal})
 			return
 		}
+	}
+	// An outage must not cost a payment its approvals. No round of the ended evaluation can be sealed any more.
+	if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && p.approvalDeadline > l.head.Time {
+		p.record.Status, p.record.ExpiresAt = api.StatusApproved, p.approvalDeadline
+		l.enterPhase(p, PhaseApproved)
+		l.expireIfOverdue(p)
+		return
 	}
 	l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(p.record.Status)})
 }

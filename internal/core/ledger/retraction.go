@@ -19,7 +19,8 @@ func (r *PaymentRecord) findVoidTimestamp(approver api.Key) (timestamp int64) {
 	return timestamp
 }
 
-// checkDecisionOrder returns a problem for a void approval or retraction that would change p.
+// checkDecisionOrder returns a problem for a void approval or retraction that would change p, under the
+// rules of entry version 2.
 func (p *Payment) checkDecisionOrder(request *wire.Request) *api.Problem {
 	voidTimestamp := p.record.findVoidTimestamp(request.Key)
 	isInEffect := hasCaller(p.record.Approvals, request.Key) == (request.Decision == api.DecisionApprove)
@@ -38,6 +39,10 @@ func (l *Ledger) retractApproval(p *Payment, request *wire.Request) {
 		r.Approvals = slices.Delete(r.Approvals, index, index+1)
 	}
 	r.Retractions = keepLatestCall(r.Retractions, request.GetSignedCall())
+	if l.version >= wire.EntryVersion3 {
+		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord
+		r.trimRetractions(request.Key)
+	}
 	l.markPaymentDirty(p)
 	if p.Phase == PhaseApproved && !p.recountApprovals(p.wallet.policy.CountRequiredApprovals(r.Intent.Amount)) {
 		l.detachPayment(p)

@@ -77,3 +77,30 @@ func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 	f.expect(f.finish(reserved), "expired")
 	f.expectBudget(0, 0)
 }
+
+func TestAnyNumberOfReservationsEndsInOneEntry(t *testing.T) {
+	const count = 2*maxExpiriesPerEntry + 1
+	for name, endReservations := range map[string]func(*fixture){
+		"removal":  func(f *fixture) { f.setAgents(agent2) },
+		"deadline": func(f *fixture) { f.advance(24 * time.Hour) },
+		"closure":  func(f *fixture) { f.expect(f.call(admin1, "POST", "/wallets/w/close", nil), "ok") },
+		"rotation": func(f *fixture) {
+			f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}}), "ok")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.editWallet(func(p *api.WalletPolicy) {
+				p.DailyCap, p.DailyFeeCapLamports, p.Approvals = count, new(uint64(1e9)), []api.ApprovalTier{{Required: 1}}
+			})
+			var commands []byte
+			for _, requestID := range listIDs("p", count) {
+				commands = f.AppendRequest(commands, f.signPayment(agent1, requestID, requestID, 1))
+			}
+			f.apply(commands)
+			f.expectBudget(0, count)
+			endReservations(f)
+			f.expectBudget(0, 0)
+		})
+	}
+}

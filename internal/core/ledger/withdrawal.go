@@ -108,6 +108,7 @@ func (l *Ledger) resolveWithdrawal(request *wire.Request) (resolvedRequest, *api
 // refused, and changes nothing. A withdrawal that has a payment is not evaluated again, so it is allowed.
 func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*api.CheckResult, error) {
 	now = l.startRead(now)
+	defer l.useClusterTime(now)()
 	s, withdrawal, a := l.resolveWithdrawal(request)
 	if err := l.checkRead(a.problem); err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ var reasonCodes = []api.ReasonCode{
 	api.ReasonTransactionInvalid, api.ReasonFeeLimitExceeded, api.ReasonDuplicateTransaction,
 	api.ReasonWalletFrozen, api.ReasonBusinessFrozen, api.ReasonAgentRevoked, api.ReasonApprovalRejected,
 	api.ReasonCanceled, api.ReasonExpired, api.ReasonSignerDisagreement, api.ReasonBadShare,
-	api.ReasonFeeCapExceeded,
+	api.ReasonFeeCapExceeded, api.ReasonOutcomeUnknown,
 }
 
 var capNames = map[api.ReasonCode]string{
@@ -134,6 +134,8 @@ func (r *Refusal) formatMessage(transfer chain.Transfer) string {
 		return fmt.Sprintf("the payment expired in status %s", r.Detail)
 	case api.ReasonSignerDisagreement:
 		return "a signer objected: " + r.Detail
+	case api.ReasonOutcomeUnknown:
+		return "the cluster lost data, and may have signed this request ID before that"
 	case api.ReasonBadShare:
 		return fmt.Sprintf("a signer sent a bad share (identified operators: %s) and may hold a valid signature; "+
 			"check the chain before paying again", r.Detail)

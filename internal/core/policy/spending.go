@@ -25,6 +25,9 @@ const payeeTableSize = 32
 // FormatDay returns the UTC date of now, as YYYY-MM-DD.
 func FormatDay(now int64) string { return time.UnixMilli(now).UTC().Format(time.DateOnly) }
 
+// GetNextMidnight returns the end of the UTC day of now.
+func GetNextMidnight(now int64) int64 { return (now/day + 1) * day }
+
 func getMonth(now int64) int {
 	year, month, _ := time.UnixMilli(now).UTC().Date()
 	return 12*year + int(month)

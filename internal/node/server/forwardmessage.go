@@ -65,6 +65,7 @@ func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
 func appendReply(message []byte, id uint64, answer *response) []byte {
 	message = binary.AppendUvarint(appendMessageHeader(message, messageReply, id), uint64(answer.status))
 	message = appendDuration(binary.AppendUvarint(message, uint64(answer.leader)), answer.wait)
+	message = appendDuration(message, answer.retryAfter)
 	message = wire.AppendBool(message, answer.isUndelivered)
 	return wire.AppendBytes(wire.AppendBytes(message, answer.receipt), answer.body)
 }
@@ -75,7 +76,7 @@ func readReply(d *wire.Decoder) response {
 		d.Fail("invalid HTTP status")
 	}
 	answer := response{status: int(status), leader: cluster.NodeID(d.ReadUvarint()), wait: readDuration(d, api.MaxWait)}
-	answer.isUndelivered = d.ReadBool()
+	answer.retryAfter, answer.isUndelivered = readDuration(d, 24*time.Hour), d.ReadBool()
 	if answer.receipt, answer.body = d.ReadBytes(), d.ReadBytes(); !isValidReceiptHeader(answer.receipt) {
 		d.Fail("receipt is too long or is not printable ASCII")
 	}

@@ -39,6 +39,9 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {
 			name, _, isOmitted := strings.Cut(field.Tag.Get("json"), ",")
+			if name == "-" {
+				continue
+			}
 			if names = append(names, name); !isOmitted && field.Tag.Get("decode") != "optional" {
 				required = append(required, name)
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -29,6 +30,8 @@ type response struct {
 	receipt []byte
 	// wait is the caller's wait parameter if this answers a long poll whose condition is not met yet.
 	wait time.Duration
+	// retryAfter is the time until a quota has room again, or zero.
+	retryAfter time.Duration
 	// leader is the node that produced the answer, and via the node that this one had it from.
 	leader, via cluster.NodeID
 	// isUndelivered says, with statusNotLeader, that no leader started this copy of the call.
@@ -67,7 +70,7 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 	case http.StatusUnauthorized:
 		set("WWW-Authenticate", "Cuvane")
 	case http.StatusTooManyRequests, statusUnavailable:
-		set("Retry-After", "1")
+		set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(r.retryAfter.Seconds())))))
 	}
 }
 
@@ -87,7 +90,10 @@ func newInvalidRequest(err error) *api.Problem {
 func newProblemResponse(problem *api.Problem) response {
 	body := strconv.AppendInt([]byte(`{"status":`), int64(problem.Status), 10)
 	body = appendString(body, `,"code":`, string(problem.Code))
-	return response{status: problem.Status, body: append(appendString(body, `,"detail":`, problem.Detail), '}')}
+	if problem.LatestTimestamp != 0 {
+		body = strconv.AppendInt(append(body, `,"latest_timestamp":`...), problem.LatestTimestamp, 10)
+	}
+	return response{status: problem.Status, retryAfter: problem.RetryAfter, body: append(appendString(body, `,"detail":`, problem.Detail), '}')}
 }
 
 func (s *Server) newJSONResponse(status int, value any) response {
@@ -120,7 +126,7 @@ func (s *Server) newErrorResponse(c *call, err error) response {
 func appendSignedPayment(body []byte, p *api.Payment) ([]byte, bool) {
 	isSealed := p.Signature != nil && p.Day != "" && len(p.Signers) > 0 && p.ApprovalDigest != api.Hash{} && !p.DecidedAt.IsZero()
 	if !isSealed || p.Withdrawal != nil || p.Transaction != nil ||
-		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy) > 0 || !p.ExpiresAt.IsZero() {
+		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy) > 0 || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
 		return body, false
 	}
 	body = appendString(body, `{"request_id":`, p.RequestID)

@@ -30,7 +30,7 @@ func (h *History) RecordAnswer(id PaymentID, answer Answer) {
 		return
 	}
 	switch answer.Problem.Code {
-	case api.ProblemOverloaded, api.ProblemUnavailable: // The outcome is unknown.
+	case api.ProblemOverloaded, api.ProblemQuotaExceeded, api.ProblemUnavailable: // The outcome is unknown.
 	case api.ProblemRequestIDConflict:
 		h.mergeConflict(r, answer.Received)
 	default:

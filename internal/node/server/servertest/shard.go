@@ -65,7 +65,7 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if outcome, isDone, err := s.ledger.Precheck(request); isDone || err != nil {
+	if outcome, isDone, err := s.ledger.Precheck(request, time.Now().UnixMilli()); isDone || err != nil {
 		return outcome, err
 	}
 	s.apply(s.ledger.AppendRequest(nil, request))
@@ -80,7 +80,7 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 	default:
 		return s.outcome, nil
 	}
-	outcome, _, err := s.ledger.Precheck(request)
+	outcome, _, err := s.ledger.Precheck(request, time.Now().UnixMilli())
 	return outcome, err
 }
 
