@@ -37,12 +37,13 @@ type Coordinator struct {
 	now     time.Duration
 	status  replica.Status
 
-	proposer proposer
-	intake   intake
-	gates    editGates
-	barriers barriers
-	early    earlyRounds
-	dealers  map[wire.KeyBatchID]*dealerCount
+	stampClock stampClock
+	proposer   proposer
+	intake     intake
+	gates      editGates
+	barriers   barriers
+	early      earlyRounds
+	dealers    map[wire.KeyBatchID]*dealerCount
 
 	payments serialTable[wire.PaymentID, payment]
 	// ordered holds the payments in the order in which tracking began. Each tick removes the final ones.
@@ -117,8 +118,10 @@ func (c *Coordinator) Tick() {
 func (c *Coordinator) Process() error {
 	c.status, c.ranking.isCurrent = c.config.Replica.GetStatus(), false
 	c.releaseBarriers()
-	if err := c.precheckSubmissions(); err != nil {
-		return err
+	if c.updateStampClock(); c.stampClock.drainDeadline == 0 {
+		if err := c.precheckSubmissions(); err != nil {
+			return err
+		}
 	}
 	c.markOverduePayments()
 	for i := 0; i < len(c.changed); i++ {

@@ -56,9 +56,9 @@ func (p *proposer) addRecord(now time.Duration, record wire.Record) {
 // into one entry it returns that entry's index, and otherwise zero.
 func (c *Coordinator) propose() (index uint64) {
 	p := &c.proposer
-	stamp, hasClockQuorum := c.service.config.Peers.GetClusterTime()
+	stamp := c.stampClock.offset + c.now.Milliseconds()
 	//guard:reject I9 sim.TestNothingIsAppendedWithoutThreeAgreeingClocks
-	if !hasClockQuorum {
+	if !c.stampClock.hasQuorum {
 		return 0
 	}
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {

@@ -53,6 +53,7 @@ type Table struct {
 // NewTable returns a table that knows no peer.
 func NewTable(self cluster.NodeID, shardCount int, clock Clock, network Network) *Table {
 	table := &Table{self: self, shardCount: shardCount, clock: clock, network: network}
+	table.view.Store(new(View))
 	table.Refresh()
 	return table
 }
@@ -114,6 +115,7 @@ func (t *Table) Broadcast(own wire.NodeStatus) {
 			own.Responsive = append(own.Responsive, peer.ID)
 		}
 	}
+	_, own.SteadyTime, _ = t.GetClusterTimes()
 	for _, peer := range peers {
 		status := own
 		status.WallTime, status.SentAt, status.QuorumRoundTrip = t.clock.GetWallTime(), now, quorumRoundTrip
@@ -144,7 +146,7 @@ func (t *Table) Refresh() {
 		peer := &view.Peers[i]
 		peer.IsResponsive = peer.isResponsiveAt(now)
 	}
-	view.clockOffset, view.hasClockQuorum = computeClockOffset(view.Peers)
+	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.collectSigners()
 	view.IsIsolated = view.isIsolated(t.self)
@@ -154,13 +156,3 @@ func (t *Table) Refresh() {
 
 // GetView returns the view of the latest Refresh.
 func (t *Table) GetView() *View { return t.view.Load() }
-
-// GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Unless three
-// operators agree with that median, it returns this node's own clock and false.
-func (t *Table) GetClusterTime() (int64, bool) {
-	view := t.GetView()
-	if !view.hasClockQuorum {
-		return t.clock.GetWallTime(), false
-	}
-	return view.clockOffset + t.clock.GetMonotonicTime().Milliseconds(), true
-}

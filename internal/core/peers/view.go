@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -21,11 +20,9 @@ type View struct {
 	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
 	IsStockExhausted bool
 
-	// clockOffset converts this node's monotonic clock, in milliseconds, to cluster time.
-	clockOffset    int64
-	hasClockQuorum bool
-	shards         []ShardView
-	silentTicks    [cluster.OperatorCount]uint64
+	clock       clusterClock
+	shards      []ShardView
+	silentTicks [cluster.OperatorCount]uint64
 }
 
 // GetPeer returns a connected peer, or nil.
@@ -147,45 +144,6 @@ func (v *View) getQuorumRoundTrip(self cluster.Operator) time.Duration {
 		}
 	}
 	return nearest.getQuorum(self)
-}
-
-// IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.
-func IsClockNear(a, b int64) bool {
-	// The unsigned difference is exact even if a peer sent a value that overflows the signed one.
-	return uint64(max(a, b))-uint64(min(a, b)) <= uint64(api.MaxClockSkew.Milliseconds())
-}
-
-// HasCorrectClock reports false if peer's clock is known to be too far from cluster time for it to sign.
-func (v *View) HasCorrectClock(peer *Peer) bool {
-	return !v.hasClockQuorum || IsClockNear(peer.Status.WallTime, v.clockOffset+peer.receivedAt.Milliseconds())
-}
-
-// computeClockOffset takes one clock from each operator and returns the offset of their median, in
-// which a missing clock counts as the slowest. Two fast clocks therefore never move log time, which cannot
-// go back. It reports whether three clocks are near the median, so that at least one honest clock is (I9).
-func computeClockOffset(peers []Peer) (median int64, hasQuorum bool) {
-	var latest [cluster.OperatorCount]*Peer
-	for i := range peers {
-		current := &latest[peers[i].ID.Operator()-1]
-		if peers[i].receivedAt != 0 && (*current == nil || peers[i].receivedAt > (*current).receivedAt) {
-			*current = &peers[i]
-		}
-	}
-	var offsets []int64
-	for _, peer := range latest {
-		if peer != nil {
-			offsets = append(offsets, peer.Status.WallTime+(peer.RoundTrip/2-peer.receivedAt).Milliseconds())
-		}
-	}
-	if len(offsets) < cluster.Threshold {
-		return 0, false
-	}
-	slices.Sort(offsets)
-	median = offsets[len(offsets)-cluster.Threshold]
-	//guard:effect I9 TestTwoWrongClocksCannotMoveClusterTime
-	offsets = slices.DeleteFunc(offsets, func(offset int64) bool { return !IsClockNear(offset, median) })
-	//guard:require I9 TestTwoWrongClocksCannotMoveClusterTime
-	return median, len(offsets) >= cluster.Threshold
 }
 
 func summarizeShards(peers []Peer, shardCount int) []ShardView {

@@ -112,10 +112,14 @@ func (s *Set) checkReplicas(isAcceptable func(*replicaHealth) bool) error {
 	case !s.hasCorrectClock():
 		return errors.New("fewer than three operators have reported clocks that agree with this node's")
 	}
+	clusterTime, _ := s.Peers.GetClusterTime()
 	for _, shard := range s.shards {
 		voter := view.GetShard(shard.id).Voters[self.Operator()-1]
 		health := replicaHealth{
 			Status: shard.GetStatus(), isStale: shard.freshness.isStale(now), isOnSibling: voter != 0 && voter != self,
+		}
+		if peers.IsFarAhead(health.LogTime, clusterTime) {
+			return errors.New(peers.DescribeLogTimeAhead(shard.id, health.LogTime, clusterTime))
 		}
 		if !isAcceptable(&health) {
 			return describeUnreadyReplica(shard.id, &health.Status, operatorCount > cluster.Threshold && now < reportTimeout)

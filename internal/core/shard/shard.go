@@ -36,6 +36,8 @@ type Status struct {
 	// Load is the number of requests per second that the node coordinated when it last led the shard.
 	Load        uint64
 	WalletCount uint64
+	// LogTime is the ledger's time in Unix milliseconds.
+	LogTime int64
 }
 
 // IsTrusted reports whether the replica may sign, open and answer.
@@ -204,7 +206,7 @@ func (s *Shard) Run() error {
 	status := Status{IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
-		status.WalletCount = s.member.ledger.GetWalletCount()
+		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time
 	}
 	if s.leader.Swap(uint32(status.Leader)) != uint32(status.Leader) {
 		s.set.isStatusStale.Store(true)

@@ -12,6 +12,8 @@ import (
 type NodeStatus struct {
 	// WallTime is the sender's own clock, in Unix milliseconds.
 	WallTime int64
+	// SteadyTime is the cluster's time at the sender without any step that it has not accepted yet, or zero.
+	SteadyTime int64
 	// SentAt is the sender's monotonic clock. Echo is the recipient's latest SentAt plus the time
 	// since it arrived, or zero; the recipient subtracts it from its clock to get the round trip.
 	SentAt, Echo time.Duration
@@ -56,7 +58,7 @@ type ShardStatus struct {
 func (*NodeStatus) getKind() messageKind { return kindNodeStatus }
 
 func (m *NodeStatus) appendTo(data []byte) []byte {
-	for _, value := range [...]int64{m.WallTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency)} {
+	for _, value := range [...]int64{m.WallTime, m.SteadyTime, int64(m.SentAt), int64(m.Echo), int64(m.QuorumRoundTrip), int64(m.Latency)} {
 		data = binary.AppendVarint(data, value)
 	}
 	data = binary.AppendUvarint(data, uint64(m.Weight))
@@ -74,7 +76,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 
 func (m *NodeStatus) readFrom(decoder *Decoder) {
 	const minShardStatusSize = 12
-	m.WallTime = decoder.ReadVarint()
+	m.WallTime, m.SteadyTime = decoder.ReadVarint(), decoder.ReadVarint()
 	m.SentAt = time.Duration(decoder.ReadVarint())
 	m.Echo = time.Duration(decoder.ReadVarint())
 	m.QuorumRoundTrip = time.Duration(decoder.ReadVarint())

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peers"
+)
+
+const (
+	// maxStampStep, in milliseconds, is the largest step of the cluster's time that unsealed payments do not delay.
+	maxStampStep = 5000
+	// drainTimeout bounds that delay.
+	drainTimeout = 1500 * time.Millisecond
+)
+
+// stampClock is the time that the coordinator puts in its entries. It differs from the cluster's time only after a step
+// forward, because log time cannot go back.
+type stampClock struct {
+	// offset converts the monotonic time, in milliseconds, to a stamp. It is zero until the clocks first have a quorum.
+	offset    int64
+	hasQuorum bool
+	// drainDeadline is set while a step waits for the unsealed payments, which it would expire. New requests wait too.
+	drainDeadline time.Duration
+	// clientTime is the timestamp of a request that agreed with the cluster's time during a step.
+	clientTime int64
+}
+
+// updateStampClock runs at the start of each Process.
+func (c *Coordinator) updateStampClock() {
+	clock := &c.stampClock
+	now, steady, hasQuorum := c.service.config.Peers.GetClusterTimes()
+	if clock.hasQuorum = hasQuorum; !hasQuorum {
+		clock.drainDeadline = 0
+		return
+	}
+	c.rejectRequestsBehindLogTime(now)
+	if now > steady && !c.isConfirmedByClient(now) {
+		//guard:effect I9 sim.TestBriefStepOfTheClocksLeavesLogTime
+		now = steady
+	}
+	offset, deadline := now-c.now.Milliseconds(), cmp.Or(clock.drainDeadline, c.now+drainTimeout)
+	if clock.offset != 0 && offset > clock.offset+maxStampStep && c.now < deadline && c.hasUnsealedPayments() {
+		clock.drainDeadline = deadline
+	} else {
+		clock.offset, clock.drainDeadline = offset, 0
+	}
+}
+
+// isConfirmedByClient reports whether a client's clock has made the same step as all connected operators' clocks.
+// Otherwise those may share a faulty time source.
+func (c *Coordinator) isConfirmedByClient(now int64) bool {
+	for _, submission := range c.intake.unchecked {
+		if peers.IsClockNear(submission.Request.Timestamp, now) {
+			c.stampClock.clientTime = submission.Request.Timestamp
+		}
+	}
+	return peers.IsClockNear(c.stampClock.clientTime, now) || !peers.IsFarAhead(now, c.config.Ledger.GetHead().Time)
+}
+
+func (c *Coordinator) hasUnsealedPayments() bool {
+	return c.intake.proposed.Len() > 0 ||
+		slices.ContainsFunc(c.ordered, func(p *payment) bool { return p.phase == phaseSigning || p.phase == phaseProposed })
+}
+
+// rejectRequestsBehindLogTime answers the requests that the ledger would take for old only because log time is ahead of now.
+func (c *Coordinator) rejectRequestsBehindLogTime(now int64) {
+	logTime := c.config.Ledger.GetHead().Time
+	if logTime <= now+maxStampStep {
+		return
+	}
+	for _, submission := range c.intake.unchecked {
+		if peers.IsFarAhead(logTime, submission.Request.Timestamp) {
+			submission.finish(ledger.Outcome{Problem: api.NewProblem(api.ProblemUnavailable, "%s", peers.DescribeLogTimeAhead(c.config.Shard, logTime, now))}, nil)
+		}
+	}
+}

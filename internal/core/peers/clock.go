@@ -1,0 +1,153 @@
+package peers
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+const (
+	// ClockStepTimeout is how long a step of the cluster's time by more than api.MaxClockSkew must last to be accepted.
+	ClockStepTimeout = 5 * time.Minute
+	// minReportCount other operators are a quorum with this node.
+	minReportCount = cluster.Threshold - 1
+	// reportMargin, in milliseconds, exceeds the error of a peer's reported time. Without it, nodes that adopt each
+	// other's time would add up those errors.
+	reportMargin = int64(2 * maxRoundTrip / time.Millisecond)
+)
+
+// clusterClock derives the cluster's time from the operators' clocks (I9). Each offset converts this node's
+// monotonic clock, in milliseconds, to Unix time.
+type clusterClock struct {
+	// offset is valid if hasQuorum is set.
+	offset    int64
+	hasQuorum bool
+	// steadyOffset is the latest offset that was not part of a step, or zero. It outlasts the loss of a quorum.
+	steadyOffset int64
+	// stepStartedAt is when the clocks stopped being near steadyOffset, or zero.
+	stepStartedAt time.Duration
+}
+
+// IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.
+func IsClockNear(a, b int64) bool {
+	// The unsigned difference is exact even if a peer sent a value that overflows the signed one.
+	return uint64(max(a, b))-uint64(min(a, b)) <= uint64(api.MaxClockSkew.Milliseconds())
+}
+
+// IsFarAhead reports whether the Unix time a exceeds b by more than api.MaxClockSkew.
+func IsFarAhead(a, b int64) bool { return a > b && !IsClockNear(a, b) }
+
+// HasCorrectClock reports false if peer's clock is known to be too far from cluster time for it to sign.
+func (v *View) HasCorrectClock(peer *Peer) bool {
+	return !v.clock.hasQuorum || IsClockNear(peer.Status.WallTime, v.clock.offset+peer.receivedAt.Milliseconds())
+}
+
+// GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Unless three operators agree
+// with that median, or while one contradicts a step of it, it returns this node's own clock and false.
+func (t *Table) GetClusterTime() (int64, bool) {
+	now, _, hasQuorum := t.GetClusterTimes()
+	return now, hasQuorum
+}
+
+// GetClusterTimes is GetClusterTime, and also returns what the time would be without a step that has not been accepted yet.
+func (t *Table) GetClusterTimes() (now, steady int64, hasQuorum bool) {
+	clock, elapsed := &t.GetView().clock, t.clock.GetMonotonicTime().Milliseconds()
+	if clock.steadyOffset != 0 {
+		steady = clock.steadyOffset + elapsed
+	}
+	if !clock.hasQuorum {
+		return t.clock.GetWallTime(), steady, false
+	}
+	return clock.offset + elapsed, steady, true
+}
+
+// update returns the successor of c for the peers' latest statuses.
+func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []Peer) clusterClock {
+	// The time that two other operators have reached restores what this node forgot in a restart or missed in a suspension.
+	var reported int64
+	reports := listOffsets(peers, self, func(peer *Peer) int64 { return peer.Status.SteadyTime })
+	if len(reports) >= minReportCount {
+		reported = reports[len(reports)-minReportCount]
+	}
+	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported)}
+	preferred := next.steadyOffset
+	if reported > preferred+reportMargin {
+		preferred = reported
+	}
+	if next.offset, next.hasQuorum = computeMedianOffset(peers, preferred, next.steadyOffset); !next.hasQuorum {
+		return clusterClock{steadyOffset: c.steadyOffset}
+	}
+	stepStartedAt := cmp.Or(c.stepStartedAt, now)
+	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !IsClockNear(offset, next.offset) })
+	isStep := next.steadyOffset != 0 && !IsClockNear(next.offset, next.steadyOffset) && len(agreeing) < minReportCount
+	if !isStep || now-stepStartedAt >= ClockStepTimeout {
+		next.steadyOffset = next.offset
+		return next
+	}
+	next.stepStartedAt = stepStartedAt
+	//guard:effect I9 TestStepOfThreeClocksIsAcceptedOnlyIfItLasts
+	next.hasQuorum = findOperatorsNear(peers, next.steadyOffset) == 0
+	return next
+}
+
+// computeMedianOffset returns an offset that the median of all five clocks can have, given those that are connected.
+// It chooses the one nearest to preferred, or else to previous, so that the loss of a clock never moves the time.
+// Without those it chooses the lowest, so two fast clocks never move log time, which cannot go back.
+// It reports whether three clocks are near the result, so that at least one honest clock is.
+func computeMedianOffset(peers []Peer, preferred, previous int64) (median int64, hasQuorum bool) {
+	offsets := listOffsets(peers, 0, func(peer *Peer) int64 { return peer.Status.WallTime })
+	if len(offsets) < cluster.Threshold {
+		return 0, false
+	}
+	lowest, highest := offsets[len(offsets)-cluster.Threshold], offsets[cluster.Threshold-1]
+	for _, candidate := range [...]int64{preferred, previous, lowest} {
+		//guard:require I9 TestTwoWrongClocksCannotMoveClusterTime
+		if median = min(max(candidate, lowest), highest); findOperatorsNear(peers, median).Len() >= cluster.Threshold {
+			return median, true
+		}
+	}
+	return 0, false
+}
+
+// computeOffset takes a Unix time from the peer's latest status.
+func (p *Peer) computeOffset(reportedTime int64) int64 {
+	return reportedTime + (p.RoundTrip/2 - p.receivedAt).Milliseconds()
+}
+
+// listOffsets returns, in ascending order, the highest offset among the nodes of each operator but excluded.
+// getTime returns zero for a peer that has reported none.
+func listOffsets(peers []Peer, excluded cluster.Operator, getTime func(*Peer) int64) (offsets []int64) {
+	var previous cluster.Operator
+	for i := range peers {
+		peer := &peers[i]
+		switch operator, offset := peer.ID.Operator(), peer.computeOffset(getTime(peer)); {
+		case getTime(peer) == 0 || operator == excluded:
+		case operator == previous:
+			offsets[len(offsets)-1] = max(offsets[len(offsets)-1], offset)
+		default:
+			offsets, previous = append(offsets, offset), operator
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+// findOperatorsNear returns the operators that have a node whose own clock is near offset.
+func findOperatorsNear(peers []Peer, offset int64) (operators cluster.OperatorSet) {
+	for i := range peers {
+		if peer := &peers[i]; peer.receivedAt != 0 && IsClockNear(peer.computeOffset(peer.Status.WallTime), offset) {
+			operators = operators.With(peer.ID.Operator())
+		}
+	}
+	return operators
+}
+
+// DescribeLogTimeAhead returns the message for a shard whose log time is ahead of clusterTime.
+func DescribeLogTimeAhead(shard cluster.Shard, logTime, clusterTime int64) string {
+	return fmt.Sprintf("the log time of shard %d is %s, which is %d s ahead of the cluster's time, because three operators' clocks were ahead",
+		shard, time.UnixMilli(logTime).UTC().Format(time.RFC3339), (logTime-clusterTime)/1000)
+}

@@ -1,0 +1,109 @@
+package peers
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// clockFixture is the table of node 1.1.
+type clockFixture struct {
+	*testing.T
+	table *Table
+	clock *testClock
+}
+
+// newClockFixture starts with five correct clocks.
+func newClockFixture(t *testing.T) *clockFixture {
+	f := &clockFixture{T: t}
+	f.table, f.clock = newTestTable(nil)
+	f.setClockErrors(0, 0, 0, 0, 0)
+	return f
+}
+
+func (f *clockFixture) getTime(clockError time.Duration) int64 {
+	return trueTime + (f.clock.now + clockError).Milliseconds()
+}
+
+func (f *clockFixture) deliverStatus(id cluster.NodeID, status wire.NodeStatus) {
+	f.table.HandleConnect(id)
+	f.table.HandleStatus(id, &status)
+	f.table.Refresh()
+}
+
+// setClockErrors connects one operator for each of clockErrors, and disconnects the others.
+func (f *clockFixture) setClockErrors(clockErrors ...time.Duration) {
+	for i := range cluster.OperatorCount {
+		if i < len(clockErrors) {
+			f.deliverStatus(getFirstNode(i+1), wire.NodeStatus{WallTime: f.getTime(clockErrors[i])})
+		} else {
+			f.table.HandleDisconnect(getFirstNode(i + 1))
+		}
+	}
+}
+
+func (f *clockFixture) assertClusterTime(expectedError time.Duration) {
+	f.Helper()
+	if now, hasQuorum := f.table.GetClusterTime(); !hasQuorum || now != f.getTime(expectedError) {
+		f.Fatalf("cluster time is off by %d ms with hasQuorum = %t, expected %v", now-f.getTime(0), hasQuorum, expectedError)
+	}
+}
+
+func TestTwoWrongClocksAndAnyDisconnectsLeaveClusterTime(t *testing.T) {
+	for seed := range uint64(200) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newClockFixture(t)
+		wrong, clockErrors := random.Perm(cluster.OperatorCount)[:2], make([]time.Duration, cluster.OperatorCount)
+		for range 20 {
+			f.clock.now += time.Duration(random.IntN(1000)) * time.Second
+			clockErrors[wrong[random.IntN(2)]] = time.Duration(random.IntN(21)-10) * api.MaxClockSkew / 10
+			count := random.IntN(cluster.OperatorCount + 1)
+			if f.setClockErrors(clockErrors[:count]...); count >= cluster.Threshold {
+				f.assertClusterTime(0)
+			}
+		}
+	}
+}
+
+func TestWrongClockOfASiblingLeavesClusterTime(t *testing.T) {
+	for _, clockError := range []time.Duration{-2 * time.Minute, -time.Hour, time.Hour} {
+		f := &clockFixture{T: t}
+		f.table, f.clock = newTestTable(nil)
+		f.deliverStatus(getFirstNode(3), wire.NodeStatus{WallTime: f.getTime(0)})
+		f.clock.now += time.Millisecond
+		f.deliverStatus(cluster.NewNodeID(3, 2), wire.NodeStatus{WallTime: f.getTime(clockError)})
+		f.deliverStatus(getFirstNode(1), wire.NodeStatus{WallTime: f.getTime(0)})
+		f.deliverStatus(getFirstNode(2), wire.NodeStatus{WallTime: f.getTime(0)})
+		f.assertClusterTime(0)
+	}
+}
+
+func TestStepOfThreeClocksIsAcceptedOnlyIfItLasts(t *testing.T) {
+	f := newClockFixture(t)
+	for range 2 {
+		f.setClockErrors(0, 0, 0, 0, 0)
+		f.assertClusterTime(0)
+		f.setClockErrors(time.Hour, time.Hour, time.Hour, 0, 0)
+		f.clock.now += ClockStepTimeout - time.Second
+		f.table.Refresh()
+		if _, hasQuorum := f.table.GetClusterTime(); hasQuorum {
+			t.Fatal("the step was accepted before ClockStepTimeout")
+		}
+	}
+	f.clock.now += time.Second
+	f.table.Refresh()
+	f.assertClusterTime(time.Hour)
+}
+
+// The monotonic clock stands still during a suspension, so all other clocks seem to step.
+func TestSuspendedNodeAdoptsTheTimeOfTwoOperators(t *testing.T) {
+	f := newClockFixture(t)
+	f.setClockErrors(0, time.Hour, time.Hour, time.Hour)
+	for operator := 2; operator <= 3; operator++ {
+		f.deliverStatus(getFirstNode(operator), wire.NodeStatus{WallTime: f.getTime(time.Hour), SteadyTime: f.getTime(time.Hour)})
+	}
+	f.assertClusterTime(time.Hour)
+}

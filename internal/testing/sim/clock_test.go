@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func setClockOffsets(nodes []*node, offset time.Duration) {
+	for _, n := range nodes {
+		n.clockOffset = offset
+	}
+}
+
+// getLogTimeError returns how far log time is ahead of the true time.
+func (s *scenario) getLogTimeError() time.Duration {
+	return time.Duration(s.monitor.references[0].ledger.GetHead().Time-s.getUnixMilli()) * time.Millisecond
+}
+
+// restartAfterOutage stops all nodes for ten minutes, and then starts nodes.
+func (s *scenario) restartAfterOutage(nodes []*node) {
+	for _, n := range s.nodes {
+		n.kill()
+	}
+	s.runFor(10 * time.Minute)
+	for _, n := range nodes {
+		n.start()
+	}
+	s.runFor(3 * time.Second)
+}
+
+// reserveUntilApproval leaves a reservation whose deadline a step of two days passes.
+func (s *scenario) reserveUntilApproval() {
+	s.editWallet(s.wallet, func(policy *api.WalletPolicy) { policy.Approvals = []api.ApprovalTier{{Above: 1, Required: 1}} })
+	s.waitForCalls(history.MaxWait)
+	s.pay(s.newValidPayment(), api.StatusPendingApproval)
+}
+
+func TestSlowClockAmongThreeLeavesLogTime(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		slow := s.nodes[0]
+		slow.clockOffset = -4 * time.Minute
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		for range 2 {
+			s.runFor(time.Minute)
+			s.forceLeader(s.nodes[1:3], func() bool { return slow.getStatus(0).IsLeader })
+			s.pay(s.newValidPayment(), api.StatusSigned)
+			s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
+			slow.kill()
+			slow.start()
+		}
+	})
+}
+
+func TestSlowClockAmongThreeThatStartTogetherLeavesLogTime(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[2].clockOffset = -4 * time.Minute
+		s.restartAfterOutage(s.nodes[:cluster.Threshold])
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		var violation error
+		if s.getLogTimeError().Abs() > time.Second {
+			violation = fmt.Errorf("log time is off by %v", s.getLogTimeError())
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestCorrectedClockExpiresNoPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[2].clockOffset = -4 * time.Minute
+		s.restartAfterOutage(s.nodes[:cluster.Threshold])
+		p, release := s.newValidPayment(), holdMessages[*wire.SignReply](s)
+		s.putPayment(p, nil)
+		s.waitUntil(history.MaxWait, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
+		s.nodes[2].clockOffset = 0
+		s.schedule(300*time.Millisecond, release)
+		s.waitForCalls(history.MaxWait)
+		s.require(p.answer.Status == api.StatusSigned, "the status is %s with reason %+v, expected signed", p.answer.Status, p.answer.Reason)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
+	})
+}
+
+func TestBriefStepOfTheClocksLeavesLogTime(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{cluster.Threshold, cluster.OperatorCount} {
+		t.Run(fmt.Sprint(count, " clocks"), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.reserveUntilApproval()
+				setClockOffsets(s.nodes[:count], 48*time.Hour)
+				s.runFor(2 * time.Second)
+				s.nodes[0].kill()
+				s.nodes[0].start()
+				s.runFor(5 * time.Second)
+				setClockOffsets(s.nodes, 0)
+				s.require(s.getLogTimeError() < time.Second, "log time is ahead by %v", s.getLogTimeError())
+				s.runFor(time.Second)
+				s.pay(s.newValidPayment(), api.StatusPendingApproval)
+			})
+		})
+	}
+}
+
+// advanceLogTime starts all nodes with clocks that are two days ahead, and then restarts them with correct ones.
+func (s *scenario) advanceLogTime() {
+	s.reserveUntilApproval()
+	for _, offset := range []time.Duration{48 * time.Hour, 0} {
+		setClockOffsets(s.nodes, offset)
+		s.restartAfterOutage(s.nodes)
+	}
+}
+
+func TestLogTimeThatIsAheadIsReported(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.advanceLogTime()
+		const expected = "ahead of the cluster's time"
+		problem := s.submitTo(s.findLeader(0), s.signPayment(s.newValidPayment())).Problem
+		s.require(problem != nil && problem.Code == api.ProblemUnavailable && strings.Contains(problem.Detail, expected), "the problem is %+v", problem)
+		for _, n := range s.nodes {
+			err := n.process.set.CheckReady()
+			s.require(err != nil && strings.Contains(err.Error(), expected), "CheckReady of node %v returned %v", n.id, err)
+		}
+	})
+}
+
+func TestShardServesAfterAStartWithClocksAhead(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.advanceLogTime()
+		var violation error
+		if problem := s.submitTo(s.findLeader(0), s.signPayment(s.newValidPayment())).Problem; problem != nil {
+			violation = problem
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
