@@ -84,7 +84,8 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) bool {
 }
 
 func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
-	if entry.GetIndex() <= r.membership.changedAt.index {
+	// The term counts too, because the membership may be that of an offline recovery that was begun again.
+	if !r.membership.changedAt.isBehind(position{entry.GetTerm(), entry.GetIndex()}) {
 		return true // Replayed after a restart.
 	}
 	if r.stagedChange == nil {

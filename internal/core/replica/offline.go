@@ -167,6 +167,10 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 		return disk.LogState{}, err
 	}
 	baseTerm, err := store.Term(applied)
+	// A recovery after applied may be begun again at a lower index, and a replica's epoch must not fall.
+	if stored.membership.recoveryIndex > applied {
+		stored.membership.recoveryIndex, stored.membership.changedAt = 0, position{baseTerm, applied}
+	}
 	return disk.LogState{
 		HardState: disk.HardState{Term: term, Commit: applied}, Metadata: metadata{membership: stored.membership}.encodeMetadata(),
 		BaseIndex: applied, BaseTerm: baseTerm, LastIndex: applied,

@@ -207,6 +207,7 @@ func (r *Replica) handleReport(m *message) error {
 	if slot := m.from.getSlot(); slot != r.id.getSlot() {
 		r.heardUntil[slot] = r.now + reportLifetime
 	}
+	r.needsNewID = r.needsNewID || r.isLearnerBeforeRecovery(&reported)
 	if !r.isFromVoter(&received) {
 		return nil
 	}
@@ -218,6 +219,13 @@ func (r *Replica) handleReport(m *message) error {
 	}
 	r.detectReplacement()
 	return nil
+}
+
+// isLearnerBeforeRecovery reports whether the replica is a restarted learner, and reported is the membership of an
+// unfinished offline recovery that it has not applied. The voters whose reports it awaits do not exist until it has joined.
+func (r *Replica) isLearnerBeforeRecovery(reported *membership) bool {
+	return !r.hasAdoptedTerm && !r.membership.hasMember(r.id) && getMajority(reported.voters.count()) < cluster.Threshold &&
+		reported.changedAt.term >= r.membership.changedAt.term+recoveryTermStep
 }
 
 // isFromVoter reports whether the sender is its operator's voter, or has replaced the voter that

@@ -43,9 +43,13 @@ func (h host) ListPeerNodes() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || node == h.set.config.Self })
 }
 
+// HasSiblingReplica ignores a replica that has not reached the latest offline recovery. It has released nothing
+// in this epoch, and may be waiting for a checkpoint that needs this replica's admission.
 func (h host) HasSiblingReplica() bool {
-	self := h.set.config.Self
-	return slices.ContainsFunc(h.ListReplicaNodes(), func(node cluster.NodeID) bool { return node != self && node.Operator() == self.Operator() })
+	self, view := h.set.config.Self, h.set.Peers.GetView()
+	return slices.ContainsFunc(view.ListReplicaNodes(h.shard.id), func(node cluster.NodeID) bool {
+		return node != self && node.Operator() == self.Operator() && view.FindShardStatus(node, h.shard.id).Applied >= h.status.Epoch
+	})
 }
 
 func (h host) GetSilentOperators() cluster.OperatorSet {

@@ -1,0 +1,281 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/keyfile"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/history"
+)
+
+var recoverySeedCount = flag.Uint64("recovery-seeds", limitUnderRace(40), "number of seeds of TestRandomRecoveries")
+
+// stoppedStore is a stopped node's storage as the recovery tool opens it.
+type stoppedStore struct{ *storage }
+
+func (s stoppedStore) Trust() disk.Trust { return s.trust }
+
+func (s stoppedStore) ConfirmTrust() error {
+	s.trust = disk.TrustProven
+	return nil
+}
+
+func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) {
+	_, state, err := s.storage.OpenShard(id)
+	return synchronousLog{s.disks[id].Log(), s.disks[id]}, state, err
+}
+
+type synchronousLog struct {
+	disk.Log
+	stored *memorydisk.Disk
+}
+
+func (l synchronousLog) Append(write disk.LogWrite, done func(error)) {
+	l.Log.Append(write, done)
+	l.stored.Sync()
+}
+
+func (n *node) newParticipant() *recovery.Participant {
+	w, operator := n.world, n.id.Operator()
+	keys := &keyfile.Keys{Operator: operator, Identity: w.credentials.secrets[operator-1].Identity}
+	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number()}, w.credentials.manifest, keys, w.logger,
+		func() time.Time { return w.startTime.Add(w.now) })
+}
+
+func (w *world) killAll() {
+	for _, n := range w.nodes {
+		n.kill()
+	}
+}
+
+// runRecoveryTool follows the operator guide up to the start of the nodes, and returns the operators of the sources.
+func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
+	w.killAll()
+	var reports []*recovery.Report
+	for _, n := range w.nodes {
+		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, nil)))
+	}
+	var approvals []*recovery.Approval
+	for _, n := range w.nodes[:cluster.Threshold] {
+		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0)))
+	}
+	plans := approvals[0].Plans
+	if w.logger.Info("recovering", "plans", fmt.Sprintf("%+v", plans)); len(plans) != w.shardCount {
+		w.fail("plans are %+v, expected one for each of %d shards", plans, w.shardCount)
+	}
+	for _, n := range w.nodes {
+		for range 1 + w.random.IntN(2) {
+			must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, nil, approvals))
+		}
+	}
+	for _, plan := range plans {
+		source := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == plan.GetSourceNode() })]
+		if sources = sources.With(source.id.Operator()); plan.BaseIndex == 0 {
+			continue
+		}
+		for operator := range cluster.AllOperators.Without(source.id.Operator()).All() {
+			n := drawItem(w, w.listNodes(cluster.NewOperatorSet(operator))...)
+			must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, stoppedStore{source.storage}, approvals))
+		}
+	}
+	return sources
+}
+
+// waitForRecovery requires operators to become caught-up voters, and every business to be frozen.
+func (w *world) waitForRecovery(operators cluster.OperatorSet) {
+	w.waitUntil(2*recoveryTimeout, "the running operators are caught-up voters", func() bool { return w.listCaughtUp(operators) == operators })
+	for _, owner := range w.businesses {
+		w.read(owner.shard, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
+			outcome.BusinessPolicy, err = state.GetBusiness(w.credentials.admin.key, owner.name, now)
+			return outcome, err
+		}, func(answer response) {
+			if answer.BusinessPolicy == nil || !answer.BusinessPolicy.Frozen {
+				w.fail("business %s is not frozen after the recovery: %+v", owner.name, answer)
+			}
+		})
+	}
+	w.waitForCalls(completionTimeout)
+}
+
+func (w *world) payFromEachWallet() {
+	for _, paying := range w.wallets {
+		w.putPayment(w.newPayment(paying, history.Request{Payee: paying.payees[0], Amount: 1}), nil)
+	}
+	w.waitForCalls(completionTimeout)
+}
+
+// recoveryRun is one seed of TestRandomRecoveries.
+type recoveryRun struct {
+	*world
+	backups map[*node]diskImage
+	// setupIndexes holds each shard's last index after the creation of its wallet.
+	setupIndexes []uint64
+}
+
+// buildHistory gives the nodes logs with different bases and ends, and backups of different ages. A move may be in progress at the end.
+func (r *recoveryRun) buildHistory() {
+	shape := r.drawSettings()
+	shape.largeOperators = r.drawOperators(cluster.AllOperators, drawItem(r.world, 0, 2, 5))
+	r.createCluster(shape)
+	for id := range cluster.Shard(r.shardCount) {
+		r.createBusiness(id)
+		r.waitForCalls(setupTimeout)
+		r.createWallets(r.businesses[id], api.ChainSolana, 1, api.WalletPolicy{PerPaymentLimit: paymentAmount, DailyCap: dailyCap})
+		r.waitForCalls(setupTimeout)
+		r.setupIndexes = append(r.setupIndexes, uint64(len(r.monitor.references[id].entries)))
+	}
+	for _, i := range r.random.Perm(len(r.nodes)) {
+		r.healAll()
+		r.payFromEachWallet()
+		n := r.nodes[i]
+		n.kill()
+		if r.backups[n] = n.storage.disks.clone(); r.drawPercent(40) {
+			r.monitor.damaged = cluster.NewOperatorSet(n.id.Operator())
+			n.storage.wipe()
+		}
+	}
+	r.healAll()
+	for _, n := range r.listNodes(r.drawOperators(cluster.AllOperators, r.random.IntN(3))) {
+		n.kill()
+	}
+	r.payFromEachWallet()
+	draining := drawItem(r.world, r.nodes...)
+	draining.setDraining(true)
+	r.runFor(r.drawDuration(time.Second))
+	draining.setDraining(false)
+}
+
+// replaceDisks gives nodes the backups in images, or empty disks for nil, unless no log of some shard would remain.
+func (r *recoveryRun) replaceDisks(images map[*node]diskImage) bool {
+	for id, setupIndex := range r.setupIndexes {
+		if !slices.ContainsFunc(r.nodes, func(n *node) bool {
+			image, isReplaced := images[n]
+			if !isReplaced {
+				image = n.storage.disks
+			}
+			return image != nil && image[id] != nil && must(image[id].Log().Load()).LastIndex >= setupIndex
+		}) {
+			return false
+		}
+	}
+	for n, image := range images {
+		if n.storage.wipe(); image != nil {
+			n.storage.disks, n.storage.trust = image, disk.TrustRestored
+		}
+	}
+	return true
+}
+
+// loseVoters leaves three to five operators with only empty disks and backups.
+func (r *recoveryRun) loseVoters() {
+	r.killAll()
+	r.monitor.references = nil // The recovered logs may lack committed entries.
+	for isDone := false; !isDone; {
+		images, backupPercent := map[*node]diskImage{}, drawItem(r.world, 0, 50, 100)
+		for _, n := range r.listNodes(r.drawOperators(cluster.AllOperators, drawItem(r.world, 3, 3, 4, 5))) {
+			if images[n] = nil; r.drawPercent(backupPercent) {
+				images[n] = r.backups[n]
+			}
+		}
+		isDone = r.replaceDisks(images)
+	}
+}
+
+// startInRandomOrder also restarts or reboots the nodes that it has started.
+func (r *recoveryRun) startInRandomOrder(operators cluster.OperatorSet) {
+	nodes := r.listNodes(operators)
+	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	wait := func() { r.runFor(r.drawDuration(drawItem(r.world, 100*time.Millisecond, 1500*time.Millisecond))) }
+	for i, n := range nodes {
+		n.start()
+		if wait(); r.drawPercent(50) {
+			restarted := drawItem(r.world, nodes[:i+1]...)
+			if restarted.storage.trust == disk.TrustRestored || r.drawPercent(50) {
+				restarted.kill()
+			} else {
+				restarted.cutPower()
+			}
+			wait()
+			restarted.start()
+		}
+	}
+}
+
+func (r *recoveryRun) run() {
+	r.buildHistory()
+	r.loseVoters()
+	if r.drawPercent(30) {
+		r.startInRandomOrder(cluster.AllOperators)
+		r.runFor(2 * time.Second)
+		for id := range cluster.Shard(r.shardCount) {
+			if leader := r.findLeader(id); leader != nil {
+				r.fail("node %v leads shard %d without a recovery", leader.id, id)
+			}
+		}
+	}
+	sources := r.runRecoveryTool()
+	for r.drawPercent(30) {
+		r.startInRandomOrder(r.drawOperators(cluster.AllOperators, r.random.IntN(cluster.Threshold+1)))
+		r.killAll()
+		lost := drawItem(r.world, r.listNodes(drawItem(r.world, sources, cluster.AllOperators))...)
+		r.replaceDisks(map[*node]diskImage{lost: nil})
+		sources = r.runRecoveryTool()
+	}
+
+	// One operator may stop before the fourth has started, and stay down until the shards serve.
+	absent := r.drawOperators(cluster.AllOperators&^sources, r.random.IntN(2))
+	r.startInRandomOrder(r.drawOperators(cluster.AllOperators, r.random.IntN(cluster.Threshold+1)))
+	for _, n := range r.listNodes(absent) {
+		n.kill()
+	}
+	r.startInRandomOrder(cluster.AllOperators &^ absent)
+	r.waitForRecovery(cluster.AllOperators &^ absent)
+	r.startInRandomOrder(absent)
+	r.waitForRecovery(cluster.AllOperators)
+	r.checkAlarms()
+}
+
+// To reproduce a failure: go test ./internal/testing/sim -run TestRandomRecoveries -first-seed N -recovery-seeds 1 -log
+func TestRandomRecoveries(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*recoverySeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, seed, func(w *world) { (&recoveryRun{world: w, backups: map[*node]diskImage{}}).run() })
+		})
+	}
+}
+
+// Operator 5 lags while operators 1 and 2 are rebuilt from checkpoints, and then operators 3 and 4 lose their disks.
+// Three voters remain, but one needs a checkpoint that only three others could sign.
+func TestRecoveryOfThreeVotersThatCannotCatchUp(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[4].kill()
+		running := cluster.AllOperators.Without(5)
+		for _, n := range s.nodes[:2] {
+			s.payFromEachWallet()
+			n.kill()
+			n.storage.wipe()
+			s.monitor.damaged = cluster.NewOperatorSet(n.id.Operator())
+			n.start()
+			s.waitUntil(recoveryTimeout, "the node is rebuilt", func() bool { return s.listCaughtUp(running) == running })
+		}
+		s.runFor(time.Second)
+		s.killAll()
+		s.nodes[2].storage.wipe()
+		s.nodes[3].storage.wipe()
+		s.monitor.damaged = cluster.AllOperators
+		s.runRecoveryTool()
+		s.healOperators(cluster.AllOperators)
+		s.waitForRecovery(cluster.AllOperators)
+	})
+}
