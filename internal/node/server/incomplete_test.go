@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -12,10 +13,12 @@ import (
 
 func TestRequestThatIsCutOffGetsNoFinalRejection(t *testing.T) {
 	f := newFixture(t, 1)
-	request := f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar))
+	// The HTTP library reads the first 8 KiB of a body, and the server the rest.
+	body := string(must(api.Encode(f.newPayment("order", api.Dollar)))) + strings.Repeat(" ", 10<<10)
+	request := f.newRequest(agent, "PUT", walletPath+"/payments/order", body)
 	var encoded bytes.Buffer
 	must(0, request.Write(&encoded))
-	for _, test := range []struct{ size, expectedStatus int }{{100, 408}, {encoded.Len() - 10, 408}, {encoded.Len(), 200}} {
+	for _, test := range []struct{ size, expectedStatus int }{{100, 408}, {2000, 408}, {encoded.Len() - 10, 408}, {encoded.Len(), 200}} {
 		connection := must(tls.Dial("tcp", request.URL.Host, &tls.Config{RootCAs: f.RootCAs}))
 		must(connection.Write(encoded.Bytes()[:test.size]))
 		must(0, connection.CloseWrite())
