@@ -56,8 +56,7 @@ type walletHistory struct {
 	chain    api.Chain
 	versions versions[policy.Wallet]
 	spending daySpending
-	// lastVersion is the version with which the wallet was closed, or zero.
-	lastVersion uint64
+	isClosed bool
 	// grants holds the authorized withdrawals that have no payment yet, by request ID.
 	grants map[string]withdrawalGrant
 }
@@ -203,7 +202,8 @@ func (h *policyHistory) apply(change *api.Change, logTime int64) error {
 }
 
 func (w *walletHistory) addPolicy(document *api.WalletPolicy, logTime int64) error {
-	if w.lastVersion != 0 && document.Version > w.lastVersion {
+	// A closed wallet gets further versions only from freezes, which repeat its policy.
+	if w.isClosed && policy.HashWallet(document) != policy.HashWallet(w.versions.getCurrent().DeriveClosed()) {
 		return errors.New("the wallet is closed")
 	}
 	if err := policy.ValidateWallet(document, w.chain); err != nil {

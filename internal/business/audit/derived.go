@@ -22,7 +22,7 @@ func (h *policyHistory) derivePolicies(cause *api.Change) (derived []*api.Change
 			document = wallet.versions.getCurrent().DeriveRotated(cause.Rotation)
 		default:
 			document = wallet.versions.getCurrent().DeriveClosed()
-			wallet.lastVersion = document.Version
+			wallet.isClosed = true
 		}
 		if document != nil {
 			derived = append(derived, &api.Change{Kind: api.ChangeWalletPolicy, Wallet: id, WalletPolicy: document, Cause: cause.ID})

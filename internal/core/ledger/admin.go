@@ -5,10 +5,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-func isFreeze(request *wire.Request) bool {
-	return request.Kind == wire.FreezeBusiness || request.Kind == wire.FreezeWallet
-}
-
 // applyChange executes an admin request whose signature is valid. requestKey is its hash.
 //
 // A signed request stays valid for minutes, and anyone who saw it can send it again. So the ledger
@@ -17,6 +13,11 @@ func isFreeze(request *wire.Request) bool {
 func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer {
 	l.recordPossession(request)
 	check := l.checkChange(request)
+	_, isReplay := l.get(requestKey[:])
+	//guard:require I5 TestFreezeOfAFrozenTargetEndsWithdrawals TestReplayedFreezeHasNoSecondEffect only=isReplay
+	if !isReplay && l.canRenewFreeze(check.business, request) {
+		check.isInEffect = false
+	}
 	if check.problem == nil && !check.isInEffect {
 		//guard:effect I1 TestRejectedRequestNeverTakesEffect
 		check.problem = l.checkNotRejected(request)
@@ -25,7 +26,6 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 		return answer{problem: problem}
 	}
 	b := check.business
-	_, isReplay := l.get(requestKey[:])
 	if b != nil && !isFreeze(request) {
 		l.chargeRequest(b, request, check.problem == nil && !check.isInEffect && !isReplay)
 	}
@@ -47,9 +47,7 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 	case isReplay:
 		a.problem = newReplayConflict(request)
 	default:
-		c := l.newFreezeChange(b, request.Wallet)
-		c.Required, c.Calls = 1, []wire.SignedCall{request.GetSignedCall()}
-		l.commitChange(b, c)
+		l.applyFreeze(b, request)
 	}
 	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && l.version < wire.EntryVersion2 {
 		l.set(requestKey[:], nil)
@@ -78,18 +76,6 @@ func newChange(request *wire.Request) *ChangeRecord {
 	default:
 		return newCreationChange(request.Business, request.Wallets)
 	}
-}
-
-// newFreezeChange returns the next, frozen version of a wallet's policy, or of b's if walletID is empty.
-func (l *Ledger) newFreezeChange(b *business, walletID string) *ChangeRecord {
-	if walletID == "" {
-		document := *b.policy.BusinessPolicy
-		document.Version, document.Frozen = document.Version+1, true
-		return newBusinessChange(b.id, &document)
-	}
-	document := l.loadWallet(b, walletID).policy.WalletPolicy
-	document.Version, document.Frozen = document.Version+1, true
-	return newWalletChange(b.id, walletID, &document)
 }
 
 func (l *Ledger) createBusiness(request *wire.Request) *business {

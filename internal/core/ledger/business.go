@@ -105,13 +105,19 @@ func (s *store) saveAdminState(b *business) {
 		data = appendUvarints(wire.AppendBytes(data, name), uint64(b.walletsByList[name]))
 	}
 	data = appendUvarints(data, uint64(len(b.proposals)))
+	var frozenIndexes []uint64
 	for i := range b.proposals {
-		data = b.proposals[i].append(data)
+		if data = b.proposals[i].append(data); b.proposals[i].isFrozenPolicy {
+			frozenIndexes = append(frozenIndexes, uint64(i))
+		}
 	}
-	if laterKinds := b.lastChangeByKind[version1KindCount:]; slices.Max(laterKinds) > 0 {
+	if laterKinds := b.lastChangeByKind[version1KindCount:]; slices.Max(laterKinds) > 0 || len(frozenIndexes) > 0 {
 		data = appendUvarints(wire.AppendKeys(data, b.provenAdmins), laterKinds...)
 	} else if len(b.provenAdmins) > 0 {
 		data = wire.AppendKeys(data, b.provenAdmins)
+	}
+	if len(frozenIndexes) > 0 {
+		data = appendUvarints(appendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
 	}
 	s.set(s.makeBusinessKey(prefixAdminState, b.number), data)
 }
@@ -139,6 +145,21 @@ func (a *adminState) readAdminState(d *wire.Decoder) {
 	for i := version1KindCount; i < len(changeKinds) && d.Len() > 0; i++ {
 		a.lastChangeByKind[i] = d.ReadUvarint()
 	}
+	if d.Len() == 0 {
+		return
+	}
+	for range d.ReadCount(1) {
+		if index := d.ReadUvarint(); index < uint64(len(a.proposals)) {
+			a.proposals[index].isFrozenPolicy = true
+		} else {
+			d.Fail("index of a frozen proposal is out of range")
+		}
+	}
+}
+
+// getLastChange returns the sequence of the latest change of a kind, or zero.
+func (a *adminState) getLastChange(kind api.ChangeKind) uint64 {
+	return a.lastChangeByKind[slices.Index(changeKinds[:], kind)]
 }
 
 // countDependencies adds delta to the count of each thing that a wallet's policy needs.

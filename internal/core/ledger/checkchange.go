@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -96,7 +97,7 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	if problem := checkVersion(document.Version, b.policy.Version); problem != nil {
 		return changeCheck{problem: problem, business: b}
 	}
-	return changeCheck{problem: b.checkDependencies(document), business: b}
+	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version)), business: b}
 }
 
 func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
@@ -116,9 +117,22 @@ func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
 		return changeCheck{problem: api.NewProblem(api.ProblemInvalidRequest, "wallet %q is closed, and its policy cannot change", w.id)}
 	}
 	if problem = checkVersion(document.Version, w.policy.Version); problem == nil {
-		problem = newInvalidRequest(b.policy.CheckWallet(document))
+		problem = cmp.Or(newInvalidRequest(b.policy.CheckWallet(document)), l.checkPolicySchema(w, request), l.checkFreezeOrder(b, request, w.policy.Version))
 	}
 	return changeCheck{problem: problem, business: b}
+}
+
+// checkPolicySchema returns a problem if request removes a key of w's policy that its client cannot know. Such
+// a client drops the key when it reads the policy, and sends the rest back.
+func (l *Ledger) checkPolicySchema(w *wallet, request *wire.Request) *api.Problem {
+	key, schema := policy.FindRemovedKey(&w.policy.WalletPolicy, request.WalletPolicy)
+	//guard:reject I4 TestEarlierClientCannotRemoveAFeeCap
+	if l.version >= wire.EntryVersion3 && request.GetPolicySchema() < schema {
+		return api.NewProblem(api.ProblemInvalidRequest,
+			"this edit would remove %s, which the client may not know: upgrade the client, or remove the key on purpose with the query %s=%d",
+			key, api.PolicySchemaParameter, schema)
+	}
+	return nil
 }
 
 func (l *Ledger) precheckChange(request *wire.Request) (answer, bool) {

@@ -26,6 +26,8 @@ type proposal struct {
 	wallet    string
 	proposer  api.Key
 	createdAt int64
+	// isFrozenPolicy is set only from entry version 3. saveAdminState stores it after all proposals.
+	isFrozenPolicy bool
 }
 
 func (p *proposal) isExpired(now int64) bool { return now >= p.createdAt+ProposalLifetime }
@@ -66,6 +68,7 @@ func (s *store) loadProposal(b *business, id api.Hash) *ChangeRecord {
 func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Request, isReplay bool) answer {
 	now := l.head.Time
 	summary := proposal{id: c.ID, kind: c.Kind, wallet: c.Wallet, proposer: request.Key, createdAt: now}
+	summary.isFrozenPolicy = l.version >= wire.EntryVersion3 && isFrozenPolicy(request)
 	index := slices.IndexFunc(b.proposals, func(p proposal) bool { return p.id == c.ID && !p.isExpired(now) })
 	if c.Required = b.policy.GetQuorum(); index >= 0 {
 		summary, c.Calls = b.proposals[index], l.loadProposal(b, c.ID).Calls

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
-// DeriveClosed returns the next version of w, which is the last: it is frozen and allows nothing.
+// DeriveClosed returns the next version of w for a closed wallet: it is frozen and allows nothing.
 func (w *Wallet) DeriveClosed() *api.WalletPolicy {
 	return &api.WalletPolicy{Version: w.Version + 1, Frozen: true}
 }

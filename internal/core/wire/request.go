@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -218,6 +219,19 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 		}
 		return nil
 	}
+}
+
+// GetPolicySchema returns the query parameter api.PolicySchemaParameter, or 1 unless it is a number. Verdicts
+// depend on the result, so it does not use url.ParseQuery, whose limits vary with the Go release and GODEBUG.
+func (r *Request) GetPolicySchema() int {
+	_, query, _ := strings.Cut(r.target, "?")
+	for parameter := range strings.SplitSeq(query, "&") {
+		name, value, _ := strings.Cut(parameter, "=")
+		if schema, err := strconv.ParseUint(value, 10, 16); name == api.PolicySchemaParameter && err == nil {
+			return int(schema)
+		}
+	}
+	return 1
 }
 
 // IsCanonical reports whether r is a payment whose fields determine its target and body.

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
+
+// signUnfreeze returns a vote to lift the freeze that freezePath makes.
+func (f *fixture) signUnfreeze(caller actor, freezePath string) *wire.Request {
+	if freezePath == "/freeze" {
+		document := *must(f.GetBusiness(admin1.key, "acme", f.now))
+		document.Version, document.Frozen = document.Version+1, false
+		return f.sign(caller, "PUT", "", document)
+	}
+	document := f.getWallet("w").Policy
+	document.Version, document.Frozen = document.Version+1, false
+	return f.sign(caller, "PUT", "/wallets/w/policy", document)
+}
+
+func TestFreezeOfAFrozenTargetEndsWithdrawals(t *testing.T) {
+	for _, path := range freezePaths {
+		for _, isClosed := range []bool{false, true} {
+			f := newQuorumFixture(t)
+			if isClosed {
+				f.sendByQuorum("POST", "/wallets/w/close", nil)
+			}
+			f.expect(f.call(admin3, "POST", path, nil), "ok")
+			f.sendByQuorum("PUT", withdrawalPath, testWithdrawal)
+			f.expect(f.call(admin3, "POST", path, nil), "ok")
+			f.expect(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)), "forbidden")
+
+			f.sendByQuorum("PUT", withdrawalPath, testWithdrawal)
+			signing := f.submit(f.signWithdrawal(admin1, testWithdrawal, 1))
+			f.expect(f.call(admin3, "POST", path, nil), "ok")
+			f.expect(f.finish(signing), "canceled")
+			expectEqual(t, "closed", f.getWallet("w").Closed, isClosed)
+		}
+	}
+}
+
+func TestRenewedFreezeVoidsPendingVotesToLiftIt(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newQuorumFixture(t)
+		f.expect(f.call(admin3, "POST", path, nil), "ok")
+		f.timestamp += time.Minute.Milliseconds() // The voter's clock is ahead.
+		vote := f.signUnfreeze(admin1, path)
+		f.timestamp -= time.Minute.Milliseconds()
+		f.expect(f.submit(vote), "pending")
+		f.expect(f.call(admin3, "POST", path, nil), "ok")
+		f.expect(f.submit(vote), "version_conflict")
+		f.expect(f.submit(f.signUnfreeze(admin2, path)), "pending")
+		f.expect(f.submit(f.signUnfreeze(admin1, path)), "ok")
+		f.expect(f.reserve("a", 1), "signing")
+	}
+}
+
+func TestDelayedVoteDoesNotLiftARenewedFreeze(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		delayedFreeze, delayedVote := f.sign(admin3, "POST", path, nil), f.signUnfreeze(admin1, path)
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		f.expect(f.submit(delayedFreeze), "ok")
+		f.expect(f.submit(delayedVote), "version_conflict")
+		f.expect(f.submit(f.signUnfreeze(admin1, path)), "ok")
+	}
+}
+
+func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newQuorumFixture(t)
+		freezes := []*wire.Request{f.sign(admin3, "POST", path, nil), f.sign(admin3, "POST", path, nil)}
+		sendFreezes := func() {
+			for _, freeze := range freezes {
+				f.expect(f.submit(freeze), "ok")
+			}
+		}
+		sendFreezes()
+		f.sendByQuorum("PUT", withdrawalPath, testWithdrawal)
+		f.expect(f.submit(f.signUnfreeze(admin1, path)), "pending")
+		sendFreezes()
+		f.expect(f.finish(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1))), "signed")
+		f.expect(f.submit(f.signUnfreeze(admin2, path)), "ok")
+	}
+}
+
+func TestRejectedFreezeRenewsNothing(t *testing.T) {
+	f := newFixture(t)
+	rejected := f.sign(roleless, "POST", "/freeze", nil)
+	f.expect(f.submit(rejected), "forbidden")
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins, p.Frozen = listKeys(admin1, roleless), true }), "ok")
+	f.expect(f.submit(rejected), "forbidden")
+}
+
+func TestStolenKeyCannotVoidItsRemoval(t *testing.T) {
+	f := newQuorumFixture(t)
+	resist := func() {
+		f.timestamp += 4 * time.Minute.Milliseconds() // The thief's timestamps are ahead.
+		f.expect(f.call(admin3, "POST", "/freeze", nil), "ok")
+		f.expect(f.submit(f.signUnfreeze(admin3, "/freeze")), "pending")
+		f.expect(f.call(admin3, "PUT", withdrawalPath, testWithdrawal), "pending")
+		f.expect(f.call(admin3, "POST", "/freeze", nil), "ok")
+		f.timestamp -= 4 * time.Minute.Milliseconds()
+	}
+	resist()
+	removal := f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1, admin2) }), "pending")
+	for range 5 {
+		resist()
+	}
+	f.expect(f.call(admin2, "PUT", "", removal.Pending.BusinessPolicy), "ok")
+	f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "pending")
+	f.expect(f.call(admin3, "POST", "/freeze", nil), "forbidden")
+	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
+}
+
+func TestPlatformCannotBlockWithdrawals(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.expect(f.call(platform, "POST", "/freeze", nil), "ok")
+	f.sendByQuorum("PUT", withdrawalPath, testWithdrawal)
+	f.expect(f.call(platform, "POST", "/freeze", nil), "ok")
+	f.expect(f.finish(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1))), "signed")
+}
+
+func TestRepeatedFreezesStoreNoPolicy(t *testing.T) {
+	const freezeCount, maxBytesPerFreeze = 50, 64
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok")
+		f.expect(f.call(admin1, "POST", path, nil), "ok")
+		measureState := func() int { return len(strings.Join(dumpState(f.Ledger), "")) / 2 }
+		head, size := f.GetAuditHead("acme"), measureState()
+		var commands []byte
+		for range freezeCount {
+			commands = f.AppendRequest(commands, f.sign(admin1, "POST", path, nil))
+		}
+		f.apply(commands)
+		expectEqual(t, "head of the history", f.GetAuditHead("acme"), head)
+		if growth := measureState() - size; growth > freezeCount*maxBytesPerFreeze {
+			t.Errorf("%d freezes stored %d bytes, expected at most %d each", freezeCount, growth, maxBytesPerFreeze)
+		}
+	}
+}
