@@ -119,7 +119,7 @@ func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) err
 		if err != nil {
 			return err
 		}
-		if ledger.ComputeChangeID(v.header.Business, v.policies.deriveChange(request)) != change.ID {
+		if !v.isVoteFor(request, change.ID) {
 			return fmt.Errorf("key %s signed another change than %s", request.Key, change.ID)
 		}
 		allowsPlatform := business == nil || request.Kind == wire.FreezeBusiness
@@ -134,6 +134,18 @@ func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) err
 		return fmt.Errorf("%d authorized keys signed the change, expected %d", len(senders), required)
 	}
 	return nil
+}
+
+// isVoteFor reports whether request asks for the change with the given ID, or for an equivalent withdrawal.
+func (v *verifier) isVoteFor(request *wire.Request, id api.Hash) bool {
+	change := v.policies.deriveChange(request)
+	if change.Withdrawal == nil {
+		return ledger.ComputeChangeID(v.header.Business, change) == id
+	}
+	return slices.ContainsFunc(policy.ListEquivalentWithdrawals(change.Withdrawal), func(equivalent *api.Withdrawal) bool {
+		change.Withdrawal = equivalent
+		return ledger.ComputeChangeID(v.header.Business, change) == id
+	})
 }
 
 // deriveChange returns the change that a request asks for, or an empty one.

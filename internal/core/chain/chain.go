@@ -29,9 +29,11 @@ type Limits struct {
 	MaxValidity time.Duration
 	// Now is log time in Unix milliseconds.
 	Now int64
-	// AllowsUnexecutable skips the rules that entry version 2 added, which refuse a transaction that
+	// AllowsUnexecutable skips the rules from entry version 2 on, which refuse a transaction that
 	// would fail in every state of the chain. They run last, so they never replace another reason.
 	AllowsUnexecutable bool
+	// AllowsUnexecutableSOL skips only those for a transfer of SOL, which entry version 3 added.
+	AllowsUnexecutableSOL bool
 }
 
 // Accepted describes a transaction that Chain.Check accepted.

@@ -42,7 +42,7 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 	switch {
 	case check.problem != nil || check.isInEffect:
 	case !isFreeze(request):
-		a = l.voteForChange(b, newChange(request), request, isReplay)
+		a = l.voteForChange(b, l.selectChange(b, request), request, isReplay)
 	//guard:reject I5 TestReplaysHaveNoEffect
 	case isReplay:
 		a.problem = newReplayConflict(request)

@@ -43,6 +43,11 @@ func (p *proposal) read(d *wire.Decoder) {
 	p.kind, p.wallet, p.createdAt = api.ChangeKind(d.ReadString()), d.ReadString(), int64(d.ReadUvarint())
 }
 
+// findProposal returns the index in b.proposals of the change with the given ID, or -1 if it is not pending at now.
+func (b *business) findProposal(id api.Hash, now int64) int {
+	return slices.IndexFunc(b.proposals, func(p proposal) bool { return p.id == id && !p.isExpired(now) })
+}
+
 // removeProposals deletes pending changes of a business. The caller must then save the admin state.
 func (l *Ledger) removeProposals(b *business, matches func(*proposal) bool) {
 	b.proposals = slices.DeleteFunc(b.proposals, func(p proposal) bool {
@@ -69,7 +74,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 	now := l.head.Time
 	summary := proposal{id: c.ID, kind: c.Kind, wallet: c.Wallet, proposer: request.Key, createdAt: now}
 	summary.isFrozenPolicy = l.version >= wire.EntryVersion3 && isFrozenPolicy(request)
-	index := slices.IndexFunc(b.proposals, func(p proposal) bool { return p.id == c.ID && !p.isExpired(now) })
+	index := b.findProposal(c.ID, now)
 	if c.Required = b.policy.GetQuorum(); index >= 0 {
 		summary, c.Calls = b.proposals[index], l.loadProposal(b, c.ID).Calls
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -24,6 +25,31 @@ type withdrawalGrant struct {
 
 func newWithdrawalChange(businessID, walletID, requestID string, withdrawal *api.Withdrawal) *ChangeRecord {
 	return newChangeRecord(api.ChangeWithdrawal, businessID, walletID, policy.AppendWithdrawal(wire.AppendBytes(nil, requestID), withdrawal))
+}
+
+func (l *Ledger) listEquivalentWithdrawals(request *wire.Request) []*api.Withdrawal {
+	if l.version < wire.EntryVersion3 {
+		return []*api.Withdrawal{request.Withdrawal}
+	}
+	return policy.ListEquivalentWithdrawals(request.Withdrawal)
+}
+
+// selectChange returns the change that request votes for. A withdrawal joins an equivalent one that is pending.
+func (l *Ledger) selectChange(b *business, request *wire.Request) *ChangeRecord {
+	if request.Kind == wire.PutWithdrawal {
+		for _, withdrawal := range l.listEquivalentWithdrawals(request) {
+			if c := newWithdrawalChange(b.id, request.Wallet, request.RequestID, withdrawal); b.findProposal(c.ID, l.head.Time) >= 0 {
+				return c
+			}
+		}
+	}
+	return newChange(request)
+}
+
+func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
+	limits := policy.GetWithdrawalLimits(withdrawal, now)
+	limits.AllowsUnexecutableSOL = l.version < wire.EntryVersion3
+	return limits
 }
 
 func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
@@ -58,7 +84,9 @@ func (l *Ledger) checkWithdrawal(request *wire.Request) changeCheck {
 	if p != nil {
 		existing = p.record.Withdrawal
 	}
-	isSame := existing != nil && bytes.Equal(policy.AppendWithdrawal(nil, existing), policy.AppendWithdrawal(nil, request.Withdrawal))
+	isSame := existing != nil && slices.ContainsFunc(l.listEquivalentWithdrawals(request), func(equivalent *api.Withdrawal) bool {
+		return bytes.Equal(policy.AppendWithdrawal(nil, existing), policy.AppendWithdrawal(nil, equivalent))
+	})
 	if !isSame && (p != nil || existing != nil) {
 		return changeCheck{problem: api.NewProblem(api.ProblemRequestIDConflict,
 			"request ID %q belongs to a payment or to another withdrawal of wallet %q", request.RequestID, w.id)}
@@ -116,7 +144,7 @@ func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*
 	result := &api.CheckResult{Allowed: true, PolicyVersion: getPolicyVersion(s.business, s.wallet)}
 	if withdrawal != nil {
 		transfer := chain.NewWithdrawalTransfer(s.wallet.address, withdrawal)
-		if v := l.checkTransfer(s.makeCandidate(request), transfer, policy.GetWithdrawalLimits(withdrawal, now)); v.refusal != nil {
+		if v := l.checkTransfer(s.makeCandidate(request), transfer, l.getWithdrawalLimits(withdrawal, now)); v.refusal != nil {
 			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.chain, request.Transaction, transfer)
 		}
 	}
@@ -138,7 +166,7 @@ func (l *Ledger) applyWithdrawalTransaction(request *wire.Request) answer {
 	p := &Payment{business: b, wallet: w, requestKey: s.requestKey, record: PaymentRecord{
 		Wallet: w.id, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: now,
 	}}
-	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.address, withdrawal), policy.GetWithdrawalLimits(withdrawal, now))
+	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.address, withdrawal), l.getWithdrawalLimits(withdrawal, now))
 	l.setRequest(p, request, nil)
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}

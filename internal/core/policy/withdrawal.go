@@ -23,7 +23,25 @@ func GetWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
 	}
 }
 
-// AppendWithdrawal appends the stored form of a valid withdrawal, which is the same for all its spellings.
+// ListEquivalentWithdrawals returns withdrawal and, if its MaxFee is the default or zero, a copy with the other
+// of those two values. They have different stored forms and change IDs.
+func ListEquivalentWithdrawals(withdrawal *api.Withdrawal) []*api.Withdrawal {
+	other, defaultFee := *withdrawal, uint64(DefaultWithdrawalFeeLamports)
+	if withdrawal.Payee.Chain == api.ChainBase {
+		defaultFee = DefaultMaxFeeWei
+	}
+	switch withdrawal.MaxFee {
+	case 0:
+		other.MaxFee = defaultFee
+	case defaultFee:
+		other.MaxFee = 0
+	default:
+		return []*api.Withdrawal{withdrawal}
+	}
+	return []*api.Withdrawal{withdrawal, &other}
+}
+
+// AppendWithdrawal appends the stored form of a valid withdrawal, which does not depend on the spelling of its asset.
 func AppendWithdrawal(data []byte, withdrawal *api.Withdrawal) []byte {
 	data = wire.AppendAddress(wire.AppendBytes(data, withdrawal.GetIntent().Asset), withdrawal.Payee)
 	data = binary.AppendUvarint(wire.AppendBytes(data, withdrawal.Units.Int().Bytes()), withdrawal.MaxFee)

@@ -22,7 +22,8 @@ func (s *Chain) Check(transaction []byte, transfer chain.Transfer, limits chain.
 		return chain.Accepted{}, reason
 	}
 	fee, reason := c.checkCost(limits.MaxFeeLamports)
-	if reason == nil && !limits.AllowsUnexecutable {
+	allowsUnexecutable := limits.AllowsUnexecutable || limits.AllowsUnexecutableSOL && transfer.Asset.IsNative()
+	if reason == nil && !allowsUnexecutable {
 		reason = c.checkExecutable()
 	}
 	if reason != nil {

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
 )
 
 // buildV1 returns a v1 message with one Transfer. values are those that mask announces.
@@ -48,6 +51,26 @@ func TestUnexecutableMessagesAreRefused(t *testing.T) {
 		}
 		if _, reason := New().Check(c.encoding, testTransfer, formerLimits); reason != nil {
 			t.Errorf("case %d: the rules of entry version 1 give %v, expected no reason", i, reason)
+		}
+	}
+}
+
+func TestUnexecutableSOLTransfersAreRefused(t *testing.T) {
+	native := chain.NewWithdrawalTransfer(testTransfer.Wallet, &api.Withdrawal{Asset: api.AssetSOL, Payee: testTransfer.Payee, Units: api.NewUnits(7)})
+	wallet := account{native.Wallet.Bytes, accessSign | accessWrite}
+	transfer := call{systemProgram, []account{wallet, {native.Payee.Bytes, accessWrite}}, binary.LittleEndian.AppendUint64([]byte{2, 0, 0, 0}, 7)}
+	formerLimits := defaultLimits
+	formerLimits.AllowsUnexecutableSOL = true
+	for tag, minimum := range map[byte]uint32{tagComputeLimit: 300, tagLoadedDataLimit: 128} {
+		for _, value := range []uint32{1, minimum - 1, minimum} {
+			setting := call{computeBudgetProgram, nil, binary.LittleEndian.AppendUint32([]byte{tag}, value)}
+			encoding := compileMessage(wallet, []call{setting, transfer}, [32]byte{})
+			if _, reason := New().Check(encoding, native, defaultLimits); (reason == nil) != (value == minimum) {
+				t.Errorf("setting %d is %d: reason is %v, expected one below %d", tag, value, reason, minimum)
+			}
+			if _, reason := New().Check(encoding, native, formerLimits); reason != nil {
+				t.Errorf("setting %d is %d: the rules of entry version 2 give %v, expected no reason", tag, value, reason)
+			}
 		}
 	}
 }
