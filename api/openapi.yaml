@@ -322,6 +322,11 @@ paths:
       tags: [wallets]
       summary: Replace a wallet's policy (admins)
       description: After the 200, no later request is signed under an older version.
+      parameters:
+        - name: policy_schema
+          in: query
+          description: The set of policy keys that the client knows. 2 adds the daily fee caps. Removing a key of a later set is a 400.
+          schema: {type: integer, minimum: 1, default: 1}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/WalletPolicy"}}}

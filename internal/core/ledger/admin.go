@@ -39,6 +39,7 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 	case b == nil || check.isInEffect && !isRepeatable:
 		return a
 	}
+	defer l.chargeSender(b, request, l.getChangeBytes(b, nil, l.head.Time))
 	switch {
 	case check.problem != nil || check.isInEffect:
 	case !isFreeze(request):

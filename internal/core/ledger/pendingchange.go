@@ -105,7 +105,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 			c.ID, len(data), MaxProposalSize)}
 	}
 	if index < 0 {
-		if problem := b.checkProposalQuota(request.Key, now); problem != nil {
+		if problem := b.checkProposalQuota(request.Key, l.classifyUrgency(b, request), now); problem != nil {
 			return answer{problem: problem}
 		}
 		l.removeProposals(b, func(p *proposal) bool { return p.id == c.ID })
@@ -121,7 +121,8 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 	return answer{pending: pending}
 }
 
-func (b *business) checkProposalQuota(proposer api.Key, now int64) *api.Problem {
+// checkProposalQuota doubles the limits for a removal, so that other changes cannot leave it without room.
+func (b *business) checkProposalQuota(proposer api.Key, class urgency, now int64) *api.Problem {
 	var totalCount, ownCount int
 	for i := range b.proposals {
 		if p := &b.proposals[i]; !p.isExpired(now) {
@@ -130,11 +131,15 @@ func (b *business) checkProposalQuota(proposer api.Key, now int64) *api.Problem 
 			}
 		}
 	}
+	ownLimit, totalLimit := MaxProposalsPerAdmin, MaxProposalsPerBusiness
+	if class == urgencyRemoval {
+		ownLimit, totalLimit = 2*ownLimit, 2*totalLimit
+	}
 	//guard:reject I7 TestOneAdminCannotFillTheProposals TestPendingChangesOfABusinessAreBounded
-	if ownCount >= MaxProposalsPerAdmin || totalCount >= MaxProposalsPerBusiness {
+	if ownCount >= ownLimit || totalCount >= totalLimit {
 		return newQuotaExceeded(decisionPollInterval,
 			"too many changes wait for other admins: key %s has %d of at most %d, and the business %d of at most %d",
-			proposer, ownCount, MaxProposalsPerAdmin, totalCount, MaxProposalsPerBusiness)
+			proposer, ownCount, ownLimit, totalCount, totalLimit)
 	}
 	return nil
 }

@@ -14,10 +14,10 @@ func TestPendingChangesOfABusinessAreBounded(t *testing.T) {
 	var b business
 	b.proposals = slices.Repeat([]proposal{{proposer: roleless.key, createdAt: 1}}, MaxProposalsPerBusiness)
 	b.proposals[0].createdAt = 0
-	if problem := b.checkProposalQuota(admin1.key, ProposalLifetime-1); problem == nil || problem.Code != api.ProblemQuotaExceeded {
+	if problem := b.checkProposalQuota(admin1.key, urgencyNone, ProposalLifetime-1); problem == nil || problem.Code != api.ProblemQuotaExceeded {
 		t.Errorf("the problem at the limit is %v, expected code %s", problem, api.ProblemQuotaExceeded)
 	}
-	if problem := b.checkProposalQuota(admin1.key, ProposalLifetime); problem != nil {
+	if problem := b.checkProposalQuota(admin1.key, urgencyNone, ProposalLifetime); problem != nil {
 		t.Errorf("the problem after one change has expired is %v, expected none", problem)
 	}
 }

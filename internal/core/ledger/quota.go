@@ -34,6 +34,8 @@ const (
 	// ReservedChangeBytes is what each key may use even beyond MaxChangeBytesPerDay, up to twice that limit
 	// in all. So admins who lack a quorum cannot block the change that removes them.
 	ReservedChangeBytes = MaxChangeBytesPerDay / api.MaxAdmins
+	// UrgentChangeBytes is what each key may send beyond those limits, once for each urgency.
+	UrgentChangeBytes = 64 << 20
 	// recordOverhead is charged for each request, each stored change and each new wallet's key.
 	recordOverhead = 1 << 10
 	// maxLoggedCopies bounds how often one large signed request enters the log. Only its first copy is
@@ -76,13 +78,52 @@ func (l *Ledger) chargeRequest(b *business, request *wire.Request, isStored bool
 		l.addChangeBytes(b, request.Signature[:], size)
 	}
 	if isCharged {
+		if !l.hasChangeQuota(b, request) {
+			l.addChangeBytes(b, makeReserveOwner(request.Key, l.classifyUrgency(b, request)), size)
+		}
 		l.addChangeBytes(b, nil, size)
 		l.addChangeBytes(b, request.Key[:], size)
 	}
 }
 
+// chargeSender charges request's key for what b's total has grown by since it was previousTotal. A small
+// request can store many policies.
+func (l *Ledger) chargeSender(b *business, request *wire.Request, previousTotal uint64) {
+	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.version >= wire.EntryVersion3 {
+		l.addChangeBytes(b, request.Key[:], int(size))
+	}
+}
+
+func makeReserveOwner(key api.Key, class urgency) []byte { return append(key[:], byte(class)) }
+
+// getChangeLimit returns the limit on b's total that applies to request.
+func (l *Ledger) getChangeLimit(b *business, request *wire.Request) uint64 {
+	if l.fitsChangeTotal(b, request, request.Key[:], ReservedChangeBytes) {
+		return 2 * MaxChangeBytesPerDay
+	}
+	return MaxChangeBytesPerDay
+}
+
+// fitsChangeTotal reports whether request keeps the total of owner within limit.
+func (l *Ledger) fitsChangeTotal(b *business, request *wire.Request, owner []byte, limit uint64) bool {
+	size, _ := measureRequest(request)
+	return l.getChangeBytes(b, owner, l.getRequestTime(request))+uint64(size) <= limit
+}
+
+func (l *Ledger) hasChangeQuota(b *business, request *wire.Request) bool {
+	return l.fitsChangeTotal(b, request, nil, l.getChangeLimit(b, request))
+}
+
+// hasUrgentQuota reports whether request may exceed b's quota.
+func (l *Ledger) hasUrgentQuota(b *business, request *wire.Request) bool {
+	class := l.classifyUrgency(b, request)
+	_, isLarge := measureRequest(request)
+	return class == urgencyRemoval && !isLarge ||
+		class != urgencyNone && l.fitsChangeTotal(b, request, makeReserveOwner(request.Key, class), UrgentChangeBytes)
+}
+
 // checkChangeQuota returns a problem if an admin request exceeds its business's quota. A freeze is exempt:
-// it stores a policy only after another change has lifted the previous freeze.
+// it stores a policy only after another change has lifted the previous freeze or authorized a withdrawal.
 func (l *Ledger) checkChangeQuota(request *wire.Request, check changeCheck) *api.Problem {
 	b, now := check.business, l.getRequestTime(request)
 	size, isLarge := measureRequest(request)
@@ -94,15 +135,13 @@ func (l *Ledger) checkChangeQuota(request *wire.Request, check changeCheck) *api
 		return api.NewProblem(api.ProblemOverloaded, "the request with %s %d was sent %d times: sign it again with the current time",
 			api.HeaderTimestamp, request.Timestamp, maxLoggedCopies)
 	}
-	used, limit := l.getChangeBytes(b, nil, now), uint64(MaxChangeBytesPerDay)
-	if l.getChangeBytes(b, request.Key[:], now)+uint64(size) <= ReservedChangeBytes {
-		limit *= 2
-	}
-	if used+uint64(size) <= limit {
+	isCharged := l.version >= wire.EntryVersion3 && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
+	if isCharged || l.hasChangeQuota(b, request) || l.hasUrgentQuota(b, request) {
 		return nil
 	}
+	used, limit := l.getChangeBytes(b, nil, now), l.getChangeLimit(b, request)
 	return newQuotaExceeded(policy.GetNextMidnight(now)-now,
 		"the changes of business %q have used %d of their %d bytes for this UTC day, and this one has %d: "+
-			"send it again after 00:00 UTC, or from an admin who has sent less than %d bytes today; a freeze is still accepted",
+			"send it again after 00:00 UTC, or from an admin who has sent less than %d bytes today; a freeze or the removal of a key is still accepted",
 		b.id, used, limit, size, ReservedChangeBytes)
 }

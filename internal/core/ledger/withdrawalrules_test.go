@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -27,7 +28,8 @@ func TestUnexecutableSOLWithdrawalIsRefused(t *testing.T) {
 	withdrawal.Asset = api.AssetSOL
 	f.expect(f.call(admin1, "PUT", withdrawalPath, withdrawal), "ok")
 	transfer := chain.NewWithdrawalTransfer(f.getWallet("w").Address, &withdrawal)
-	transaction := must(solana.BuildTransfer(transfer, solana.BuildOptions{ComputeUnitLimit: 1}))
+	transaction := must(solana.BuildTransfer(transfer, solana.BuildOptions{ComputeUnitLimit: 0x010203}))
+	transaction = bytes.Replace(transaction, []byte{3, 2, 1, 0}, []byte{0, 0, 0, 0}, 1) // The builder refuses a limit of 0.
 	request := f.sign(admin1, "PUT", withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: transaction})
 	expectEqual(t, "result of the check", must(f.CheckWithdrawalTransaction(request, f.now)).Allowed, false)
 	f.expect(f.submit(request), "transaction_invalid")

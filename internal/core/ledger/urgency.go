@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// urgency classifies the admin changes that end an incident, and that other changes must not block by using
+// up a quota. Its values are part of stored keys.
+type urgency byte
+
+const (
+	urgencyNone urgency = iota
+	urgencyUnfreeze
+	// A removal takes a role from a key and gives none. Earlier changes added each such key, so they bound
+	// the number of removals.
+	urgencyRemoval
+)
+
+// classifyUrgency requires that the wallet which request names, if any, exists.
+func (l *Ledger) classifyUrgency(b *business, request *wire.Request) urgency {
+	var isRemoval, isFrozen bool
+	switch request.Kind {
+	case wire.PutBusiness:
+		isRemoval, isFrozen = isProperSubset(request.BusinessPolicy.Admins, b.policy.Admins), b.policy.Frozen
+		isRemoval = isRemoval || slices.Equal(request.BusinessPolicy.Admins, b.policy.Admins) && isProperSubset(request.BusinessPolicy.Approvers, b.policy.Approvers)
+	case wire.PutWalletPolicy:
+		current := l.loadWallet(b, request.Wallet).policy
+		isRemoval, isFrozen = isProperSubset(request.WalletPolicy.Agents, current.Agents), current.Frozen
+	default:
+		isRemoval = request.Kind == wire.CloseWallet || request.Kind == wire.RotateAgent && request.Rotation.NewKey == nil
+	}
+	switch {
+	case l.version < wire.EntryVersion3:
+	case isRemoval:
+		return urgencyRemoval
+	case isFrozen && !isFrozenPolicy(request):
+		return urgencyUnfreeze
+	}
+	return urgencyNone
+}
+
+func isProperSubset(keys, superset []api.Key) bool {
+	if len(keys) >= len(superset) {
+		return false
+	}
+	members := policy.KeySet{}
+	members.Add(superset)
+	return !slices.ContainsFunc(keys, func(key api.Key) bool { return !members[key] })
+}

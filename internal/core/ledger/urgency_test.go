@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+func TestRotationsUseOnlyTheirSendersReserve(t *testing.T) {
+	f := newFixture(t)
+	f.mirror = nil // The test charges the primary instead of sending that many bytes.
+	ids, oldKey, newKey := f.createWalletsWithPayees(6, 9000), agent1.key, roleless.key
+	f.addChangeBytes(f.loadBusiness("acme"), nil, MaxChangeBytesPerDay)
+	rotate := func(caller actor) Outcome {
+		return f.call(caller, "POST", "/agent-rotations", api.AgentRotation{OldKey: oldKey, NewKey: &newKey, Wallets: ids})
+	}
+	for range 5 { // Each stores 1.7 MiB.
+		f.expect(rotate(admin2), "ok")
+		oldKey, newKey = newKey, oldKey
+	}
+	f.expect(rotate(admin2), "quota_exceeded")
+	f.expect(rotate(admin3), "ok")
+}
+
+func TestNoQuotaStopsARemovalOrAnUnfreeze(t *testing.T) {
+	for _, payeeCount := range []int{1, 1000} {
+		f, payees := newFixture(t), listDistinctPayees(payeeCount)
+		f.mirror = nil // The test charges the primary instead of sending that many bytes.
+		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Payees = payees }), "ok")
+		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.PayeeLists = map[string][]api.Address{"all": payees} }), "ok")
+		b := f.loadBusiness("acme")
+		f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
+		f.addChangeBytes(b, admin1.key[:], 2*MaxChangeBytesPerDay)
+
+		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(roleless) }), "quota_exceeded")
+		for _, path := range freezePaths {
+			f.expect(f.call(admin1, "POST", path, nil), "ok")
+			unfreeze := f.signUnfreeze(admin1, path)
+			f.expect(f.submit(unfreeze), "ok")
+			f.expect(f.submit(unfreeze), "ok")
+		}
+		f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyUnfreeze), UrgentChangeBytes-2*recordOverhead)
+		f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+		f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "quota_exceeded")
+
+		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "ok")
+		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1) }), "ok")
+		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Approvers = listKeys(approver1) }), "ok")
+		f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyRemoval), UrgentChangeBytes)
+		f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent2.key, Wallets: []string{"w"}}), "ok")
+		f.expect(f.call(admin1, "POST", "/wallets/w/close", nil), "ok")
+	}
+}
+
+func TestPendingChangesLeaveRoomForARemoval(t *testing.T) {
+	f := newQuorumFixture(t)
+	var commands []byte
+	for i := range MaxProposalsPerAdmin {
+		commands = f.AppendRequest(commands, f.sign(admin1, "PUT", fmt.Sprint(withdrawalPath, i), testWithdrawal))
+	}
+	f.apply(commands)
+	f.sendByQuorum("POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}})
+}
