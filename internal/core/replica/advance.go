@@ -18,6 +18,9 @@ type writeQueue struct {
 	durableIndex            uint64
 	// savedCommit is the commit index of the latest write. It was last current in commitSavedAtTick.
 	savedCommit, commitSavedAtTick uint64
+	// writeTicks follows the peak duration of recent writes. It decays with each sync, the latest of which ended in
+	// persistedAtTick.
+	writeTicks, persistedAtTick uint64
 	// durableResponses are those of the writes that completed since the last Advance.
 	durableResponses []*raftpb.Message
 }
@@ -41,7 +44,9 @@ func (r *Replica) getWriteAgeTicks() uint64 {
 	return r.tickCount - r.writes[0].queuedAtTick
 }
 
-func (r *Replica) isDiskStalled() bool { return r.getWriteAgeTicks() >= diskStallTicks }
+// isDiskStalled is false for a disk that is steadily slow. A write that has to wait for the sync in progress takes
+// twice as long as one that does not.
+func (r *Replica) isDiskStalled() bool { return r.getWriteAgeTicks() >= diskStallTicks+2*r.writeTicks }
 
 // Advance passes the replica's output to the host and applies about 256 KiB of committed entries
 // at most. If more is true, the host calls it again. An error is final: the log or Host.Apply has
@@ -189,9 +194,13 @@ func (r *Replica) HandlePersisted(count int) {
 	if r.failure != nil {
 		return
 	}
+	if r.persistedAtTick != r.tickCount {
+		r.writeTicks, r.persistedAtTick = r.writeTicks*7/8, r.tickCount
+	}
 	for _, write := range r.writes[:count] {
 		r.durableIndex = write.lastIndex
 		r.writeBytes -= write.cost
+		r.writeTicks = max(min(r.tickCount-write.queuedAtTick, maxWriteTicks), r.writeTicks)
 		if write.change != nil {
 			write.change.isDurable = true
 		}
@@ -245,8 +254,11 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 	case kindPreVoteResponse, kindVoteResponse:
 		m.setFlag(flagMarked, r.getVoteMode() != voteUnmarked)
 		if m.kind == kindVoteResponse && !m.hasFlag(flagReject) {
+			m.token = r.voteToken
 			r.resetElectionTimer()
 		}
+	case kindVote:
+		m.token = r.getVoteToken()
 	case kindReadIndex:
 		m.term = r.term
 	default:

@@ -30,6 +30,23 @@ type electionState struct {
 	unstableTicks int
 	grants        []message
 	askedAt       time.Duration
+	// voteToken is the token of the latest vote request that the replica has granted.
+	voteToken uint64
+	// expectedSilence is the argument of SetExpectedSilence, and timeoutClock the remainder of advanceTimeoutClock.
+	expectedSilence, timeoutClock time.Duration
+}
+
+// SetExpectedSilence says for how long working peers may currently be silent. If that exceeds the election timeout,
+// the timeouts of followers, candidates and leaders grow in proportion.
+func (r *Replica) SetExpectedSilence(silence time.Duration) { r.expectedSilence = silence }
+
+// advanceTimeoutClock reports whether the current tick counts toward those timeouts.
+func (r *Replica) advanceTimeoutClock() bool {
+	const timeout = electionTicks * TickInterval
+	period := max(timeout, r.expectedSilence)
+	elapsed := r.timeoutClock + timeout
+	r.timeoutClock = elapsed % period
+	return elapsed >= period
 }
 
 // resetElectionTimer draws from a narrow range, because yielding settles simultaneous campaigns. The range
@@ -37,6 +54,9 @@ type electionState struct {
 func (r *Replica) resetElectionTimer() {
 	r.idleTicks, r.campaignTicks = 0, 0
 	r.timeoutTicks = electionTicks + r.random.IntN(min(electionTicks/2+r.leaderlessTicks/electionTicks, electionTicks))
+	if r.role == raft.StateCandidate {
+		r.timeoutTicks += r.getExcessRoundTripTicks()
+	}
 }
 
 // refreshRole updates the mirror of the library's term, role and leader.
@@ -53,7 +73,7 @@ func (r *Replica) refreshRole() {
 	r.term, r.role, r.leader = term, role, leader
 	if isNewRole {
 		r.grants, r.askedAt = r.grants[:0], r.now
-		r.leaderState = leaderState{}
+		r.leaderState = leaderState{graceTicks: r.getExcessRoundTripTicks()}
 		r.refreshFollowers()
 	}
 	if isNewLeader {
@@ -71,6 +91,12 @@ func (r *Replica) refreshRole() {
 func (r *Replica) tickElection() {
 	if !r.hasAdoptedTerm {
 		r.adoptReportedTerm()
+		return
+	}
+	if r.role == raft.StateCandidate {
+		r.tickCandidate()
+	}
+	if !r.advanceTimeoutClock() {
 		return
 	}
 	r.idleTicks++
@@ -149,10 +175,11 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 	if r.leader != 0 || preVote.term != r.term+1 || r.role == raft.StateCandidate || isOwnPreferred {
 		return
 	}
+	waitTicks := max(yieldTicks, r.getRoundTripTicks(cluster.Threshold-1)+2)
 	if rival := preVote.from.Node().Operator(); r.role == raft.StatePreCandidate && !r.hasPaused && !r.pausedFor.Contains(rival) {
 		// Without its own vote, the pre-vote cannot succeed until it is repeated. If the peer's succeeds, its
 		// vote request follows after a round trip.
-		roundTripTicks := min(int(r.host.GetRoundTrip(preVote.from.Node())/TickInterval)+2, yieldTicks)
+		roundTripTicks := min(int(r.host.GetRoundTrip(preVote.from.Node())/TickInterval)+2, waitTicks)
 		r.grants, r.hasPaused, r.preVoteTicks = r.grants[:0], true, roundTripTicks+r.getCampaignRank()
 		// The pause ends in a new campaign. With the grants that arrive meanwhile, all replicas that have paused
 		// for this peer would become candidates at once, without a pre-vote during which they yield to each other.
@@ -162,9 +189,9 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 		return
 	}
 	r.hasYielded = true
-	r.timeoutTicks = max(r.timeoutTicks, r.idleTicks+yieldTicks+r.getCampaignRank())
+	r.timeoutTicks = max(r.timeoutTicks, r.idleTicks+waitTicks+r.getCampaignRank())
 	if r.campaignTicks > 0 {
-		r.campaignTicks += yieldTicks
+		r.campaignTicks += waitTicks
 	}
 }
 
@@ -202,7 +229,9 @@ func (r *Replica) handleVoteRequest(m *message) {
 			// The candidate's term deposes the leader anyway, and its delayed heartbeats must not block a successor.
 			r.forgetLeader()
 		}
-		r.stepLibrary(m)
+		if r.stepLibrary(m); m.kind == kindVote {
+			r.confirmVote(m)
+		}
 	}
 }
 
@@ -212,11 +241,16 @@ func (r *Replica) handleVoteResponse(m *message) {
 		return
 	}
 	isPreVote := r.role == raft.StatePreCandidate && m.kind == kindPreVoteResponse && m.term == r.term+1
-	isVote := r.role == raft.StateCandidate && m.kind == kindVoteResponse && m.term == r.term && r.now-r.askedAt <= voteLifetime
-	if !isPreVote && !isVote || !r.membership.hasMember(m.from) || r.hasGrant(m.from) {
+	isVote := r.role == raft.StateCandidate && m.kind == kindVoteResponse && m.term == r.term
+	if !isPreVote && !isVote || !r.membership.hasMember(m.from) || r.isVoteExpired(*m) {
 		return
 	}
-	r.grants = append(r.grants, *m)
+	if !r.hasGrant(m.from) {
+		r.extendCandidacy()
+	}
+	//guard:effect I8 TestVoteExpiresWhileAnotherIsPending
+	r.grants = slices.DeleteFunc(r.grants, r.isVoteExpired)
+	r.grants = append(slices.DeleteFunc(r.grants, func(grant message) bool { return grant.from == m.from }), *m)
 	// The candidate's own vote proves that its term is durable, so it cannot lead that term twice.
 	if r.hasGrant(r.id) && r.hasQuorum(r.membership.voters) && r.hasQuorum(r.membership.getNextVoters()) && r.canCampaign() {
 		grants := r.grants

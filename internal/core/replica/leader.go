@@ -18,6 +18,12 @@ type leaderState struct {
 	isChangePending bool
 	// leadingTicks counts from the election.
 	leadingTicks int
+	// graceTicks counts down the time by which an election or a transfer postpones the library's timeouts.
+	graceTicks int
+	// laggingTicks counts from when a voter acknowledged more than laggingIndex, the leader's durable index.
+	// stalledTicks counts the last of them, in which the leader has tried to hand over.
+	laggingIndex               uint64
+	laggingTicks, stalledTicks uint64
 }
 
 // follower is a leader's view of another voter or of a learner.
@@ -73,16 +79,28 @@ func (r *Replica) refreshFollowers() {
 }
 
 func (r *Replica) tickLeader() {
+	isTimeoutTick := r.advanceTimeoutClock()
 	r.resignOnDiskStall()
-	if r.role == raft.StateLeader {
+	switch {
+	case r.role != raft.StateLeader:
+	case r.graceTicks > 0 || !isTimeoutTick:
+		// A tick would also count toward the library's quorum check and the end of a transfer.
+		r.graceTicks = max(0, r.graceTicks-1)
+		if r.tickCount%heartbeatTicks != 0 {
+			break
+		}
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // It cannot fail.
+	default:
 		r.node.Tick()
 	}
 	if r.refreshRole(); r.role != raft.StateLeader {
 		r.resetElectionTimer()
 		return
 	}
-	for i := range r.followers {
-		r.followers[i].idleTicks++
+	if isTimeoutTick {
+		for i := range r.followers {
+			r.followers[i].idleTicks++
+		}
 	}
 	r.leadingTicks++
 	r.resignOnShortLog()

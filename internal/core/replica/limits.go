@@ -24,8 +24,10 @@ const (
 	// replacementTicks is how long after its election a leader does not resign in favor of a voter that
 	// is being replaced: an election timeout for each of its first entry and the two membership changes.
 	replacementTicks = 3 * electionTicks
-	// diskStallTicks is the age, 250 ms rounded up, at which a write counts as stalled.
+	// diskStallTicks is the age, 250 ms rounded up, at which a write to a fast disk counts as stalled.
 	diskStallTicks = 13
+	// maxWriteTicks is the longest write that a replica adapts to: two syncs of 500 ms.
+	maxWriteTicks = 50
 	// commitSaveTicks is how long a new commit index waits for a write that can carry it.
 	commitSaveTicks = 4
 	// learnerIdleTicks is the time without a response after which a leader drops a learner.
@@ -39,11 +41,14 @@ const (
 const (
 	pollInterval   = 50 * time.Millisecond
 	reportLifetime = 300 * time.Millisecond
-	// voteLifetime is how long after asking a candidate accepts votes.
+	// voteLifetime is how long after a request the vote that answers it counts.
 	voteLifetime = 400 * time.Millisecond
 	// catchUpLifetime is how far behind the leader a replica may be when it counts as caught up.
 	catchUpLifetime = time.Second
 )
+
+// maxCandidacyDuration bounds how long a candidate waits for votes that are pending.
+const maxCandidacyDuration = 2 * time.Second
 
 // MaxEntryBytes is the size limit of one entry. It holds the largest client request, of 8 MiB, and
 // the commands that precede it.

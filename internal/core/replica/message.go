@@ -30,7 +30,8 @@ const (
 	kindHeartbeat
 	// kindHeartbeatResponse: token is the heartbeat's.
 	kindHeartbeatResponse
-	// kindPreVote and kindVote: (index, logTerm) is the candidate's last entry.
+	// kindPreVote and kindVote: (index, logTerm) is the candidate's last entry. A granted vote echoes the token
+	// of the latest kindVote (see getVoteToken).
 	kindPreVote
 	kindPreVoteResponse
 	kindVote
@@ -49,6 +50,8 @@ const (
 	kindPromote
 	// kindPeerAck is the copy of an append acknowledgement that goes to a follower: index.
 	kindPeerAck
+	// kindVotePending says that the sender is syncing its vote for the receiver. It is not a vote.
+	kindVotePending
 	kindCount
 )
 

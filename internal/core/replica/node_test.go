@@ -30,6 +30,8 @@ type testNode struct {
 	isSyncScheduled           bool
 	isAdvanceScheduled        bool
 	refusesEntries            bool
+	// syncDuration, if set, replaces testCluster.syncLatency. A write then also waits for the sync in progress.
+	syncDuration time.Duration
 }
 
 var appliedKey = []byte("applied")
@@ -159,6 +161,10 @@ func (n *testNode) Persist(write disk.LogWrite) {
 	if n.isSyncScheduled {
 		return
 	}
+	if n.syncDuration != 0 {
+		n.startGroupCommit()
+		return
+	}
 	n.isSyncScheduled = true
 	c.schedule(max(0, n.stalledUntil-c.now)+c.syncLatency/2+c.drawDuration(c.syncLatency), func() {
 		n.call(func(current *Replica) {
@@ -167,6 +173,24 @@ func (n *testNode) Persist(write disk.LogWrite) {
 				count := n.disk.PendingCount()
 				n.disk.Sync()
 				r.HandlePersisted(count)
+			}
+		})
+	})
+}
+
+// startGroupCommit reports only the writes that are pending now as durable, although the disk stores later ones too.
+func (n *testNode) startGroupCommit() {
+	c, r := n.cluster, n.replica
+	count := len(r.writes)
+	if n.isSyncScheduled = count > 0; count == 0 {
+		return
+	}
+	c.schedule(max(0, n.stalledUntil-c.now)+n.syncDuration-c.drawDuration(n.syncDuration/16), func() {
+		n.call(func(current *Replica) {
+			if current == r {
+				n.disk.Sync()
+				r.HandlePersisted(count)
+				n.startGroupCommit()
 			}
 		})
 	})

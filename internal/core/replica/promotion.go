@@ -70,7 +70,7 @@ func (r *Replica) proposeOrTransfer(change []byte, removesSelf bool) {
 	case !removesSelf || r.chooseSuccessor() == nil:
 		r.proposeChange(change)
 	case r.node.BasicStatus().LeadTransferee == 0: // A second successor would split the vote.
-		r.node.TransferLeader(uint64(r.drawSuccessor().id))
+		r.startTransfer(r.drawSuccessor())
 	}
 }
 

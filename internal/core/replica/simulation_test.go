@@ -204,6 +204,21 @@ func TestRandomFaultsKeepCommittedEntries(t *testing.T) {
 	})
 }
 
+// Elections take seconds here, so the faults come in bursts. Convergence is checked on a fast network.
+func TestRandomFaultsKeepCommittedEntriesInSlowEnvironments(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		for range 8 {
+			f.setEnvironment(slowEnvironment{f.drawDuration(300 * time.Millisecond), f.drawDuration(500 * time.Millisecond), f.random.IntN(6)})
+			f.injectFaults(3 * time.Second)
+			f.runFor(f.drawDuration(4 * time.Second))
+		}
+		f.isStopped = true
+		f.setEnvironment(slowEnvironment{roundTrip: 2 * time.Millisecond})
+		f.heal()
+	})
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	run := func(seed uint64) uint64 {
 		f := newFaultInjector(t, seed)

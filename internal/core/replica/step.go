@@ -80,6 +80,8 @@ func (r *Replica) stepRaft(m *message) error {
 		r.handleVoteRequest(m)
 	case kindPreVoteResponse, kindVoteResponse:
 		r.handleVoteResponse(m)
+	case kindVotePending:
+		r.handleVotePending(m)
 	case kindTimeoutNow:
 		if m.term == r.term && m.from == r.leader && r.canCampaign() {
 			r.stepLibrary(m)

@@ -11,7 +11,7 @@ import (
 )
 
 // TransferLeadership asks the voter of operator to to take over. It does nothing unless this
-// replica leads and that voter responds. Propose fails until the transfer ends, within 200 ms.
+// replica leads and that voter responds. Propose fails until the transfer ends, within an election timeout.
 func (r *Replica) TransferLeadership(to cluster.Operator) {
 	defer r.recoverPanic()
 	// A pending change may be about to remove the successor.
@@ -19,10 +19,18 @@ func (r *Replica) TransferLeadership(to cluster.Operator) {
 		return
 	}
 	if f := r.findFollower(r.membership.voters[to-1]); f != nil && r.canSucceed(f) {
-		r.node.TransferLeader(uint64(f.id))
-		if f.match < r.log.lastIndex {
-			r.sendEarlyTimeoutNow(f)
-		}
+		r.startTransfer(f)
+	}
+}
+
+func (r *Replica) startTransfer(successor *follower) {
+	if r.node.BasicStatus().LeadTransferee == 0 {
+		// An entry that the leader appends before the successor's request arrives would cost that vote.
+		r.graceTicks = r.getExcessRoundTripTicks()
+	}
+	r.node.TransferLeader(uint64(successor.id))
+	if successor.match < r.log.lastIndex {
+		r.sendEarlyTimeoutNow(successor)
 	}
 }
 
@@ -55,13 +63,17 @@ func (r *Replica) Resign(successor cluster.Operator) {
 // resignOnDiskStall gives up leadership while the disk is stalled. The library would keep it,
 // because followers can commit without the leader, but the leader applies only what it has synced.
 func (r *Replica) resignOnDiskStall() {
-	if !r.isDiskStalled() {
+	successor := r.chooseSuccessor()
+	if successor == nil || successor.match <= r.durableIndex || r.laggingIndex != r.durableIndex {
+		r.laggingIndex, r.laggingTicks, r.stalledTicks = r.durableIndex, 0, 0
 		return
 	}
-	switch successor := r.chooseSuccessor(); {
-	case successor == nil || successor.match <= r.durableIndex:
-		// No disk is known to be faster, so a transfer would only block proposals.
-	case r.getWriteAgeTicks() >= diskStallTicks+electionTicks:
+	// An equal disk whose sync starts earlier is ahead for up to half of a write's duration.
+	if r.laggingTicks++; !r.isDiskStalled() || 3*r.laggingTicks < 2*r.getWriteAgeTicks() {
+		return
+	}
+	switch r.stalledTicks++; {
+	case r.stalledTicks > electionTicks:
 		// The successor did not take over. Stepping down starts an ordinary election.
 		r.stepDown()
 	case r.node.BasicStatus().LeadTransferee == 0: // A second successor would split the vote.

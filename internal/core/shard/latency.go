@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -28,13 +29,20 @@ func (m *meanMeter) takeMean() time.Duration {
 // latencyMeter measures the parts of wire.NodeStatus.Latency that lie within the node.
 type latencyMeter struct {
 	// input is the time until a shard has processed an input, and write the time until it has learned that
-	// a log write is durable.
-	input, write meanMeter
+	// a log write is durable. pendingWrite is the age of the writes that are not.
+	input, write, pendingWrite meanMeter
 	// inputDelay is the moving average of input over about a second.
 	inputDelay atomic.Int64
 	// Only Set.Tick uses these.
-	latency time.Duration
-	weight  uint16
+	latency, writeDuration time.Duration
+	weight                 uint16
+}
+
+// takeWriteLatency keeps the duration of writes through the intervals in which none completes. Otherwise
+// equally slow disks would look faster than each other in turn.
+func (m *latencyMeter) takeWriteLatency() time.Duration {
+	m.writeDuration = cmp.Or(m.write.takeMean(), m.writeDuration*31/32)
+	return max(m.writeDuration, m.pendingWrite.takeMean())
 }
 
 // GetInputDelay returns the recent mean time from an input to a shard until it has been processed.
@@ -43,7 +51,7 @@ func (s *Set) GetInputDelay() time.Duration { return time.Duration(s.meter.input
 // updateLatency runs once in each peers.StatusInterval.
 func (s *Set) updateLatency(now time.Duration) {
 	meter, view := &s.meter, s.Peers.GetView()
-	meanInput, meanWrite := meter.input.takeMean(), meter.write.takeMean()
+	meanInput, meanWrite := meter.input.takeMean(), meter.takeWriteLatency()
 	meter.inputDelay.Add(int64(min(meanInput, peers.StatusInterval)-s.GetInputDelay()) / 10)
 	meter.latency = 0
 	if roundTrip, isKnown := view.ComputeMeanQuorumRoundTrip(s.config.Self); isKnown {
@@ -68,6 +76,6 @@ func (m *member) handlePersisted() {
 // sampleStalledWrite lets a disk count as slow before its writes complete.
 func (m *member) sampleStalledWrite() {
 	if len(m.writeTimes) > 0 && m.getIdleTime()-m.writeTimes[0] > TickInterval {
-		m.set.meter.write.addSample(m.getIdleTime() - m.writeTimes[0])
+		m.set.meter.pendingWrite.addSample(m.getIdleTime() - m.writeTimes[0])
 	}
 }

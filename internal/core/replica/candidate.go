@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// An election needs a round trip and the voters' syncs, which can take much longer than the election timeout
+// and voteLifetime. So the timeout measures silence instead of duration:
+//
+//   - A candidate repeats its request at the period of heartbeats. Each repetition resets the timers of those
+//     that have voted for it.
+//   - A voter answers with kindVotePending while it syncs its vote, which resets the candidate's timer.
+//     Afterwards it answers with the vote.
+//   - A request has a token for the time at which it was sent, and a vote echoes the latest token. The vote
+//     counts for voteLifetime from that time. Its voter ran after that time, so no vote counts for longer than
+//     voteLifetime after its voter has stopped, which is what rule 2 of recoveryState requires.
+
+// getVoteToken returns the token for the current time. The nonce voids the tokens of earlier starts.
+func (r *Replica) getVoteToken() uint64 { return r.nonce + uint64(r.now) }
+
+// isVoteExpired is false for the candidate's own vote, which it cannot forget while it runs.
+func (r *Replica) isVoteExpired(vote message) bool {
+	//guard:reject I8 TestCandidateDiscardsLateVotes
+	return vote.kind == kindVoteResponse && vote.from != r.id && r.getVoteToken()-vote.token > uint64(voteLifetime)
+}
+
+func (r *Replica) tickCandidate() {
+	if !r.canCampaign() {
+		return
+	}
+	if !r.hasGrant(r.id) {
+		r.extendCandidacy()
+	}
+	// Once the answers are overdue, the voters' timers must run too.
+	if r.tickCount%heartbeatTicks != 0 || r.idleTicks > electionTicks/2+r.getExcessRoundTripTicks() {
+		return
+	}
+	last := r.log.getLastPosition()
+	for _, voter := range append(r.membership.voters[:], r.membership.incoming) {
+		if voter != 0 {
+			r.send(&message{kind: kindVote, to: voter, term: r.term, index: last.index, logTerm: last.term, token: r.getVoteToken()}, false)
+		}
+	}
+}
+
+// extendCandidacy takes evidence that the election is making progress.
+func (r *Replica) extendCandidacy() {
+	if r.role == raft.StateCandidate && r.now-r.askedAt < maxCandidacyDuration {
+		r.idleTicks = 0
+	}
+}
+
+func (r *Replica) handleVotePending(m *message) {
+	if m.term == r.term && r.membership.hasMember(m.from) && !r.hasGrant(m.from) {
+		r.extendCandidacy()
+	}
+}
+
+// confirmVote follows the library's handling of request. It does nothing unless the vote was granted.
+func (r *Replica) confirmVote(request *message) {
+	if request.term != r.term || ID(r.node.BasicStatus().GetVote()) != request.from {
+		return
+	}
+	r.voteToken, r.idleTicks, r.campaignTicks = request.token, 0, 0
+	if !r.isDiskStalled() {
+		r.send(&message{kind: kindVotePending, to: request.from, term: r.term}, false)
+	}
+}
+
+// listRoundTripTicks returns the known round trips to the other voters in ascending order.
+func (r *Replica) listRoundTripTicks() (ticks []int) {
+	for _, voter := range r.membership.voters {
+		if voter == 0 || voter.getSlot() == r.id.getSlot() {
+			continue
+		}
+		// A peer can falsify its round trip, and no vote arrives in time over a longer one.
+		if roundTrip := min(r.host.GetRoundTrip(voter.Node()), voteLifetime); roundTrip != 0 {
+			ticks = append(ticks, int(roundTrip/TickInterval))
+		}
+	}
+	slices.Sort(ticks)
+	return ticks
+}
+
+// getRoundTripTicks returns the time in which voterCount other voters can answer, or all known ones if they are fewer.
+func (r *Replica) getRoundTripTicks(voterCount int) int {
+	ticks := r.listRoundTripTicks()
+	if len(ticks) == 0 {
+		return 0
+	}
+	return ticks[min(voterCount, len(ticks))-1]
+}
+
+// getExcessRoundTripTicks returns what a candidate and a new leader add to their timeouts, which allow for a round
+// trip of half of electionTicks. Later answers arrive in a steady stream, whatever the distance.
+func (r *Replica) getExcessRoundTripTicks() int {
+	// With marked votes, a candidate needs three other voters.
+	return max(0, r.getRoundTripTicks(cluster.Threshold)-electionTicks/2)
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
+// when it waits for the sync in progress.
+func (w *world) slowDown(roundTrip, syncDuration time.Duration) {
+	// The network adds up to an eighth to each delay.
+	w.latency, w.syncLatency = roundTrip*4/9, syncDuration
+	for _, n := range w.nodes {
+		n.storage.syncDelay = syncDuration
+	}
+}
+
+// requireSigning sends 10 payments a second for duration, all of which must be signed within limit. It returns the
+// number of terms that began meanwhile.
+func (s *scenario) requireSigning(duration, limit time.Duration) (termCount uint64) {
+	getTerm := func() (term uint64) {
+		for _, n := range s.nodes {
+			term = max(term, n.getStatus(0).Term)
+		}
+		return term
+	}
+	firstTerm := getTerm()
+	for end := s.now + duration; s.now < end; s.runFor(100 * time.Millisecond) {
+		start, p := s.now, s.newValidPayment()
+		s.putPayment(p, func() {
+			s.require(p.answer.Status == api.StatusSigned && s.now-start <= limit, "payment is %s after %v, expected signed within %v", p.answer.Status, s.now-start, limit)
+		})
+	}
+	s.waitForCalls(limit)
+	return getTerm() - firstTerm
+}
+
+func TestSlowClusterKeepsItsLeaderAndSigns(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ roundTrip, syncDuration, maxWait time.Duration }{
+		{300 * time.Millisecond, time.Millisecond, 2 * time.Second},
+		{2 * time.Millisecond, 150 * time.Millisecond, 2 * time.Second},
+		{2 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second},
+		{300 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second},
+	} {
+		t.Run(fmt.Sprint(test.roundTrip, test.syncDuration), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1000 * paymentAmount)
+				s.slowDown(test.roundTrip, test.syncDuration)
+				for crashCount := range 3 {
+					if crashCount > 0 {
+						s.findLeader(0).kill()
+					}
+					s.requireSigning(3*time.Second, 2*test.maxWait)
+					// Placement may move the leadership once.
+					termCount := s.requireSigning(10*time.Second, test.maxWait)
+					s.require(termCount <= 1, "%d terms began without a fault", termCount)
+				}
+			})
+		})
+	}
+}
+
+// No call can finish within the time of P5 here, so the whole run counts as an outage.
+func TestRandomFaultsInSlowClusters(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+3)/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, seed, func(w *world) {
+				w.createCluster(w.drawSettings())
+				start := w.getTime()
+				traffic := w.startWorkload()
+				w.slowDown(w.drawDuration(300*time.Millisecond), w.drawDuration(500*time.Millisecond))
+				f := w.newInjector(cluster.AllOperators)
+				for range 4 {
+					f.injectFaults(2 * time.Second)
+					f.runTrackingDamage(w.drawDuration(3 * time.Second))
+				}
+				traffic.isStopped = true
+				w.healOperators(cluster.AllOperators)
+				w.waitUntil(time.Minute, "every payment is final", w.arePaymentsFinal)
+				w.slowDown(2*time.Millisecond, time.Millisecond)
+				w.waitForCompletion()
+				w.healAll()
+				w.history.RecordOutage(start, w.getTime())
+				w.finishRun()
+			})
+		})
+	}
+}
