@@ -15,8 +15,8 @@ type PaymentFilter struct {
 	RequestID string
 	Status    Status
 	Payee     Address
-	// Since is inclusive and Until is exclusive. They apply to the time at which a payment became
-	// final, or to the creation time of an open one.
+	// Since is inclusive and Until is exclusive. They apply to the DecidedAt of a final payment,
+	// and to the CreatedAt of an open one.
 	Since, Until time.Time
 }
 

@@ -597,7 +597,7 @@ components:
     since:
       name: since
       in: query
-      description: Inclusive bound on the time at which a payment became final, or an open one was created.
+      description: Inclusive bound on the `decided_at` of a final payment, or the `created_at` of an open one.
       schema: {$ref: "#/components/schemas/Time"}
     until: {name: until, in: query, description: Exclusive bound on the same time., schema: {$ref: "#/components/schemas/Time"}}
 

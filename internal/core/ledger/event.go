@@ -103,6 +103,7 @@ func ExtendEventChain(head api.Hash, event []byte) api.Hash {
 // appendEvent stores event at the current log time, with the sequence b.eventCount+1.
 func (l *Ledger) appendEvent(b *business, event Event) {
 	event.Time = l.head.Time
+	l.indexIfDelayed(b, &event)
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++
 	b.eventHead = ExtendEventChain(b.eventHead, l.buffer)

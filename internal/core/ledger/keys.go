@@ -39,10 +39,11 @@ const (
 	prefixPayeeTotal      = 'd' // hash of wallet and payee: policy.DayTotal
 	prefixWithdrawalGrant = 'G' // hash of wallet and request ID: withdrawalGrant
 
-	prefixEvent       = disk.SequencePrefix    // business, sequence: Event
-	prefixRequestID   = disk.FirstHashedPrefix // hash of wallet and request ID: sequence of the final payment
-	prefixPayload     = disk.LastHashedPrefix  // hash of wallet and signed payload: sequence of the sealed payment (duplicate.go)
-	prefixOpenPayment = 'o'                    // business, payment ID: open payment
+	prefixEvent         = disk.SequencePrefix    // business, sequence: Event
+	prefixRequestID     = disk.FirstHashedPrefix // hash of wallet and request ID: sequence of the final payment
+	prefixPayload       = disk.LastHashedPrefix  // hash of wallet and signed payload: sequence of the sealed payment (duplicate.go)
+	prefixDelayedRecord = 'T'                    // business, minute of a seal: the latest time of a record (paymenttime.go)
+	prefixOpenPayment   = 'o'                    // business, payment ID: open payment
 
 	prefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings
 	prefixDealing     = 'D' // batch ID, dealer: dealing

@@ -197,61 +197,6 @@ func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change
 	return page, r.err
 }
 
-// ListHistory lists for admins the changes that took effect, newest first: all of the business's,
-// those of one wallet if walletID is set, or those of one kind if kind is set.
-func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string, limit int) (page api.Page[api.Change], err error) {
-	b, w, err := r.startPage(roleAdmin, walletID)
-	if err != nil {
-		return page, err
-	}
-	newest, getNext, err := selectHistory(b, w, kind)
-	if err != nil {
-		return page, err
-	}
-	_, sequence, err := parseCursor(cursor, "h")
-	if err != nil || sequence > b.eventCount {
-		return page, newInvalidCursor(cursor)
-	}
-	sequence = cmp.Or(sequence, newest)
-	for sequence != 0 && !r.isPageFull(len(page.Items), limit) {
-		event := r.readEvent(b, sequence)
-		if event == nil {
-			break
-		}
-		if event.Change == nil || kind != "" && event.Change.Kind != kind {
-			return page, newInvalidCursor(cursor)
-		}
-		change := r.describeChange(event.Change, event.Time)
-		if sequence = getNext(event.links); w != nil {
-			change.Wallets = slices.DeleteFunc(change.Wallets, func(created api.NewWallet) bool { return created.ID != walletID })
-			if change.Wallet != walletID && len(change.Wallets) == 0 {
-				return page, newInvalidCursor(cursor)
-			}
-		}
-		page.Items = append(page.Items, *change)
-	}
-	if sequence != 0 {
-		page.NextCursor = formatCursor('h', sequence)
-	}
-	return page, r.err
-}
-
-// selectHistory returns the linked list of changes that serves a filter. w is nil and kind is empty if unset.
-func selectHistory(b *business, w *wallet, kind api.ChangeKind) (newest uint64, getNext func(eventLinks) uint64, err error) {
-	switch kindNumber := slices.Index(changeKinds[:], kind); {
-	case kind == "" && w == nil:
-		return b.lastChange, func(links eventLinks) uint64 { return links.inBusiness }, nil
-	case kind == "":
-		return w.lastChange, func(links eventLinks) uint64 { return links.inWallet }, nil
-	case kindNumber < 0:
-		return 0, nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %.160q: expected one of %q", kind, changeKinds)
-	case w != nil:
-		return 0, nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %q and wallet is %q: expected at most one of them", kind, w.id)
-	default:
-		return b.lastChangeByKind[kindNumber], func(links eventLinks) uint64 { return links.inSubset }, nil
-	}
-}
-
 // ListEvents lists the events with a sequence above after, oldest first. Admins get all of them, and
 // approvers those of payments. NextCursor is always set: it is the after of the next call, in decimal.
 func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], err error) {
@@ -288,12 +233,13 @@ func (r *Lister) readEvent(b *business, sequence uint64) *Event {
 	return event
 }
 
-// scanEvents visits the events from sequence start on. An event is valid only during its visit.
+// scanEvents visits the events from sequence start on. An event is valid only during its visit. It is
+// charged afterwards, so a page gets past its first event however large that is.
 func (r *Lister) scanEvents(b *business, start uint64, descending bool, visit func(sequence uint64, event *Event) bool) {
 	r.scan(r.makeBusinessKey(prefixEvent, b.number), binary.BigEndian.AppendUint64(nil, start), descending,
 		func(key, value []byte) bool {
 			var event Event
-			r.spend(scanCost, len(value)/4)
+			defer r.spend(scanCost, len(value)/4)
 			return r.decodeValue(key, value, event.read) && visit(readSerial(key), &event)
 		})
 }

@@ -135,22 +135,23 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 		return
 	}
 	if event := q.readEvent(q.business, sequence); event != nil && event.Payment != nil {
-		q.addIfMatching(event.Payment, event.Time)
+		q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
 	}
 }
 
-// findLastEvent returns the sequence of the last event before Until.
+// findLastEvent returns the sequence of the last event that can hold a payment from before Until.
 func (q *paymentQuery) findLastEvent() uint64 {
 	if q.filter.Until.IsZero() {
 		return q.business.eventCount
 	}
+	lastRecordTime := q.findLastRecordTime(q.business, q.filter.Until.UnixMilli())
 	return uint64(sort.Search(int(q.business.eventCount), func(index int) bool {
 		event, _ := q.loadEvent(q.business, uint64(index+1))
-		return event == nil || q.isTooNew(event.Time)
+		return event == nil || event.Time > lastRecordTime
 	}))
 }
 
-// scanFinal reads the business's events backwards from start, or from the last one before Until.
+// scanFinal reads the business's events backwards from start, or from the result of findLastEvent.
 func (q *paymentQuery) scanFinal(start uint64) {
 	if start == 0 {
 		start = q.findLastEvent()
@@ -160,7 +161,7 @@ func (q *paymentQuery) scanFinal(start uint64) {
 			return false
 		}
 		if event.Payment != nil && event.Payment.Status.IsFinal() {
-			q.addIfMatching(event.Payment, event.Time)
+			q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
 		}
 		return true
 	})
@@ -212,7 +213,7 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 		if q.isTooOld(event.Time) {
 			break
 		}
-		q.addIfMatching(event.Payment, event.Time)
+		q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
 		sequence = getNext(event.links)
 	}
 	return true

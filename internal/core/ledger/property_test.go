@@ -186,7 +186,13 @@ func (s *simulation) checkLists() {
 			finalTimes[event.Payment.RequestID] = event.Time
 		}
 	}
-	getTime := func(p api.Payment) time.Time { return cmp.Or(finalTimes[p.RequestID], p.CreatedAt) }
+	getOrderTime := func(p api.Payment) time.Time { return cmp.Or(finalTimes[p.RequestID], p.CreatedAt) }
+	getTime := func(p api.Payment) time.Time {
+		if p.Status.IsFinal() {
+			return p.DecidedAt
+		}
+		return p.CreatedAt
+	}
 	for range 20 {
 		filter := api.PaymentFilter{
 			Wallet: pick(s.random, "", "w"), Payee: pick(s.random, api.Address{}, newPayee(0)),
@@ -202,7 +208,7 @@ func (s *simulation) checkLists() {
 		limit := 1 + s.random.IntN(20)
 		listed := collectPages(func(cursor string) (api.Page[api.Payment], error) { return lister.ListPayments(filter, cursor, limit) })
 		isOrdered := slices.IsSortedFunc(listed, func(a, b api.Payment) int {
-			return cmp.Or(cmp.Compare(fmt.Sprint(a.Status.IsFinal()), fmt.Sprint(b.Status.IsFinal())), getTime(b).Compare(getTime(a)))
+			return cmp.Or(cmp.Compare(fmt.Sprint(a.Status.IsFinal()), fmt.Sprint(b.Status.IsFinal())), getOrderTime(b).Compare(getOrderTime(a)))
 		})
 		expectEqual(s.t, "open first, then newest first", isOrdered, true)
 		compareIDs := func(a, b api.Payment) int { return cmp.Compare(a.RequestID, b.RequestID) }

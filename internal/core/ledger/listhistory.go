@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// A changeList is a position in a linked list of changes.
+type changeList struct {
+	// sequence is that of the next event, or zero at the end.
+	sequence uint64
+	// kind is that of all members, or empty if they differ.
+	kind    api.ChangeKind
+	getNext func(eventLinks) uint64
+}
+
+// ListHistory lists for admins the changes that took effect, newest first: all of the business's,
+// those of one wallet if walletID is set, or those of one kind if kind is set.
+func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string, limit int) (page api.Page[api.Change], err error) {
+	b, w, err := r.startPage(roleAdmin, walletID)
+	if err != nil {
+		return page, err
+	}
+	lists, err := selectHistory(b, w, kind)
+	if err != nil {
+		return page, err
+	}
+	if cursor != "" && !seekHistory(lists, cursor, b.lastChange) {
+		return page, newInvalidCursor(cursor)
+	}
+	for lists[0].sequence != 0 && !r.isPageFull(len(page.Items), limit) {
+		list := findNewestList(lists)
+		event := r.readEvent(b, list.sequence)
+		if event == nil {
+			break
+		}
+		if event.Change == nil || list.kind != "" && event.Change.Kind != list.kind {
+			return page, newInvalidCursor(cursor)
+		}
+		change := r.describeChange(event.Change, event.Time)
+		if list.sequence = list.getNext(event.links); w != nil {
+			change.Wallets = slices.DeleteFunc(change.Wallets, func(created api.NewWallet) bool { return created.ID != walletID })
+		}
+		if w == nil || change.Wallet == walletID || len(change.Wallets) > 0 {
+			page.Items = append(page.Items, *change)
+		} else if list.kind == "" {
+			return page, newInvalidCursor(cursor)
+		}
+	}
+	if lists[0].sequence != 0 {
+		page.NextCursor = formatHistoryCursor(lists)
+	}
+	return page, r.err
+}
+
+// selectHistory returns the linked lists that hold the matches of a filter. The first list ends with the
+// oldest match. w is nil and kind is empty if unset.
+func selectHistory(b *business, w *wallet, kind api.ChangeKind) ([]changeList, error) {
+	selectKind := func(kind api.ChangeKind) changeList {
+		return changeList{b.getLastChange(kind), kind, func(links eventLinks) uint64 { return links.inSubset }}
+	}
+	switch {
+	case kind == "" && w == nil:
+		return []changeList{{sequence: b.lastChange, getNext: func(links eventLinks) uint64 { return links.inBusiness }}}, nil
+	case kind == "": // The wallet's own list holds only its creation and its policies.
+		policies := changeList{sequence: w.lastChange, getNext: func(links eventLinks) uint64 { return links.inWallet }}
+		return []changeList{policies, selectKind(api.ChangeWithdrawal), selectKind(api.ChangeCloseWallet)}, nil
+	case !slices.Contains(changeKinds[:], kind):
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %.160q: expected one of %q", kind, changeKinds)
+	case w != nil:
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %q and wallet is %q: expected at most one of them", kind, w.id)
+	default:
+		return []changeList{selectKind(kind)}, nil
+	}
+}
+
+func findNewestList(lists []changeList) *changeList {
+	newest := &lists[0]
+	for i := range lists {
+		if lists[i].sequence > newest.sequence {
+			newest = &lists[i]
+		}
+	}
+	return newest
+}
+
+// formatHistoryCursor returns the letter h and the sequences of lists, separated by dots.
+func formatHistoryCursor(lists []changeList) string {
+	positions := make([]string, len(lists))
+	for i := range lists {
+		positions[i] = strconv.FormatUint(lists[i].sequence, listCursorBase)
+	}
+	return "h" + strings.Join(positions, ".")
+}
+
+// seekHistory sets the sequences of lists from a result of formatHistoryCursor, and reports whether cursor is one.
+func seekHistory(lists []changeList, cursor string, maxSequence uint64) bool {
+	text, hasPrefix := strings.CutPrefix(cursor, "h")
+	positions := strings.Split(text, ".")
+	if !hasPrefix || len(positions) != len(lists) {
+		return false
+	}
+	for i, position := range positions {
+		sequence, err := strconv.ParseUint(position, listCursorBase, 63)
+		if err != nil || sequence > maxSequence {
+			return false
+		}
+		lists[i].sequence = sequence
+	}
+	return lists[0].sequence != 0
+}
