@@ -62,11 +62,18 @@ func (f *fixture) reconcileBusinesses() {
 	}
 }
 
+func (f *fixture) expectUnknownOutcome(err error) {
+	f.Helper()
+	if failure, isFailed := errors.AsType[*client.FailedError](err); !isFailed || failure.Code != api.ReasonOutcomeUnknown {
+		f.Fatalf("the payment returned %v, expected a failure with %s", err, api.ReasonOutcomeUnknown)
+	}
+}
+
 // liftFreezes checks that each business is frozen, and that its wallet's key still signs after an admin lifts that.
 func (f *fixture) liftFreezes() {
 	f.Helper()
 	for range shardCount {
-		f.expectRefusal(f.pay(), api.ReasonBusinessFrozen)
+		f.expectUnknownOutcome(f.pay())
 	}
 	f.checkPayments()
 	for _, business := range f.businesses {
@@ -110,16 +117,16 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 	f.startNodes(1, 2, 3, 4, 5)
 	f.reconcileBusinesses()
 
-	// A lost request ID that is sent between the reconciliation and the unfreeze stays refused.
-	expectLostPaymentsRefused := func() {
+	// A lost request ID that is sent between the reconciliation and the unfreeze is never signed again.
+	expectLostPaymentsFailed := func() {
 		for _, wallet := range f.wallets {
 			_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
-			f.expectRefusal(err, api.ReasonBusinessFrozen)
+			f.expectUnknownOutcome(err)
 		}
 	}
-	expectLostPaymentsRefused()
+	expectLostPaymentsFailed()
 	f.liftFreezes()
-	expectLostPaymentsRefused()
+	expectLostPaymentsFailed()
 }
 
 func TestRecoveryFromOneArchivedLog(t *testing.T) {
