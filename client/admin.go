@@ -80,7 +80,8 @@ func (c *Client) GetWallet(ctx context.Context, business, wallet string) (*api.W
 // PutWalletPolicy replaces a wallet's policy. policy.Version must be the current version plus one.
 // A nil error acknowledges the change: no later payment is signed under an older version.
 func (c *Client) PutWalletPolicy(ctx context.Context, business, wallet string, policy api.WalletPolicy) (*api.WalletPolicy, error) {
-	request := c.newCall(http.MethodPut, walletPath+"/policy?policy_schema=2", business, wallet).withBody(policy, api.MaxBodySize)
+	request := c.newCall(http.MethodPut, walletPath+"/policy", business, wallet).withBody(policy, api.MaxBodySize)
+	request.target += fmt.Sprintf("?%s=%v", api.PolicySchemaParameter, api.PolicySchemaVersion)
 	return fetch[api.WalletPolicy](ctx, c, request, nil)
 }
 

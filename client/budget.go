@@ -18,7 +18,22 @@ const (
 	extraAnswerCredit = 8
 )
 
-// retryBudget paces the extra attempts, retries and hedges alike, of all calls to one shard.
+// attemptClass is the cause of an extra attempt. Each class has its own budget, so that a failover never waits
+// behind calls that a working node has turned away, or behind long polls.
+type attemptClass int
+
+const (
+	classFailover    attemptClass = iota // a node gave no valid answer
+	classOverloaded                      // after a 429
+	classUnavailable                     // after a 503
+	classLongPoll
+	classCount
+)
+
+// shardBudgets holds the budgets of all calls to one shard.
+type shardBudgets [classCount]retryBudget
+
+// retryBudget paces the extra attempts of one class.
 type retryBudget struct {
 	mutex     sync.Mutex
 	balance   float64
@@ -26,6 +41,9 @@ type retryBudget struct {
 	// waiters holds the channel of each call that waits for an attempt, oldest first.
 	waiters  list.List
 	hasTimer bool
+	// grantsNewest alternates. The oldest waiter may be about to time out, and would then earn no credit, but
+	// serving only the newest could starve it.
+	grantsNewest bool
 }
 
 // requestAttempt returns a channel that is closed when the caller may make an extra attempt, and a
@@ -53,7 +71,11 @@ func (b *retryBudget) grantLocked(credit float64) {
 	now := time.Now()
 	b.balance, b.updatedAt = min(b.balance+credit+float64(now.Sub(b.updatedAt))/float64(probeInterval), maxBudget), now
 	for ; b.balance >= 1 && b.waiters.Len() > 0; b.balance-- {
-		close(b.waiters.Remove(b.waiters.Front()).(chan struct{}))
+		next := b.waiters.Front()
+		if b.grantsNewest = !b.grantsNewest; b.grantsNewest {
+			next = b.waiters.Back()
+		}
+		close(b.waiters.Remove(next).(chan struct{}))
 	}
 	if b.waiters.Len() > 0 && !b.hasTimer {
 		b.hasTimer = true

@@ -1,29 +1,23 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 const (
-	// attemptTimeout leaves a margin over the 2 s within which a node answers or says 503.
-	attemptTimeout = 5 * time.Second
-	// silenceTimeout ends a connection that has delivered nothing at all since a call was sent.
-	silenceTimeout  = 2500 * time.Millisecond
-	maxResponseSize = 256 << 20
+	// A sender cannot see how much of its body has left the buffers on the way. So an upload has the time that it
+	// needs at minUploadRate, in bytes a second, up to the node's own limit of maxUploadTime.
+	minUploadRate = 16 << 10
+	maxUploadTime = 20 * time.Second
 )
 
 var errNoKey = errors.New("the client has no valid key: set Config.Key or call WithKey")
@@ -45,6 +39,11 @@ type call struct {
 	resolvesConflict bool
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
 	hold time.Duration
+	// retry replaces a long poll in all attempts after the first. It has no wait, so its answer comes, and earns
+	// its credit, at once.
+	retry *call
+	// latestTimestamp is that of an earlier request, perhaps from another clock, which this one must follow.
+	latestTimestamp int64
 	// err is the first invalid argument. Such a call is never sent.
 	err error
 }
@@ -78,76 +77,29 @@ func (request *call) withBody(value any, maxSize int) *call {
 	return request
 }
 
-// getSilenceTimeout allows for the upload of a large body.
-func (request *call) getSilenceTimeout() time.Duration {
-	if len(request.body) > api.MaxPaymentBodySize {
-		return attemptTimeout + request.hold
+func (request *call) hasLargeBody() bool { return len(request.body) > api.MaxPaymentBodySize }
+
+// getAllowance returns how long a healthy node's response may take to begin, beyond the usual.
+func (request *call) getAllowance() time.Duration {
+	if request.hasLargeBody() {
+		return request.hold + min(time.Duration(len(request.body))*time.Second/minUploadRate, maxUploadTime)
 	}
-	return silenceTimeout + request.hold
+	return request.hold
 }
 
+// mayHaveLargeResponse excludes the public calls and those on one payment, which a node must not prolong with padding.
+func (request *call) mayHaveLargeResponse() bool { return !request.isPublic && len(request.ids) < 3 }
+
 func (c *Client) signCall(request *call, now time.Time) http.Header {
-	text := api.AppendSigningText(nil, c.clusterID, request.method, request.target, now.UnixMilli(), request.body)
+	// No two accepted clocks differ by more than twice api.MaxClockSkew, whatever a node says.
+	timestamp := max(now.UnixMilli(), min(request.latestTimestamp, now.Add(2*api.MaxClockSkew).UnixMilli())+1)
+	text := api.AppendSigningText(nil, c.clusterID, request.method, request.target, timestamp, request.body)
 	return http.Header{
 		"Content-Type":      {"application/json"},
 		api.HeaderKey:       {c.publicKey.String()},
-		api.HeaderTimestamp: {strconv.FormatInt(now.UnixMilli(), 10)},
+		api.HeaderTimestamp: {strconv.FormatInt(timestamp, 10)},
 		api.HeaderSignature: {hex.EncodeToString(c.sign(text))},
 	}
-}
-
-type response struct {
-	status     int
-	body       []byte
-	leaderURL  string
-	retryAfter time.Duration
-	// receipt is the value of api.HeaderReceipt. requestHeader is what the attempt sent.
-	receipt       string
-	requestHeader http.Header
-}
-
-// send makes one attempt on one node.
-func (c *Client) send(ctx context.Context, nodeURL string, request *call, header http.Header) (*response, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+request.hold)
-	defer cancel()
-	httpRequest, err := http.NewRequestWithContext(ctx, request.method, nodeURL+request.target, bytes.NewReader(request.body))
-	if err != nil {
-		return nil, err
-	}
-	if httpRequest.URL.Scheme != "https" {
-		return nil, newNodeURLError(nodeURL)
-	}
-	if header != nil {
-		httpRequest.Header = header
-	}
-	httpResponse, err := c.transport.getPool(httpRequest.URL).RoundTrip(httpRequest, request.getSilenceTimeout())
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", nodeURL, err)
-	}
-	defer httpResponse.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, httpResponse.Body, maxResponseSize))
-	if err != nil {
-		return nil, fmt.Errorf("read the response of %s: %w", nodeURL, err)
-	}
-	result := &response{status: httpResponse.StatusCode, body: body, leaderURL: httpResponse.Header.Get(api.HeaderLeader)}
-	result.receipt, result.requestHeader = httpResponse.Header.Get(api.HeaderReceipt), header
-	if seconds, err := strconv.ParseUint(httpResponse.Header.Get("Retry-After"), 10, 16); err == nil {
-		result.retryAfter = time.Duration(seconds) * time.Second
-	}
-	return result, nil
-}
-
-// decode returns the response's problem, or decodes its body into value. It ignores unknown keys,
-// so a newer cluster can add fields.
-func (r *response) decode(value any) error {
-	if r.status == http.StatusOK || r.status == http.StatusAccepted || r.status == http.StatusUnprocessableEntity {
-		return json.Unmarshal(r.body, value)
-	}
-	problem := new(api.Problem)
-	if json.Unmarshal(r.body, problem) != nil || problem.Code == "" || problem.Status != r.status {
-		return fmt.Errorf("HTTP status %d with body %.200q", r.status, r.body)
-	}
-	return problem
 }
 
 // fetch runs a call and decodes its answer. An answer that fails verify counts as that node's
@@ -176,4 +128,25 @@ func fetch[T any](ctx context.Context, c *Client, request *call, verify func(*T)
 		return nil, &PendingChangeError{Change: pending}
 	}
 	return result, nil
+}
+
+// fetchLongPoll is like fetch for the calls of newRequest. It returns the first answer that isReady accepts, or
+// the last one after wait. An answer comes early after a retry, and from a node that shuts down.
+func fetchLongPoll[T any](
+	ctx context.Context, c *Client, wait time.Duration, newRequest func(wait time.Duration) *call, verify func(*T) error, isReady func(*T) bool,
+) (*T, error) {
+	wait = min(max(wait, 0), api.MaxWait)
+	for deadline := time.Now().Add(wait); ; wait = max(time.Until(deadline), 0) {
+		request := newRequest(wait)
+		if wait > 0 {
+			request.hold, request.retry = wait, newRequest(0)
+		}
+		result, err := fetch(ctx, c, request, verify)
+		if err != nil || isReady(result) || time.Until(deadline) < time.Millisecond {
+			return result, err
+		}
+		if err := sleep(ctx, minBackoff); err != nil {
+			return nil, err
+		}
+	}
 }

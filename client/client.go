@@ -11,6 +11,7 @@
 //   - [*InvalidTransactionError]: the bytes were not submitted. Correct them and keep the request ID.
 //   - [*FailedError]: the payment is final, and an operator may hold its signature. Treat it as paid.
 //   - [*PendingChangeError]: an admin change waits for more admins.
+//   - [*QuotaError]: a quota stopped the call, and nothing was recorded. Repeat it later.
 //   - [*api.Problem]: the cluster rejected the call, and nothing changed.
 //   - Any other error: the arguments are invalid, and nothing was sent.
 package client
@@ -69,6 +70,10 @@ type session struct {
 	router              *router
 	hedgeDelay, timeout time.Duration
 	mayHaveChangedState atomic.Bool
+	// background is the context of the reads that no caller waits for. refreshedAt is the start of the latest periodic one.
+	background     context.Context
+	stopBackground context.CancelFunc
+	refreshedAt    atomic.Pointer[time.Time]
 }
 
 // Connect fetches the manifest from the first node that answers, and checks it against
@@ -88,6 +93,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, err
 	}
+	go c.discoverOperators(c.background)
 	return c, nil
 }
 
@@ -103,6 +109,8 @@ func newClient(config Config) (*Client, error) {
 		hedgeDelay: cmp.Or(config.HedgeDelay, defaultHedgeDelay),
 		timeout:    cmp.Or(config.Timeout, defaultTimeout),
 	}}
+	c.background, c.stopBackground = context.WithCancel(context.Background())
+	c.refreshedAt.Store(new(time.Now()))
 	return c.WithKey(config.Key), nil
 }
 
@@ -122,8 +130,11 @@ func (c *Client) PublicKey() api.Key { return c.publicKey }
 // the cluster's state or may have. A program with several steps needs it to tell whether it changed nothing.
 func (c *Client) MayHaveChangedState() bool { return c.mayHaveChangedState.Load() }
 
-// Close closes the idle connections of c and of all clients that share them.
-func (c *Client) Close() { c.transport.closeIdle() }
+// Close closes the idle connections of c and of all clients that share them, and ends their search for nodes.
+func (c *Client) Close() {
+	c.stopBackground()
+	c.transport.closeIdle()
+}
 
 // GetCluster returns the cluster's nodes and leaders, and routes later calls by them.
 func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {

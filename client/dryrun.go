@@ -5,16 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
-)
-
-const (
-	// clockMargin allows for a difference between the local clock and the cluster's.
-	clockMargin = 5 * time.Second
 )
 
 // transactionReasons are the refusals that other bytes for the same intent can avoid.
@@ -38,7 +32,7 @@ func isAlwaysValid(builder TransactionBuilder, limits chain.Limits) bool {
 	case SolanaTransfer:
 		return !b.CreatePayeeAccount && b.ComputeUnitLimit == 0 && b.ComputeUnitPrice == 0 && limits.MaxFeeLamports >= solana.LamportsPerSignature
 	case authorizationBuilder:
-		return b.validity > clockMargin && b.validity <= limits.MaxValidity-clockMargin
+		return b.validity > api.MaxClockSkew && b.validity <= limits.MaxValidity-api.MaxClockSkew
 	}
 	return false
 }

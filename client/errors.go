@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 )
@@ -76,6 +77,21 @@ type FailedError struct {
 func (e *FailedError) Error() string {
 	return fmt.Sprintf("payment %q failed and may still reach the chain: %s; check the chain before paying again", e.Payment.RequestID, e.Message)
 }
+
+// QuotaError reports a call that a quota stopped. It is no refusal: the cluster recorded nothing, and the
+// same request ID can be used again.
+type QuotaError struct {
+	// Problem has the code quota_exceeded, and names the quota in its Detail.
+	Problem *api.Problem
+	// RetryAfter is how long the quota is expected to last.
+	RetryAfter time.Duration
+}
+
+func (e *QuotaError) Error() string {
+	return fmt.Sprintf("%v; this call recorded nothing, and can be repeated in %s", e.Problem, e.RetryAfter)
+}
+
+func (e *QuotaError) Unwrap() error { return e.Problem }
 
 // PendingChangeError reports an admin change that is recorded but not in effect, because the
 // business's admin quorum requires more admins to send the same change.

@@ -59,6 +59,8 @@ type fixture struct {
 	admin, approver, agent *client.Client
 	wallet                 *client.Wallet
 	interceptor            atomic.Pointer[interceptor]
+	// paddingCount is the number of blocks of whitespace, 100 ms apart, that precede each response's JSON.
+	paddingCount atomic.Int32
 }
 
 // newFixture turns hedging off, so that the order of attempts does not depend on timing.
@@ -104,6 +106,10 @@ func (f *fixture) startProxies(t *testing.T) {
 			writer.Header().Set("Retry-After", answer.header.Get("Retry-After"))
 			writer.Header().Set(api.HeaderReceipt, answer.header.Get(api.HeaderReceipt))
 			writer.WriteHeader(answer.status)
+			for range f.paddingCount.Load() {
+				_, _ = io.WriteString(writer, strings.Repeat(" ", 16<<10))
+				time.Sleep(100 * time.Millisecond)
+			}
 			_, _ = io.WriteString(writer, rewrite(answer.body))
 		}))
 		proxy.EnableHTTP2 = i%2 == 0 // The SDK must also work without it.

@@ -41,8 +41,10 @@ func (l *List[T]) GetPage(ctx context.Context, cursor string, limit int) (*api.P
 // All yields every item, and fetches each page when it is needed. An error ends the sequence.
 func (l *List[T]) All(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		for cursor, limit := "", api.DefaultPageSize; ; limit = api.MaxPageSize {
+		for cursor, limit := "", api.DefaultPageSize; ; {
+			start := time.Now()
 			page, err := l.GetPage(ctx, cursor, limit)
+			limit = computePageLimit(limit, time.Since(start))
 			if err != nil {
 				yield(*new(T), err)
 				return
@@ -57,6 +59,13 @@ func (l *List[T]) All(ctx context.Context) iter.Seq2[T, error] {
 			}
 		}
 	}
+}
+
+// computePageLimit returns the limit of the page after one that had limit and took elapsed. On a slow link it
+// keeps a page well within the 20 s that a node allows for a response.
+func computePageLimit(limit int, elapsed time.Duration) int {
+	const targetDuration = 5 * time.Second
+	return int(min(max(time.Duration(limit)*targetDuration/max(elapsed, time.Millisecond), api.DefaultPageSize), api.MaxPageSize))
 }
 
 // ListBusinesses lists all businesses for a platform key, shard by shard.
@@ -136,16 +145,19 @@ func (c *Client) WithPendingChanges() *Client {
 // next call. A positive wait, at most api.MaxWait, holds the call until there is an event. Admins
 // get all events, and approvers those of payments.
 func (c *Client) GetEvents(ctx context.Context, business string, after uint64, wait time.Duration) (events []api.Event, next uint64, err error) {
-	request := c.newCall(http.MethodGet, businessPath+"/events", business)
-	request.hold = max(wait, 0)
-	request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, request.hold.Milliseconds())
-	if c.includesPendingChanges {
-		request.target += "&include=pending_changes"
+	newRequest := func(wait time.Duration) *call {
+		request := c.newCall(http.MethodGet, businessPath+"/events", business)
+		request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, wait.Milliseconds())
+		if c.includesPendingChanges {
+			request.target += "&include=pending_changes"
+		}
+		return request
 	}
-	page, err := fetch(ctx, c, request, func(page *api.Page[api.Event]) (err error) {
+	verify := func(page *api.Page[api.Event]) (err error) {
 		next, err = strconv.ParseUint(page.NextCursor, 10, 64)
 		return err
-	})
+	}
+	page, err := fetchLongPoll(ctx, c, wait, newRequest, verify, func(page *api.Page[api.Event]) bool { return len(page.Items) > 0 || next != after })
 	if err != nil {
 		return nil, after, err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -13,16 +14,20 @@ import (
 // api.MaxWait, holds the call while the payment is pending_approval or signing. Unlike
 // [Wallet.GetPayment], it does not verify the signature, so an approver's key can use it.
 func (c *Client) GetPayment(ctx context.Context, business, wallet, requestID string, wait time.Duration) (*api.Payment, error) {
-	return fetch[api.Payment](ctx, c, c.newGetPaymentCall(business, wallet, requestID, wait), nil)
+	return c.fetchPayment(ctx, c.newCall(http.MethodGet, paymentPath, business, wallet, requestID), wait, nil)
 }
 
-func (c *Client) newGetPaymentCall(business, wallet, requestID string, wait time.Duration) *call {
-	request := c.newCall(http.MethodGet, paymentPath, business, wallet, requestID)
-	if wait > 0 {
-		request.target += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
-		request.hold = wait
+func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duration, verify func(*api.Payment) error) (*api.Payment, error) {
+	newRequest := func(wait time.Duration) *call {
+		request := *read
+		if wait > 0 {
+			request.target += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
+		}
+		return &request
 	}
-	return request
+	return fetchLongPoll(ctx, c, wait, newRequest, verify, func(payment *api.Payment) bool {
+		return payment.Status != api.StatusPendingApproval && payment.Status != api.StatusSigning
+	})
 }
 
 // DecidePayment approves or rejects a payment, or retracts the caller's approval. intent is what the
@@ -33,7 +38,14 @@ func (c *Client) DecidePayment(
 ) (*api.Payment, error) {
 	request := c.newCall(http.MethodPost, paymentPath+"/approvals", business, wallet, requestID).
 		withBody(api.DecisionRequest{Decision: decision, Intent: intent}, api.MaxPaymentBodySize)
-	return fetch[api.Payment](ctx, c, request, nil)
+	payment, err := fetch[api.Payment](ctx, c, request, nil)
+	// A stop must work from any clock. An approval must not override a decision that its sender has not seen.
+	if conflict, _ := errors.AsType[*api.Problem](err); conflict != nil && conflict.LatestTimestamp != 0 && decision != api.DecisionApprove {
+		repeated := *request
+		repeated.latestTimestamp = conflict.LatestTimestamp
+		return fetch[api.Payment](ctx, c, &repeated, nil)
+	}
+	return payment, err
 }
 
 // CancelPayment cancels a payment that is pending_approval or approved. It returns any other

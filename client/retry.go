@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -24,15 +25,20 @@ const (
 	resignInterval = time.Minute
 	// rejectionTimeout is how long a rejected call waits for its other attempts, which may have taken effect.
 	rejectionTimeout = time.Second
+	// stallTimeout is how long a large transfer may delay its own data, or a probe, before the call is hedged.
+	stallTimeout = time.Second
 )
 
 type attempt struct {
 	node      *node
 	startedAt time.Time
-	// credit is what an answer adds to the budget.
-	credit   float64
-	response *response
-	err      error
+	request   *call
+	// budget granted the attempt. It is nil for the first.
+	budget *retryBudget
+	// progressAt is the time of the latest part of a large response.
+	progressAt atomic.Pointer[time.Time]
+	response   *response
+	err        error
 }
 
 // execution is the state of one call. The call proceeds in rounds: a round asks each node at most
@@ -45,7 +51,11 @@ type execution struct {
 	header   http.Header
 	signedAt time.Time
 	timer    *time.Timer // requests the next attempt
-	budget   *retryBudget
+	budgets  *shardBudgets
+	// class selects the budget of the next attempt, and budget is the one that the call waits for.
+	class   attemptClass
+	budget  *retryBudget
+	isEnded atomic.Bool
 	// granted is nil unless the call waits for the budget, and withdraw ends that wait.
 	granted  <-chan struct{}
 	withdraw func()
@@ -79,15 +89,20 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 		}
 	}()
 	e := &execution{
-		client: c, request: request, accept: accept, backoff: minBackoff, budget: c.router.getBudget(request.shard),
+		client: c, request: request, accept: accept, backoff: minBackoff, budgets: c.router.getBudgets(request.shard),
 		timer: time.NewTimer(c.timeout), finished: make(chan *attempt, maxConcurrentAttempts),
 	}
+	if request.retry != nil {
+		e.class = classLongPoll
+	}
+	c.refreshNodes()
+	defer e.isEnded.Store(true)
 	defer e.timer.Stop()
 	defer e.stopWaitingForBudget()
 	if err := ctx.Err(); err != nil {
 		return e.abandon(err)
 	}
-	e.startAttempt(ctx, firstAnswerCredit)
+	e.startAttempt(ctx)
 	deadline := time.After(c.timeout + request.hold)
 	for {
 		select {
@@ -104,7 +119,7 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 			}
 		case <-e.granted:
 			e.granted = nil
-			e.startAttempt(ctx, extraAnswerCredit)
+			e.startAttempt(ctx)
 		case finished := <-e.finished:
 			if e.finishAttempt(finished) {
 				return nil
@@ -120,6 +135,10 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 // requestAttempt asks the budget for the next attempt, or schedules the next round. It returns false
 // when a public call has failed on every node.
 func (e *execution) requestAttempt() bool {
+	if slices.ContainsFunc(e.running, e.isProgressing) {
+		e.timer.Reset(e.client.getCheckInterval())
+		return true
+	}
 	router := e.client.router
 	for _, slow := range e.running {
 		router.recordFailure(slow.node, slow.startedAt)
@@ -131,9 +150,24 @@ func (e *execution) requestAttempt() bool {
 	case isRoundComplete || e.isOverloaded:
 		e.scheduleRound()
 	default:
+		e.budget = &e.budgets[e.class]
 		e.granted, e.withdraw = e.budget.requestAttempt()
 	}
 	return true
+}
+
+// isProgressing reports whether a hedge would be useless: the attempt is receiving a large response, or it is
+// within its allowance at a node that is alive.
+func (e *execution) isProgressing(running *attempt) bool {
+	if progressAt := running.progressAt.Load(); progressAt != nil {
+		return time.Since(*progressAt) < stallTimeout
+	}
+	c, allowance := e.client, running.request.getAllowance()
+	probeTimeout := c.getCheckInterval() * 3 / 2
+	if running.request.hasLargeBody() {
+		probeTimeout = max(probeTimeout, stallTimeout)
+	}
+	return allowance > 0 && time.Since(running.startedAt) < allowance+c.hedgeDelay && c.probeNode(running.node, probeTimeout)
 }
 
 func (e *execution) stopWaitingForBudget() {
@@ -144,20 +178,55 @@ func (e *execution) stopWaitingForBudget() {
 }
 
 // startAttempt asks a node that this round has not tried.
-func (e *execution) startAttempt(ctx context.Context, credit float64) {
+func (e *execution) startAttempt(ctx context.Context) {
 	c := e.client
 	target := c.router.chooseNode(e.request.shard, e.tried)
-	next := &attempt{node: target, startedAt: time.Now(), credit: credit}
+	if e.budget != nil && e.request.retry != nil {
+		e.request, e.signedAt = e.request.retry, time.Time{}
+	}
+	next := &attempt{node: target, startedAt: time.Now(), request: e.request, budget: e.budget}
 	if !e.request.isPublic && next.startedAt.Sub(e.signedAt) > resignInterval {
 		e.header, e.signedAt = c.signCall(e.request, next.startedAt), next.startedAt
 	}
 	e.running, e.tried = append(e.running, next), append(e.tried, target)
-	e.timer.Reset(c.hedgeDelay + e.request.hold)
-	// An attempt that loses to a hedge runs to its end, because canceling it closes an HTTP/1.1 connection.
-	go func(header http.Header) {
-		next.response, next.err = c.send(ctx, target.url, e.request, header)
-		e.finished <- next
-	}(e.header)
+	e.setClass(classFailover)
+	e.timer.Reset(c.hedgeDelay)
+	go e.runAttempt(ctx, next, e.header)
+}
+
+// runAttempt lets an attempt that loses to a hedge run to its end, because canceling it closes an HTTP/1.1
+// connection. The exception is a large response, which would slow the next call.
+func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Header) {
+	var reportProgress func()
+	if a.request.mayHaveLargeResponse() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		reportProgress = func() {
+			a.progressAt.Store(new(time.Now()))
+			if e.client.router.recordLiveness(a.node); e.isEnded.Load() {
+				cancel()
+			}
+		}
+	}
+	a.response, a.err = e.client.sendWithProgress(ctx, a.node.url, a.request, header, reportProgress)
+	e.finished <- a
+}
+
+func (e *execution) setClass(class attemptClass) {
+	if e.class != classLongPoll {
+		e.class = class
+	}
+}
+
+func (e *execution) addCredit(answered *attempt) {
+	if answered.budget != nil {
+		answered.budget.addCredit(extraAnswerCredit)
+		return
+	}
+	for class := range e.budgets {
+		e.budgets[class].addCredit(firstAnswerCredit)
+	}
 }
 
 func (e *execution) scheduleRound() {
@@ -178,7 +247,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 	if err == nil {
 		if err = e.accept(answer); err == nil {
 			router.recordAnswer(finished.node)
-			e.budget.addCredit(finished.credit)
+			e.addCredit(finished)
 			if len(e.request.ids) > 0 { // A call without a business has no fixed shard.
 				router.recordLeader(e.request.shard, cmp.Or(answer.leaderURL, finished.node.url))
 			}
@@ -192,9 +261,13 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if !errors.Is(err, context.Canceled) {
 			router.recordFailure(finished.node, time.Now())
 		}
-	case problem.Status == http.StatusTooManyRequests:
+		if problem != nil {
+			e.setClass(classUnavailable)
+		}
+	case problem.Status == http.StatusTooManyRequests && problem.Code != api.ProblemQuotaExceeded:
 		router.recordAnswer(finished.node)
 		e.isOverloaded, e.retryAt = true, time.Now().Add(answer.retryAfter)
+		e.setClass(classOverloaded)
 		e.stopWaitingForBudget()
 	default:
 		router.recordAnswer(finished.node)
@@ -203,7 +276,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		}
 		e.rejection = problem
 		e.stopWaitingForBudget()
-		e.budget.addCredit(finished.credit)
+		e.addCredit(finished)
 		return false
 	}
 	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent)
@@ -236,6 +309,9 @@ func (e *execution) reportRejection() error {
 	if e.isRejectionAmbiguous() && (e.mayHaveApplied || len(e.running) > 0) {
 		earlier := cmp.Or(e.lastErr, errors.New("no answer"))
 		return newUnknownOutcomeError(fmt.Errorf("one attempt ended with %s, and another with %w", earlier.Error(), e.rejection))
+	}
+	if e.rejection.Code == api.ProblemQuotaExceeded {
+		return &QuotaError{Problem: e.rejection, RetryAfter: e.rejection.RetryAfter}
 	}
 	return e.rejection
 }

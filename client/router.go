@@ -26,20 +26,25 @@ type router struct {
 	mutex   sync.Mutex
 	nodes   []*node
 	leaders map[cluster.Shard]*node
-	budgets map[cluster.Shard]*retryBudget
+	budgets map[cluster.Shard]*shardBudgets
+	// operators are those of which a description has listed a node.
+	operators cluster.OperatorSet
 }
 
 // node's times are guarded by router.mutex.
 type node struct {
 	url                              string
 	chosenAt, answeredAt, avoidUntil time.Time
+	// probedAt is the start of the latest liveness probe, and aliveAt the time of the latest answer to one or of
+	// the latest part of a large response.
+	probedAt, aliveAt time.Time
 }
 
 func newRouter(urls []string) (*router, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("config.URLs is empty: it must list at least one node")
 	}
-	r := &router{leaders: make(map[cluster.Shard]*node), budgets: make(map[cluster.Shard]*retryBudget)}
+	r := &router{leaders: make(map[cluster.Shard]*node), budgets: make(map[cluster.Shard]*shardBudgets)}
 	for _, nodeURL := range urls {
 		if r.addNodeLocked(nodeURL) == nil {
 			return nil, newNodeURLError(nodeURL)
@@ -74,6 +79,9 @@ func (r *router) update(description *api.Cluster) {
 	nodes := make([]*node, min(len(description.Nodes), maxNodeCount))
 	for i := range nodes {
 		nodes[i] = r.addNodeLocked(description.Nodes[i].URL)
+		if operator := description.Nodes[i].Operator; nodes[i] != nil && operator >= 1 && operator <= cluster.OperatorCount {
+			r.operators = r.operators.With(cluster.Operator(operator))
+		}
 	}
 	for shard, index := range description.Leaders[:min(len(description.Leaders), cluster.MaxShardCount)] {
 		if index >= 0 && index < len(nodes) {
@@ -111,18 +119,24 @@ func (r *router) chooseNode(shard cluster.Shard, excluded []*node) *node {
 	return avoided
 }
 
+func (r *router) knowsAllOperators() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.operators.Len() == cluster.OperatorCount
+}
+
 func (r *router) countNodes() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.nodes)
 }
 
-// getBudget keeps shards apart, because one can be without a quorum while the others work.
-func (r *router) getBudget(shard cluster.Shard) *retryBudget {
+// getBudgets keeps shards apart, because one can be without a quorum while the others work.
+func (r *router) getBudgets(shard cluster.Shard) *shardBudgets {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.budgets[shard] == nil {
-		r.budgets[shard] = new(retryBudget)
+		r.budgets[shard] = new(shardBudgets)
 	}
 	return r.budgets[shard]
 }

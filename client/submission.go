@@ -6,13 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
 )
 
 // maxSubmissionCount bounds the submissions of one call that end without a result. It lets the call pass two
 // nodes that report a conflict falsely.
 const maxSubmissionCount = 3
+
+// expiryMargin is how long before its expiry a transaction is last sent: the time that a node may take.
+const expiryMargin = 2 * time.Second
+
+// errTransactionExpiring ends the attempts of bytes that would soon be refused as expired.
+var errTransactionExpiring = errors.New("the transaction was about to expire")
 
 // submission is one PUT of a payment's or a withdrawal's transaction.
 type submission struct {
@@ -23,8 +31,9 @@ type submission struct {
 	withdrawal *api.Withdrawal
 }
 
-func (w *Wallet) newPaymentSubmission(requestID string, sent api.PaymentRequest) *submission {
+func (w *Wallet) newPaymentSubmission(requestID string, sent api.PaymentRequest, latestTimestamp int64) *submission {
 	request := w.client.newCall(http.MethodPut, paymentPath, w.business, w.id, requestID).withBody(sent, api.MaxPaymentBodySize)
+	request.latestTimestamp = latestTimestamp
 	return &submission{PaymentRequest: sent, request: request, requestID: requestID}
 }
 
@@ -40,17 +49,66 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
 		return nil, err
 	}
-	transaction, err := w.buildTransaction(ctx, requestID, intent, builder)
-	if err != nil {
-		return nil, err
-	}
-	request := api.PaymentRequest{Intent: intent, Transaction: transaction}
-	if !isAlwaysValid(builder, w.limits) {
-		if err := w.checkTransaction(ctx, requestID, request); err != nil {
+	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (payment *api.Payment, err error) {
+		request := api.PaymentRequest{Intent: intent}
+		if request.Transaction, err = w.buildTransaction(ctx, requestID, intent, builder); err != nil {
 			return nil, err
 		}
+		if lifetime := w.getLifetime(request.Transaction) - expiryMargin; lifetime > expiryMargin && lifetime < 2*w.client.timeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, lifetime, errTransactionExpiring)
+			defer cancel()
+		}
+		if !isAlwaysValid(builder, w.limits) {
+			err = w.checkTransaction(ctx, requestID, request)
+		}
+		if err == nil {
+			payment, err = w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
+		}
+		if errors.Is(err, ErrOutcomeUnknown) && errors.Is(context.Cause(ctx), errTransactionExpiring) {
+			err = fmt.Errorf("%w: %w", err, errTransactionExpiring)
+		}
+		return payment, err
+	})
+}
+
+// getLifetime returns the time until transaction expires by the local clock, or zero if its bytes name no time.
+func (w *Wallet) getLifetime(transaction []byte) time.Duration {
+	if w.address.Chain != api.ChainBase {
+		return 0
 	}
-	return w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request))
+	terms, err := evm.DecodeReplayTerms(transaction)
+	if err != nil || terms.Authorization == nil {
+		return 0
+	}
+	return time.Until(time.Unix(int64(terms.Authorization.ValidBefore), 0))
+}
+
+// repeatSubmission calls submit again while the payment stays approved, because the request's timestamp or
+// bytes were too old, or while an outage outlasts the bytes.
+func (w *Wallet) repeatSubmission(ctx context.Context, submit func(ctx context.Context, latestTimestamp int64) (*api.Payment, error)) (*api.Payment, error) {
+	deadline := time.Now().Add(w.client.timeout)
+	payment, err := submit(ctx, 0)
+	isApproved := func() bool { return err == nil && payment.Status == api.StatusApproved }
+	if !isApproved() && !errors.Is(err, errTransactionExpiring) {
+		return payment, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var latestTimestamp int64
+	for count := 1; errors.Is(err, errTransactionExpiring) || isApproved() && count < maxSubmissionCount; {
+		wrapError := newUnknownOutcomeError
+		if isApproved() {
+			count, latestTimestamp, wrapError = count+1, payment.LatestTimestamp, wrapErrorAfterEffect
+		}
+		if payment, err = submit(ctx, latestTimestamp); err != nil {
+			err = wrapError(err)
+		}
+	}
+	if isApproved() && payment.Reason != nil {
+		return nil, &InvalidTransactionError{Reason: *payment.Reason, RequestID: payment.RequestID}
+	}
+	return payment, err
 }
 
 func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {

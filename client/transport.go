@@ -13,20 +13,27 @@ import (
 type transport struct {
 	tlsConfig *tls.Config
 	mutex     sync.Mutex
-	pools     map[string]*httppool.Pool // by host and port
+	pools     map[poolKey]*httppool.Pool
+}
+
+// poolKey gives large bodies their own connections, so that no small call queues behind an upload.
+type poolKey struct {
+	host     string
+	isUpload bool
 }
 
 func newTransport(roots *x509.CertPool) *transport {
-	return &transport{tlsConfig: &tls.Config{RootCAs: roots}, pools: map[string]*httppool.Pool{}}
+	return &transport{tlsConfig: &tls.Config{RootCAs: roots}, pools: map[poolKey]*httppool.Pool{}}
 }
 
-func (t *transport) getPool(nodeURL *url.URL) *httppool.Pool {
+func (t *transport) getPool(nodeURL *url.URL, isUpload bool) *httppool.Pool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.pools[nodeURL.Host] == nil {
-		t.pools[nodeURL.Host] = httppool.New(nodeURL, t.tlsConfig)
+	key := poolKey{nodeURL.Host, isUpload}
+	if t.pools[key] == nil {
+		t.pools[key] = httppool.New(nodeURL, t.tlsConfig)
 	}
-	return t.pools[nodeURL.Host]
+	return t.pools[key]
 }
 
 func (t *transport) closeIdle() {

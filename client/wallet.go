@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -10,8 +11,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// pollWait is the wait of the SDK's own long polls. It bounds how long a hung node delays one.
+// pollWait is the wait of the SDK's own long polls.
 const pollWait = 10 * time.Second
+
+// resubmitDelay paces the submissions of a payment that stays approved.
+const resubmitDelay = time.Second
 
 // Wallet is an agent's or an admin's handle on a wallet whose address three operators confirmed. Every signature
 // that it returns is valid for that address. It is safe for concurrent use.
@@ -80,12 +84,11 @@ func (w *Wallet) advancePayment(ctx context.Context, requestID string, intent ap
 	case payment.Intent != intent:
 		return nil, fmt.Errorf("a node returned intent %+v, expected %+v", payment.Intent, intent)
 	case payment.Status == api.StatusApproved:
-		if err := sleep(ctx, minBackoff); err != nil {
-			return nil, err
+		if payment, err = w.buildAndSubmit(ctx, requestID, intent, builder); err == nil && payment.Status == api.StatusApproved {
+			err = sleep(ctx, resubmitDelay)
 		}
-		return w.buildAndSubmit(ctx, requestID, intent, builder)
 	}
-	return payment, nil
+	return payment, err
 }
 
 // StartPayment is like [Wallet.Pay], but does not wait for approvers: with a nil error, the payment
@@ -98,15 +101,17 @@ func (w *Wallet) StartPayment(ctx context.Context, requestID string, intent api.
 // signed or waits for approval. A retry must send the same bytes, unless the payment is approved.
 // It makes no dry run, so invalid bytes are a final refusal; [PrebuiltTransaction] avoids that.
 func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request api.PaymentRequest) (*api.Payment, error) {
-	return reportVerdict(w.submit(ctx, w.newPaymentSubmission(requestID, request)))
+	return reportVerdict(w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, error) {
+		return w.submit(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
+	}))
 }
 
 // GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment and
 // the receipt that binds its transaction to requestID.
 func (w *Wallet) GetPayment(ctx context.Context, requestID string, wait time.Duration) (*api.Payment, error) {
-	request := w.client.newGetPaymentCall(w.business, w.id, requestID, wait)
+	request := w.client.newCall(http.MethodGet, paymentPath, w.business, w.id, requestID)
 	request.needsSealReceipt = true
-	return fetch(ctx, w.client, request, func(payment *api.Payment) error { return w.verifyPayment(requestID, payment) })
+	return w.client.fetchPayment(ctx, request, wait, func(payment *api.Payment) error { return w.verifyPayment(requestID, payment) })
 }
 
 func (w *Wallet) verifyPayment(requestID string, payment *api.Payment) error {

@@ -25,6 +25,7 @@ const (
 	exitFailed         = 10
 	exitNotExecuted    = 11
 	exitUnreconciled   = 12
+	exitQuotaExceeded  = 13
 )
 
 var problemExitCodes = map[api.ProblemCode]int{
@@ -36,6 +37,7 @@ var problemExitCodes = map[api.ProblemCode]int{
 	api.ProblemUnauthenticated:        exitForbidden,
 	api.ProblemForbidden:              exitForbidden,
 	api.ProblemNotFound:               exitNotFound,
+	api.ProblemQuotaExceeded:          exitQuotaExceeded,
 	api.ProblemOverloaded:             exitUnavailable,
 	api.ProblemUnavailable:            exitUnavailable,
 }

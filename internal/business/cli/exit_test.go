@@ -21,6 +21,7 @@ func TestExitCodesOfFaults(t *testing.T) {
 		{fmt.Errorf("read: %w", context.DeadlineExceeded), 9},
 		{api.NewProblem(api.ProblemOverloaded, "busy"), 9},
 		{getVerdict(&api.Payment{Status: api.StatusFailed}), 10},
+		{&client.QuotaError{Problem: api.NewProblem(api.ProblemQuotaExceeded, "full")}, 13},
 		{&api.Problem{Code: "unknown_code"}, 1},
 	} {
 		if coded, _ := errors.AsType[*exitError](newExitError(test.err)); coded.GetExitCode() != test.expected {

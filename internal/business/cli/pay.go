@@ -37,7 +37,7 @@ EIP-3009 authorization that is valid for 10 minutes.
 
 Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repeat the command),
 6 the ID belongs to another payment, 10 failed, 11 signed but not executed, 12 the cluster lost data
-(check the chain).`,
+(check the chain), 13 a quota is used up (repeat the command later).`,
 		Example: `  cuvane pay purchasing order-1 --key agent --to ADDRESS --amount 12.50 --fund --submit
   cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
@@ -141,7 +141,9 @@ func getVerdict(payment *api.Payment) error {
 		return &exitError{exitRefused, fmt.Errorf("payment %s was refused: %s", payment.RequestID, formatReason(payment.Reason))}
 	case api.StatusFailed:
 		return &exitError{exitFailed, fmt.Errorf("payment %s failed and may still reach the chain: %s", payment.RequestID, formatReason(payment.Reason))}
-	case api.StatusPendingApproval, api.StatusApproved:
+	case api.StatusApproved:
+		return &exitError{exitPending, fmt.Errorf("payment %s is approved; its agent's next `cuvane pay` has it signed", payment.RequestID)}
+	case api.StatusPendingApproval:
 		return &exitError{exitPending, fmt.Errorf("payment %s is %s; repeat this command after `cuvane approve %s %[1]s`",
 			payment.RequestID, payment.Status, payment.Wallet)}
 	}

@@ -119,6 +119,9 @@ func addNextStep(err error) error {
 	if _, ok := errors.AsType[*client.FailedError](err); ok {
 		return fmt.Errorf("%w. %s", err, nextSteps[api.StatusFailed])
 	}
+	if _, ok := errors.AsType[*client.QuotaError](err); ok {
+		return fmt.Errorf("%w. This is not a refusal. Report it, and after that time repeat pay with the same arguments", err)
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w. Repeat pay with the same arguments, never with a new request_id", err)
 	}

@@ -32,6 +32,8 @@ export interface Authorization {
 export const DEFAULT_VALIDITY_SECONDS = 600;
 const DEFAULT_MAX_AUTHORIZATION_SECONDS = 3600;
 const CLOCK_MARGIN_SECONDS = 5;
+/** The cluster accepts requests from a clock that differs from its own by this much. */
+const MAX_CLOCK_SKEW_SECONDS = 300;
 const PRIMARY_TYPE = "TransferWithAuthorization";
 const DOMAIN_TYPE = "EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)";
 const FIELDS = [
@@ -61,7 +63,8 @@ export function createAuthorizationBuilder(validitySeconds = DEFAULT_VALIDITY_SE
       validBefore: String(Math.floor(Date.now() / 1000) + validitySeconds),
       nonce: `0x${hex.encode(keccak_256(`cuvane-nonce-v1\n${requestId}`))}`,
     });
-  build.isAlwaysValid = (policy) => validitySeconds <= getMaxValiditySeconds(policy);
+  build.isAlwaysValid = ({ max_authorization_seconds: limit = DEFAULT_MAX_AUTHORIZATION_SECONDS }) =>
+    validitySeconds > MAX_CLOCK_SKEW_SECONDS && validitySeconds <= limit - MAX_CLOCK_SKEW_SECONDS;
   return build;
 }
 
@@ -91,6 +94,15 @@ export function encodeAuthorization(
   const domain = { name, version, chainId, verifyingContract: parseBaseAddress(verifyingContract) };
   const message = normalizeAuthorization(authorization);
   return Buffer.from(JSON.stringify({ types: { [PRIMARY_TYPE]: FIELDS }, primaryType: PRIMARY_TYPE, domain, message }));
+}
+
+/** Returns the time until an authorization expires by the local clock, or zero for any other bytes. */
+export function getLifetimeMs(transaction: Uint8Array): number {
+  try {
+    return Number(decodeAuthorization(transaction).message.validBefore) * 1000 - Date.now();
+  } catch {
+    return 0;
+  }
 }
 
 export function isEip1559Transaction(transaction: Uint8Array): boolean {

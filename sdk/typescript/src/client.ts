@@ -11,7 +11,7 @@ import {
   type Resource,
   type WaitOptions,
 } from "./connection.js";
-import { formatValue, TimeoutError } from "./errors.js";
+import { formatValue, ProblemError, TimeoutError } from "./errors.js";
 import { List } from "./list.js";
 import type {
   AgentRotation,
@@ -183,7 +183,7 @@ export class Client {
 
   /** Unlike {@link Wallet.getPayment}, does not verify the signature, so an approver's key can use it. */
   getPayment(business: string, wallet: string, requestId: string, options?: WaitOptions): Promise<Payment> {
-    return this.#connection.request("GET", [business, wallet, requestId], { ...options });
+    return this.#connection.fetchPayment([business, wallet, requestId], { ...options });
   }
 
   /**
@@ -197,11 +197,22 @@ export class Client {
     options?: CallOptions,
   ): Promise<Payment> {
     const body = { decision, intent: normalizeIntent(payment.intent) };
-    return this.#connection.request("POST", [business, payment.wallet, payment.request_id], {
-      ...options,
-      suffix: "/approvals",
-      body,
-    });
+    const send = (latestTimestamp?: number): Promise<Payment> =>
+      this.#connection.request("POST", [business, payment.wallet, payment.request_id], {
+        ...options,
+        suffix: "/approvals",
+        body,
+        latestTimestamp,
+      });
+    try {
+      return await send();
+    } catch (error) {
+      // A stop must work from any clock. An approval must not override a decision that its sender has not seen.
+      if (error instanceof ProblemError && error.latest_timestamp && decision !== "approve") {
+        return send(error.latest_timestamp);
+      }
+      throw error;
+    }
   }
 
   /** Cancels a `pending_approval` or `approved` payment. It returns any other unchanged, so check the status. */

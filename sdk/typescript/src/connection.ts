@@ -1,26 +1,30 @@
 import { createHash, sign, type KeyObject } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { base64 } from "@scure/base";
 import { stringify } from "lossless-json";
 
+import { NodeDiscovery } from "./discovery.js";
 import { formatValue, PendingChangeError } from "./errors.js";
 import { executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
-import { Manifest } from "./manifest.js";
+import type { Manifest } from "./manifest.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
 import { Router } from "./router.js";
 import { decodeResponse, Transport, type HttpRequest } from "./transport.js";
-import type { Change, ClusterDescription, Payment, PublicKey } from "./types.js";
+import type { Change, Payment, PublicKey } from "./types.js";
 import { checkId, checkInteger } from "./validation.js";
 
 const DEFAULT_HEDGE_DELAY_MS = 400;
 const DEFAULT_TIMEOUT_MS = 30_000;
 const MAX_TIMEOUT_MS = 24 * 3600_000;
 const MAX_WAIT_MS = 60_000;
+/** No two clocks that the cluster accepts differ by more, whatever a node says. */
+const MAX_CLOCK_DIFFERENCE_MS = 600_000;
+const REPOLL_DELAY_MS = 50;
 /** Routes a call without a business, so that its answers replace no shard's leader. */
 const NO_SHARD = -1;
 const MAX_BODY_SIZE = 8 << 20;
-/** The wait of the SDK's own long polls. It bounds how long a hung node delays one. */
+/** The wait of the SDK's own long polls. */
 export const POLL_WAIT_MS = 10_000;
 
 export interface Config {
@@ -60,6 +64,8 @@ export interface RequestOptions<T> extends WaitOptions {
   holdMs?: number;
   isMutation?: boolean;
   resolvesConflict?: boolean;
+  /** That of an earlier request, perhaps from another clock, which this one must follow. */
+  latestTimestamp?: number;
   /** Marks a read whose transaction the caller may submit to the chain. */
   needsSealReceipt?: boolean;
   /** Throws if an answer is invalid, which sends the call on to another node. */
@@ -73,6 +79,7 @@ export class Connection {
 
   private constructor(
     private readonly session: Session,
+    private readonly discovery: NodeDiscovery,
     readonly manifest: Manifest,
     key: KeyObject,
   ) {
@@ -92,29 +99,35 @@ export class Connection {
       timeoutMs: checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS),
       transport: new Transport(config.ca),
     };
-    const manifest = await executeCall(session, {
-      method: "GET",
-      target: "/v1/cluster",
-      body: "",
-      holdMs: 0,
-      isMutation: false,
-      signal,
-      accept: (response) => {
-        const description = decodeResponse(response) as ClusterDescription;
-        const pinned = new Manifest(config.clusterId.toLowerCase(), base64.decode(description.manifest));
-        session.router.update(description);
-        return pinned;
-      },
-    });
-    return new Connection(session, manifest, config.key);
+    const discovery = new NodeDiscovery(session, config.clusterId.toLowerCase());
+    const connection = new Connection(session, discovery, await discovery.fetchCluster(signal), config.key);
+    void discovery.discoverOperators();
+    return connection;
+  }
+
+  get timeoutMs(): number {
+    return this.session.timeoutMs;
   }
 
   withKey(key: KeyObject): Connection {
-    return new Connection(this.session, this.manifest, key);
+    return new Connection(this.session, this.discovery, this.manifest, key);
   }
 
   close(): void {
+    this.discovery.close();
     this.session.transport.close();
+  }
+
+  /** Reads a payment. It polls again if an answer comes before `waitMs`, as after a retry, and has no news. */
+  async fetchPayment(resource: Resource, options: RequestOptions<Payment>): Promise<Payment> {
+    let { waitMs = 0 } = options;
+    for (const deadline = performance.now() + waitMs; ; waitMs = Math.max(Math.ceil(deadline - performance.now()), 0)) {
+      const payment = await this.request("GET", resource, { ...options, waitMs });
+      if (!["pending_approval", "signing"].includes(payment.status) || performance.now() >= deadline) {
+        return payment;
+      }
+      await sleep(REPOLL_DELAY_MS);
+    }
   }
 
   async request<T>(method: HttpRequest["method"], resource: Resource, options: RequestOptions<T>): Promise<T> {
@@ -123,15 +136,19 @@ export class Connection {
     const isPayment = resource.length === 3;
     const isMutation = options.isMutation ?? method !== "GET";
     const shard = resource.length === 0 ? NO_SHARD : this.manifest.locateShard(resource[0]);
+    const path = formatPath(resource, options.collection) + (options.suffix ?? "");
+    this.discovery.refreshNodes();
     const result = await executeCall(this.session, {
       method,
-      target: formatPath(resource, options.collection) + (options.suffix ?? "") + query,
+      target: path + query,
+      retryTarget: waitMs > 0 ? path + formatQuery({ ...options.query }) : undefined,
+      mayHaveLargeResponse: !isPayment,
       body: encodeBody(options.body),
       holdMs: options.holdMs ?? waitMs,
       isMutation,
       resolvesConflict: options.resolvesConflict,
       signal: options.signal,
-      route: { shard, signRequest: (request) => this.#signRequest(request) },
+      route: { shard, signRequest: (request) => this.#signRequest(request, options.latestTimestamp) },
       accept: (response, { "Cuvane-Signature": signature = "" }) => {
         const answer = decodeResponse(response);
         if (response.status === 202 && !isPayment) {
@@ -156,8 +173,11 @@ export class Connection {
     return result;
   }
 
-  #signRequest({ method, target, body }: HttpRequest): Record<string, string> {
-    const timestamp = String(Date.now());
+  #signRequest({ method, target, body }: HttpRequest, latestTimestamp = 0): Record<string, string> {
+    const earliest = Number.isSafeInteger(latestTimestamp)
+      ? Math.min(latestTimestamp, Date.now() + MAX_CLOCK_DIFFERENCE_MS) + 1
+      : 0;
+    const timestamp = String(Math.max(Date.now(), earliest));
     const bodyHash = createHash("sha256").update(body).digest("hex");
     const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
     return {

@@ -127,16 +127,32 @@ export class PendingChangeError extends Error {
 
 /** The cluster rejected the call, and the call changed nothing. */
 export class ProblemError extends Error implements Problem {
-  override readonly name = "ProblemError";
+  override readonly name: string = "ProblemError";
   readonly status: number;
   readonly code: ProblemCode;
   readonly detail: string;
+  readonly latest_timestamp?: number;
 
   constructor(problem: Problem) {
     super(`${problem.code}: ${problem.detail}`);
     this.status = problem.status;
     this.code = problem.code;
     this.detail = problem.detail;
+    this.latest_timestamp = problem.latest_timestamp;
+  }
+}
+
+/** A quota stopped the call. It is no refusal: the cluster recorded nothing, and the same ID can be used again. */
+export class QuotaError extends ProblemError {
+  override readonly name = "QuotaError";
+
+  /** `retryAfterMs` is how long the quota is expected to last. */
+  constructor(
+    problem: Problem,
+    readonly retryAfterMs: number,
+  ) {
+    super(problem);
+    this.message += `; this call recorded nothing, and can be repeated in ${retryAfterMs / 1000} s`;
   }
 }
 

@@ -1,10 +1,24 @@
 import assert from "node:assert";
 
-import { EXTRA_ANSWER_CREDIT, FIRST_ANSWER_CREDIT, type RetryBudget } from "./budget.js";
+import {
+  EXTRA_ANSWER_CREDIT,
+  FIRST_ANSWER_CREDIT,
+  type AttemptClass,
+  type RetryBudget,
+  type ShardBudgets,
+} from "./budget.js";
 import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
+import { getCheckIntervalMs, probeNode } from "./liveness.js";
 import { InvalidReceiptError } from "./receipt.js";
 import type { ClusterNode, Router } from "./router.js";
-import { isConnectError, type HttpRequest, type HttpResponse, type Transport } from "./transport.js";
+import {
+  getAllowanceMs,
+  hasLargeBody,
+  isConnectError,
+  type HttpRequest,
+  type HttpResponse,
+  type Transport,
+} from "./transport.js";
 
 /** Lets a call pass two nodes that hang. */
 const MAX_CONCURRENT_ATTEMPTS = 3;
@@ -15,6 +29,8 @@ const MAX_BACKOFF_MS = 200;
 const RESIGN_INTERVAL_MS = 60_000;
 /** How long a rejected call waits for its other attempts, which may have taken effect. */
 const REJECTION_TIMEOUT_MS = 1000;
+/** How long a large transfer may delay its own data, or a probe, before the call is hedged. */
+const STALL_TIMEOUT_MS = 1000;
 /** Like a 5xx, these say only that a node could not read the request. */
 const TRANSPORT_FAILURE_STATUSES = [408, 431];
 
@@ -33,8 +49,22 @@ export interface Call<T> extends HttpRequest {
   isMutation: boolean;
   /** Marks a call whose caller learns the outcome of a `request_id_conflict` by reading the payment. */
   resolvesConflict?: boolean;
+  /** Is false for a public call and one on a single payment, which a node must not prolong with padding. */
+  mayHaveLargeResponse?: boolean;
+  /** The target of a long poll's later attempts. It has no wait, so its answer comes, and earns its credit, at once. */
+  retryTarget?: string;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
   accept: (response: HttpResponse, requestHeaders: Record<string, string>) => T;
+}
+
+interface Attempt {
+  node: ClusterNode;
+  request: HttpRequest;
+  /** Granted the attempt, unless that is the first. */
+  budget?: RetryBudget;
+  startedAt: number;
+  /** The time of the latest part of a large response. */
+  progressAt?: number;
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
@@ -47,9 +77,13 @@ export function executeCall<T>(session: Session, call: Call<T>): Promise<T> {
  * Each attempt after the first also waits for the budget.
  */
 class Execution<T> {
-  /** Maps the node of each running attempt to its start time. */
-  readonly #running = new Map<ClusterNode, number>();
-  readonly #budget: RetryBudget;
+  readonly #running = new Map<ClusterNode, Attempt>();
+  readonly #budgets: ShardBudgets;
+  /** Selects the budget of the next attempt, except in a long poll. */
+  #attemptClass: AttemptClass = "failover";
+  /** The budget that the call last asked for an attempt. */
+  #budget?: RetryBudget;
+  #request: HttpRequest;
   #tried = new Set<ClusterNode>();
   #headers: Record<string, string> = {};
   #signedAt = -Infinity;
@@ -74,7 +108,8 @@ class Execution<T> {
     private readonly resolve: (result: T) => void,
     private readonly reject: (error: unknown) => void,
   ) {
-    this.#budget = session.router.getBudget(call.route?.shard);
+    this.#budgets = session.router.getBudgets(call.route?.shard);
+    this.#request = call;
   }
 
   start(): void {
@@ -86,13 +121,13 @@ class Execution<T> {
     if (this.call.signal?.aborted) {
       this.#handleAbort();
     } else {
-      this.#startAttempt(FIRST_ANSWER_CREDIT);
+      this.#startAttempt();
     }
   }
 
   readonly #handleAbort = (): void => this.#abandon(this.call.signal?.reason);
 
-  readonly #startExtraAttempt = (): void => this.#startAttempt(EXTRA_ANSWER_CREDIT);
+  readonly #startExtraAttempt = (): void => this.#startAttempt();
 
   #scheduleAttempt(delayMs: number): void {
     clearTimeout(this.#attemptTimer);
@@ -101,7 +136,11 @@ class Execution<T> {
 
   #requestAttempt(): void {
     const { router } = this.session;
-    for (const [slowNode, startedAt] of this.#running) {
+    if ([...this.#running.values()].some((attempt) => this.#isProgressing(attempt))) {
+      this.#scheduleAttempt(getCheckIntervalMs(this.session));
+      return;
+    }
+    for (const [slowNode, { startedAt }] of this.#running) {
       router.recordFailure(slowNode, startedAt);
     }
     if (this.#running.size === MAX_CONCURRENT_ATTEMPTS) {
@@ -115,25 +154,57 @@ class Execution<T> {
     } else if (isRoundComplete || this.#isOverloaded) {
       this.#scheduleRound();
     } else {
-      this.#budget.requestAttempt(this.#startExtraAttempt);
+      const budget = this.#budgets[this.call.retryTarget === undefined ? this.#attemptClass : "longPoll"];
+      if (budget !== this.#budget) {
+        this.#budget?.withdrawRequest(this.#startExtraAttempt);
+      }
+      this.#budget = budget;
+      budget.requestAttempt(this.#startExtraAttempt);
     }
   }
 
-  /** Asks a node that this round has not tried. An answer adds `credit` to the budget. */
-  #startAttempt(credit: number): void {
+  /**
+   * Reports whether a hedge would be useless: the attempt is receiving a large response, or it is within its
+   * allowance at a node that is alive.
+   */
+  #isProgressing({ node, request, startedAt, progressAt }: Attempt): boolean {
+    const now = performance.now();
+    if (progressAt !== undefined) {
+      return now - progressAt < STALL_TIMEOUT_MS;
+    }
+    const allowanceMs = getAllowanceMs(request);
+    const probeTimeoutMs = Math.max(
+      1.5 * getCheckIntervalMs(this.session),
+      hasLargeBody(request) ? STALL_TIMEOUT_MS : 0,
+    );
+    return (
+      allowanceMs > 0 &&
+      now - startedAt < allowanceMs + this.session.hedgeDelayMs &&
+      probeNode(this.session, node, probeTimeoutMs)
+    );
+  }
+
+  /** Asks a node that this round has not tried. */
+  #startAttempt(): void {
     const { router, hedgeDelayMs } = this.session;
-    const { route, holdMs } = this.call;
+    const { route, retryTarget } = this.call;
     const node = router.chooseNode(route?.shard, this.#tried);
     assert(node !== undefined, "the round has tried every node");
     const now = performance.now();
+    if (this.#budget !== undefined && retryTarget !== undefined && this.#request.target !== retryTarget) {
+      this.#request = { ...this.call, target: retryTarget, holdMs: 0 };
+      this.#signedAt = -Infinity;
+    }
     if (route !== undefined && now - this.#signedAt > RESIGN_INTERVAL_MS) {
-      this.#headers = route.signRequest(this.call);
+      this.#headers = route.signRequest(this.#request);
       this.#signedAt = now;
     }
-    this.#running.set(node, now);
+    const attempt = { node, request: this.#request, budget: this.#budget, startedAt: now };
+    this.#running.set(node, attempt);
+    this.#attemptClass = "failover";
     this.#tried.add(node);
-    this.#scheduleAttempt(hedgeDelayMs + holdMs);
-    void this.#runAttempt(node, credit);
+    this.#scheduleAttempt(hedgeDelayMs);
+    void this.#runAttempt(attempt);
   }
 
   #scheduleRound(): void {
@@ -145,18 +216,33 @@ class Execution<T> {
     this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
   }
 
-  /** An attempt that loses to a hedge runs to its end, because canceling it closes an HTTP/1.1 connection. */
-  async #runAttempt(node: ClusterNode, credit: number): Promise<void> {
+  /**
+   * An attempt that loses to a hedge runs to its end, because canceling it closes an HTTP/1.1 connection.
+   * The exception is a large response, which would slow the next call.
+   */
+  async #runAttempt(attempt: Attempt): Promise<void> {
+    const { node, request } = attempt;
+    const handleProgress = (): void => {
+      node.aliveAt = attempt.progressAt = performance.now();
+      if (this.#isSettled) {
+        throw new Error("the call has ended");
+      }
+    };
     const { transport, router } = this.session;
     const headers = this.#headers;
     try {
-      const response = await transport.send(node.url, this.call, headers);
+      const response = await transport.send(
+        node.url,
+        request,
+        headers,
+        this.call.mayHaveLargeResponse ? handleProgress : undefined,
+      );
       if (this.#isSettled) {
         return;
       }
       if (response.status === 429) {
         this.#retryAt = performance.now() + response.retryAfterMs;
-        this.#budget.withdrawRequest(this.#startExtraAttempt);
+        this.#budget?.withdrawRequest(this.#startExtraAttempt);
       }
       const result = this.call.accept(response, headers);
       router.recordAnswer(node);
@@ -165,15 +251,24 @@ class Execution<T> {
       }
       this.#stop();
       this.resolve(result);
-      this.#budget.addCredit(credit);
+      this.#addCredit(attempt);
     } catch (error) {
       if (!this.#isSettled) {
-        this.#handleError(node, credit, error);
+        this.#handleError(attempt, error);
       }
     }
   }
 
-  #handleError(node: ClusterNode, credit: number, error: unknown): void {
+  #addCredit({ budget }: Attempt): void {
+    if (budget !== undefined) {
+      budget.addCredit(EXTRA_ANSWER_CREDIT);
+    } else {
+      Object.values(this.#budgets).forEach((each) => each.addCredit(FIRST_ANSWER_CREDIT));
+    }
+  }
+
+  #handleError(attempt: Attempt, error: unknown): void {
+    const { node } = attempt;
     this.#running.delete(node);
     const problem =
       error instanceof ProblemError && error.status < 500 && !TRANSPORT_FAILURE_STATUSES.includes(error.status)
@@ -184,7 +279,10 @@ class Execution<T> {
     } else {
       this.session.router.recordAnswer(node);
     }
-    if (problem === undefined || problem.status === 429) {
+    if (problem === undefined || (problem.status === 429 && problem.code !== "quota_exceeded")) {
+      if (error instanceof ProblemError) {
+        this.#attemptClass = problem === undefined ? "unavailable" : "overloaded";
+      }
       this.#isOverloaded ||= problem !== undefined;
       this.#mayHaveApplied ||= !isConnectError(error);
       this.#hasUnprovenVerdict ||= error instanceof InvalidReceiptError;
@@ -195,8 +293,8 @@ class Execution<T> {
         this.#attemptTimer = setTimeout(() => this.#reportRejection(problem), REJECTION_TIMEOUT_MS);
       }
       this.#rejection = problem;
-      this.#budget.withdrawRequest(this.#startExtraAttempt);
-      this.#budget.addCredit(credit);
+      this.#budget?.withdrawRequest(this.#startExtraAttempt);
+      this.#addCredit(attempt);
     }
     if (this.#rejection === undefined) {
       this.#scheduleAttempt(Math.max(this.#nextRoundAt - performance.now(), 0));
@@ -234,7 +332,7 @@ class Execution<T> {
 
   #stop(): void {
     this.#isSettled = true;
-    this.#budget.withdrawRequest(this.#startExtraAttempt);
+    this.#budget?.withdrawRequest(this.#startExtraAttempt);
     clearTimeout(this.#attemptTimer);
     clearTimeout(this.#deadlineTimer);
     this.call.signal?.removeEventListener("abort", this.#handleAbort);

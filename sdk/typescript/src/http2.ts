@@ -133,13 +133,13 @@ export class Http2Connection {
     let isAnswered = false;
     stream.once("response", () => {
       isAnswered = true;
-      this.#recordInput();
+      this.recordInput();
     });
     return stream.once("close", () => {
       this.#streamCount--;
       if (!isAnswered && !this.session.destroyed) {
         // A canceled call gets no response that would show that the connection works.
-        this.session.ping((error) => error ?? this.#recordInput());
+        this.session.ping((error) => error ?? this.recordInput());
       }
     });
   }
@@ -149,7 +149,7 @@ export class Http2Connection {
     this.socket.destroy(new Error(reason));
   }
 
-  #recordInput(): void {
+  recordInput(): void {
     this.#inputDeadline = Infinity;
     clearTimeout(this.#silenceTimer);
   }

@@ -16,6 +16,7 @@ export {
   PendingApprovalError,
   PendingChangeError,
   ProblemError,
+  QuotaError,
   RefusedError,
   TimeoutError,
   UnusablePaymentError,

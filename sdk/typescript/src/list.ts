@@ -1,7 +1,10 @@
 import type { CallOptions } from "./connection.js";
 import type { Page } from "./types.js";
 
+const DEFAULT_PAGE_SIZE = 100;
 const MAX_PAGE_SIZE = 1000;
+/** On a slow link, keeps a page well within the 20 s that a node allows for a response. */
+const TARGET_PAGE_MS = 5000;
 
 export interface PageOptions extends CallOptions {
   /** The previous page's `next_cursor`; the first page if absent. */
@@ -15,11 +18,15 @@ export class List<T> implements AsyncIterable<T> {
   constructor(readonly getPage: (options?: PageOptions) => Promise<Page<T>>) {}
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T> {
-    let page = await this.getPage();
-    yield* page.items;
-    while (page.next_cursor) {
-      page = await this.getPage({ cursor: page.next_cursor, limit: MAX_PAGE_SIZE });
+    let options: PageOptions = {};
+    do {
+      const startedAt = performance.now();
+      const page = await this.getPage(options);
+      const limit = Math.floor(
+        ((options.limit ?? DEFAULT_PAGE_SIZE) * TARGET_PAGE_MS) / (performance.now() - startedAt),
+      );
+      options = { cursor: page.next_cursor, limit: Math.min(Math.max(limit, DEFAULT_PAGE_SIZE), MAX_PAGE_SIZE) };
       yield* page.items;
-    }
+    } while (options.cursor);
   }
 }

@@ -1,6 +1,6 @@
 import { randomInt } from "node:crypto";
 
-import { RetryBudget } from "./budget.js";
+import { createShardBudgets, type ShardBudgets } from "./budget.js";
 import { formatValue } from "./errors.js";
 import type { ClusterDescription } from "./types.js";
 
@@ -16,13 +16,19 @@ export interface ClusterNode {
   chosenAt: number;
   answeredAt: number;
   avoidUntil: number;
+  /** The start of the latest liveness probe. */
+  probedAt: number;
+  /** The time of the latest answer to a probe, or of the latest part of a large response. */
+  aliveAt: number;
 }
 
 /** Chooses the node for each attempt. Its knowledge is only a hint, since every node forwards. */
 export class Router {
   readonly #nodes = new Map<string, ClusterNode>();
   readonly #leaders = new Map<number, ClusterNode | undefined>();
-  readonly #budgets = new Map<number | undefined, RetryBudget>();
+  readonly #budgets = new Map<number | undefined, ShardBudgets>();
+  /** The operators of which no description has listed a node. */
+  readonly #unknownOperators = new Set([1, 2, 3, 4, 5]);
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0) {
@@ -37,7 +43,10 @@ export class Router {
 
   /** Removes no node, so one node's answer cannot cut the client off from the others. */
   update(description: ClusterDescription): void {
-    const nodes = description.nodes.slice(0, MAX_NODE_COUNT).map(({ url }) => this.#addNode(url));
+    const nodes = description.nodes.slice(0, MAX_NODE_COUNT).map(({ url, operator }) => {
+      this.#unknownOperators.delete(operator);
+      return this.#addNode(url);
+    });
     description.leaders.slice(0, MAX_SHARD_COUNT).forEach((index, shard) => this.#leaders.set(shard, nodes[index]));
   }
 
@@ -60,15 +69,19 @@ export class Router {
     return avoided;
   }
 
+  knowsAllOperators(): boolean {
+    return this.#unknownOperators.size === 0;
+  }
+
   countNodes(): number {
     return this.#nodes.size;
   }
 
   /** Keeps shards apart, because one can be without a quorum while the others work. */
-  getBudget(shard: number | undefined): RetryBudget {
-    const budget = this.#budgets.get(shard) ?? new RetryBudget();
-    this.#budgets.set(shard, budget);
-    return budget;
+  getBudgets(shard: number | undefined): ShardBudgets {
+    const budgets = this.#budgets.get(shard) ?? createShardBudgets();
+    this.#budgets.set(shard, budgets);
+    return budgets;
   }
 
   recordLeader(shard: number, url: string): void {
@@ -94,7 +107,7 @@ export class Router {
     }
     const url = parsed.origin;
     if (!this.#nodes.has(url) && this.#nodes.size < MAX_NODE_COUNT) {
-      this.#nodes.set(url, { url, chosenAt: 0, answeredAt: 0, avoidUntil: 0 });
+      this.#nodes.set(url, { url, chosenAt: 0, answeredAt: 0, avoidUntil: 0, probedAt: -Infinity, aliveAt: 0 });
     }
     return this.#nodes.get(url);
   }

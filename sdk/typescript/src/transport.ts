@@ -5,15 +5,23 @@ import { createSecureContext, type SecureContext } from "node:tls";
 
 import { isSafeNumber, parse } from "lossless-json";
 
-import { formatValue, getErrorMessage, ProblemError } from "./errors.js";
+import { formatValue, getErrorMessage, ProblemError, QuotaError } from "./errors.js";
 import { Http2Pool, IDLE_TIMEOUT_MS } from "./http2.js";
 import type { Problem } from "./types.js";
 
 /** Leaves a margin over the 2 s within which a node answers or says 503. */
-const ATTEMPT_TIMEOUT_MS = 5000;
-/** Ends a connection that has delivered nothing at all since a call with a small body was sent. */
+export const ATTEMPT_TIMEOUT_MS = 5000;
+/** Ends a connection that has delivered nothing at all since a call was sent. */
 const SILENCE_TIMEOUT_MS = 2500;
 const MAX_SMALL_BODY_SIZE = 16 << 10;
+/**
+ * A sender cannot see how much of its body has left the buffers on the way. So an upload has the time that it needs
+ * at this rate, up to the node's own limit.
+ */
+const MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10;
+const MAX_UPLOAD_MS = 20_000;
+/** The least part of a response that counts as progress. */
+const PROGRESS_SIZE = 4 << 10;
 const MAX_HTTP1_CONNECTIONS = 1024;
 const MAX_RESPONSE_SIZE = 256 << 20;
 
@@ -38,6 +46,19 @@ export interface HttpResponse {
   retryAfterMs: number;
 }
 
+/** Is called for each PROGRESS_SIZE bytes of a response. An error that it throws ends the attempt. */
+export type ProgressListener = () => void;
+
+export function hasLargeBody({ body }: HttpRequest): boolean {
+  return body.length > MAX_SMALL_BODY_SIZE;
+}
+
+/** Returns how long a healthy node's response may take to begin, beyond the usual. */
+export function getAllowanceMs(request: HttpRequest): number {
+  const uploadMs = Math.min(Math.ceil((1000 * request.body.length) / MIN_UPLOAD_BYTES_PER_SECOND), MAX_UPLOAD_MS);
+  return request.holdMs + (hasLargeBody(request) ? uploadMs : 0);
+}
+
 /** An attempt failed before any byte of its request was sent. */
 class ConnectError extends Error {}
 
@@ -57,21 +78,32 @@ export class Transport {
     });
   }
 
-  async send(nodeUrl: string, request: HttpRequest, headers: Record<string, string>): Promise<HttpResponse> {
-    const { method, target, body, holdMs, signal } = request;
-    const pool = this.#pools.get(nodeUrl) ?? new Http2Pool(nodeUrl, this.#secureContext);
-    this.#pools.set(nodeUrl, pool);
+  /** With `onProgress`, the attempt's timeout restarts whenever the response makes progress. */
+  async send(
+    nodeUrl: string,
+    request: HttpRequest,
+    headers: Record<string, string>,
+    onProgress?: ProgressListener,
+  ): Promise<HttpResponse> {
+    const { method, target, signal } = request;
+    // Large bodies have their own connections, so that no small call queues behind an upload.
+    const poolKey = `${nodeUrl} ${hasLargeBody(request)}`;
+    const pool = this.#pools.get(poolKey) ?? new Http2Pool(nodeUrl, this.#secureContext);
+    this.#pools.set(poolKey, pool);
     for (const deadline = performance.now() + ATTEMPT_TIMEOUT_MS; pool.isSupported; signal?.throwIfAborted()) {
       const connection = pool.findConnection();
       if (connection !== undefined) {
-        const silenceTimeoutMs = holdMs + (body.length > MAX_SMALL_BODY_SIZE ? ATTEMPT_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
+        const silenceTimeoutMs = SILENCE_TIMEOUT_MS + getAllowanceMs(request);
         const stream = connection.openStream(
           { ":method": method, ":path": target, ...headers },
           silenceTimeoutMs,
           signal,
         );
-        return exchange(stream, request, (fields: IncomingHttpHeaders) =>
-          readResponse(Number(fields[":status"]), fields, stream),
+        return exchange(stream, request, onProgress, (fields: IncomingHttpHeaders, reportProgress) =>
+          readResponse(Number(fields[":status"]), fields, stream, () => {
+            connection.recordInput();
+            reportProgress();
+          }),
         );
       }
       if (performance.now() > deadline) {
@@ -83,8 +115,8 @@ export class Transport {
     }
     const outgoing = sendRequest(nodeUrl, { agent: this.#agent, method, path: target, headers, signal });
     try {
-      return await exchange(outgoing, request, (response: IncomingMessage) =>
-        readResponse(response.statusCode ?? 0, response.headers, response),
+      return await exchange(outgoing, request, onProgress, (response: IncomingMessage, reportProgress) =>
+        readResponse(response.statusCode ?? 0, response.headers, response, reportProgress),
       );
     } catch (error) {
       pool.isSupported = true; // The node may have restarted with a newer version.
@@ -101,18 +133,28 @@ export class Transport {
 /** Sends the body, and passes the argument of the "response" event to `read`. */
 async function exchange(
   outgoing: ClientRequest | ClientHttp2Stream,
-  { body, holdMs }: HttpRequest,
-  read: (response: never) => Promise<HttpResponse>,
+  request: HttpRequest,
+  onProgress: ProgressListener | undefined,
+  read: (response: never, reportProgress: ProgressListener) => Promise<HttpResponse>,
 ): Promise<HttpResponse> {
-  const timeoutMs = ATTEMPT_TIMEOUT_MS + holdMs;
-  const timer = setTimeout(() => outgoing.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+  // The call's own timer keeps the process alive, and an attempt that outlasts its call must not.
+  const startTimer = (timeoutMs: number): NodeJS.Timeout =>
+    setTimeout(() => outgoing.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs).unref();
+  let timer = startTimer(ATTEMPT_TIMEOUT_MS + getAllowanceMs(request));
+  const reportProgress = (): void => {
+    if (onProgress !== undefined) {
+      clearTimeout(timer);
+      timer = startTimer(ATTEMPT_TIMEOUT_MS);
+      onProgress();
+    }
+  };
   try {
     return await new Promise((resolve, reject) => {
       // After the response has begun, an error reaches `read` instead.
-      outgoing.once("response", (response: unknown) => resolve(read(response as never)));
+      outgoing.once("response", (response: unknown) => resolve(read(response as never, reportProgress)));
       outgoing.on("error", reject);
       outgoing.once("close", () => reject(new Error("the request ended without a response")));
-      outgoing.end(body);
+      outgoing.end(request.body);
     });
   } finally {
     clearTimeout(timer);
@@ -123,26 +165,29 @@ async function readResponse(
   status: number,
   headers: IncomingHttpHeaders,
   body: AsyncIterable<Buffer>,
+  reportProgress: ProgressListener,
 ): Promise<HttpResponse> {
   const { "retry-after": retryAfter = "", "cuvane-leader": leaderUrl, "cuvane-receipt": receipt } = headers;
   return {
     status,
-    body: await readBody(body),
+    body: await readBody(body, reportProgress),
     leaderUrl: typeof leaderUrl === "string" ? leaderUrl : undefined,
     receipt: typeof receipt === "string" ? receipt : undefined,
-    retryAfterMs: /^[0-9]{1,5}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0,
+    retryAfterMs: /^[0-9]{1,6}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0,
   };
 }
 
 /** Returns the response's JSON object, or throws its problem. */
-export function decodeResponse({ status, body }: HttpResponse): object {
+export function decodeResponse({ status, body, retryAfterMs }: HttpResponse): object {
   const document = parseObject(body);
   if (document !== undefined && [200, 202, 422].includes(status)) {
     return document;
   }
   const problem = document as Partial<Problem> | undefined;
   if (problem?.code !== undefined && problem.status === status) {
-    throw new ProblemError(problem as Problem);
+    throw problem.code === "quota_exceeded"
+      ? new QuotaError(problem as Problem, retryAfterMs)
+      : new ProblemError(problem as Problem);
   }
   throw new Error(`HTTP status ${status} with body ${formatValue(body)}`);
 }
@@ -163,15 +208,20 @@ function parseObject(text: string): object | undefined {
   }
 }
 
-async function readBody(response: AsyncIterable<Buffer>): Promise<string> {
+async function readBody(response: AsyncIterable<Buffer>, reportProgress: ProgressListener): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
+  let reportedSize = 0;
   for await (const chunk of response) {
     size += chunk.length;
     if (size > MAX_RESPONSE_SIZE) {
       throw new Error(`the response exceeds ${MAX_RESPONSE_SIZE} bytes`);
     }
     chunks.push(chunk);
+    if (size - reportedSize >= PROGRESS_SIZE) {
+      reportedSize = size;
+      reportProgress();
+    }
   }
   return Buffer.concat(chunks).toString();
 }

@@ -66,7 +66,8 @@ export type ReasonCode =
   | "canceled"
   | "expired"
   | "signer_disagreement"
-  | "bad_share";
+  | "bad_share"
+  | "outcome_unknown";
 
 /** Explains a refused or failed payment. `limit` and `remaining` accompany a limit in dollars. */
 export interface Reason {
@@ -104,6 +105,8 @@ export interface Payment {
   approval_digest?: string;
   approvals_required?: number;
   approved_by?: PublicKey[];
+  /** Unix milliseconds. Only a request with a later timestamp completes an `approved` payment. */
+  latest_timestamp?: number;
   created_at: Timestamp;
   expires_at?: Timestamp;
   decided_at?: Timestamp;
@@ -256,6 +259,7 @@ export type ProblemCode =
   | "reconciliation_required"
   | "too_large"
   | "overloaded"
+  | "quota_exceeded"
   | "unavailable";
 
 /** An RFC 9457 problem document. */
@@ -263,4 +267,6 @@ export interface Problem {
   status: number;
   code: ProblemCode;
   detail: string;
+  /** Unix milliseconds. Accompanies the conflict of a decision with a later one. */
+  latest_timestamp?: number;
 }

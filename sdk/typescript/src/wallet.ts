@@ -5,7 +5,7 @@ import { base64 } from "@scure/base";
 import { runUntilAborted } from "./abort.js";
 import { parseAddress } from "./address.js";
 import { formatAmount, parseAmount } from "./amount.js";
-import type { TokenDomain } from "./authorization.js";
+import { getLifetimeMs, type TokenDomain } from "./authorization.js";
 import type { Client } from "./client.js";
 import {
   POLL_WAIT_MS,
@@ -27,6 +27,7 @@ import {
 } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { verifySignature } from "./signature.js";
+import { MAX_SUBMISSION_COUNT, repeatSubmission, runUntilExpiry } from "./submission.js";
 import type {
   Chain,
   CheckResult,
@@ -42,13 +43,8 @@ import type {
 } from "./types.js";
 import { checkId, checkPayeeChain, isSameIntent, normalizeIntent } from "./validation.js";
 
-/** The cluster evaluates an approved payment again only for a request with a later timestamp. */
-const RESUBMIT_DELAY_MS = 50;
-/**
- * Bounds the submissions of one call that end without a result.
- * It lets the call pass two nodes that report a conflict falsely.
- */
-const MAX_SUBMISSION_COUNT = 3;
+/** Paces the submissions of a payment that stays approved. */
+const RESUBMIT_DELAY_MS = 1000;
 const OPEN_STATUSES = ["pending_approval", "approved", "signing"];
 /** The refusals that other bytes for the same intent can avoid. */
 const TRANSACTION_REASONS: ReasonCode[] = [
@@ -175,7 +171,7 @@ export class Wallet {
    */
   getPayment(requestId: string, options?: WaitOptions): Promise<Payment> {
     const verify = (answer: Payment): void => this.#verifyPayment(requestId, answer);
-    return this.#connection.request("GET", [this.business, this.id, requestId], {
+    return this.#connection.fetchPayment([this.business, this.id, requestId], {
       ...options,
       verify,
       needsSealReceipt: true,
@@ -200,9 +196,6 @@ export class Wallet {
   ): Promise<Payment> {
     for (;;) {
       const payment = await this.getPayment(requestId, { ...options, waitMs: POLL_WAIT_MS });
-      if (payment.status === "approved") {
-        await sleep(RESUBMIT_DELAY_MS, undefined, { signal: options?.signal });
-      }
       if (!waitingStatuses.includes(payment.status)) {
         return payment;
       }
@@ -212,31 +205,47 @@ export class Wallet {
   async #advancePayment(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
     const payment = await this.#pollDecision(request.requestId, options);
     checkTransfer(payment, request);
-    return payment.status === "approved" ? this.#buildAndSubmit(request, build, options) : payment;
+    const result = payment.status === "approved" ? await this.#buildAndSubmit(request, build, options) : payment;
+    if (result.status === "approved") {
+      await sleep(RESUBMIT_DELAY_MS, undefined, { signal: options?.signal });
+    }
+    return result;
   }
 
   /** A refusal is final for its request ID, so bytes that might cause one get a dry run first. */
-  async #buildValidTransaction(
+  async #submitFreshTransaction(
     request: BuildRequest,
     build: TransactionBuilder,
-    options?: CallOptions,
-  ): Promise<Uint8Array> {
-    for (;;) {
-      const policy = this.#policy;
-      const transaction = await runUntilAborted(() => build(request), options?.signal);
-      if (build.isAlwaysValid?.(policy)) {
-        return transaction;
-      }
-      const reason = await withUnknownOutcome(this.#findTransactionRefusal(request, transaction, options));
+    latestTimestamp: number | undefined,
+    callSignal?: AbortSignal,
+  ): Promise<Payment> {
+    const policy = this.#policy;
+    const bytes = await runUntilAborted(() => build(request), callSignal);
+    const checkAndSubmit = async (signal?: AbortSignal): Promise<Payment> => {
+      const reason = build.isAlwaysValid?.(policy)
+        ? undefined
+        : await withUnknownOutcome(this.#findTransactionRefusal(request, bytes, { signal }));
       if (reason === undefined) {
-        return transaction;
+        const transaction = base64.encode(bytes);
+        return this.#submitTransaction(request, transaction, {
+          signal,
+          latestTimestamp,
+          body: { intent: request.intent, transaction },
+        });
       }
       // A builder may derive its bytes from the policy, so it runs again if that has changed.
-      this.#policy = (await withUnknownOutcome(this.#client.getWallet(this.business, this.id, options))).policy;
+      this.#policy = (await withUnknownOutcome(this.#client.getWallet(this.business, this.id, { signal }))).policy;
       if (this.#policy.version <= policy.version) {
         throw new InvalidTransactionError(request.requestId, reason);
       }
-    }
+      return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
+    };
+    return runUntilExpiry(
+      checkAndSubmit,
+      this.chain === "base" ? getLifetimeMs(bytes) : 0,
+      this.#connection.timeoutMs,
+      callSignal,
+    );
   }
 
   /** Returns the reason for which a submission would be refused, if `transaction` is its cause. */
@@ -258,9 +267,12 @@ export class Wallet {
     return ["pending_approval", "approved"].includes(stored.status) && !isOwnDuplicate ? reason : undefined;
   }
 
-  async #buildAndSubmit(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
-    const transaction = base64.encode(await this.#buildValidTransaction(request, build, options));
-    return this.#submitTransaction(request, transaction, { ...options, body: { intent: request.intent, transaction } });
+  #buildAndSubmit(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
+    return repeatSubmission(
+      (latestTimestamp, signal) => this.#submitFreshTransaction(request, build, latestTimestamp, signal),
+      this.#connection.timeoutMs,
+      options?.signal,
+    );
   }
 
   /** The stored payment comes first, because a builder may fail once the funds are gone. */

@@ -5,9 +5,11 @@ import { test, type TestContext } from "node:test";
 import { getBase58Decoder, type Blockhash } from "@solana/kit";
 import {
   connect,
+  createAuthorizationBuilder,
   FailedError,
   OutcomeUnknownError,
   TimeoutError,
+  type Chain,
   type Client,
   type Config,
   type Payment,
@@ -34,8 +36,9 @@ const cluster = await startCluster();
 async function createProxiedFixture(
   context: TestContext,
   config: Partial<Config> = {},
+  chain: Chain = "solana",
 ): Promise<Fixture & { agent: Client; proxies: Proxies }> {
-  const fixture = await createFixture(cluster, "solana");
+  const fixture = await createFixture(cluster, chain);
   const proxies = await startProxies(context, cluster);
   const agent = await connect({
     ...fixture.agentConfig,
@@ -190,6 +193,50 @@ test("any rejection after a lost answer is an unknown outcome", async (context) 
     await assert.rejects(edit(), OutcomeUnknownError);
     await assert.rejects(edit(), { name: "ProblemError", code });
   }
+});
+
+test("a quota ends a call without a retry", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  proxies.intercept = () =>
+    proxies.requests.length === 2 ? "reset" : createProblem(429, "quota_exceeded", { "Retry-After": "86400" });
+  await assert.rejects(wallet.pay("order-1", INTENT, builder), { name: "QuotaError", retryAfterMs: 86_400_000 });
+  assert.equal(proxies.requests.length, 1);
+  await assert.rejects(wallet.pay("order-1", INTENT, builder), OutcomeUnknownError);
+});
+
+test("an approved payment and a stop follow a clock that is ahead, and an approval does not", async (context) => {
+  const { wallet, agent, approver, business, proxies } = await createProxiedFixture(context);
+  const intent = { ...INTENT, amount: "200" };
+  const approved = await approver.decidePayment(
+    business,
+    await wallet.startPayment("order-1", intent, builder),
+    "approve",
+  );
+  const latest = Date.now() + 240_000;
+  proxies.intercept = ({ timestamp, forward }) =>
+    timestamp > latest ? forward() : { status: 202, body: JSON.stringify({ ...approved, latest_timestamp: latest }) };
+  assert.equal((await wallet.startPayment("order-1", intent, builder)).status, "signed");
+
+  const conflict = { status: 409, code: "version_conflict", detail: "injected", latest_timestamp: latest };
+  proxies.intercept = ({ timestamp }) =>
+    timestamp > latest
+      ? { status: 200, body: JSON.stringify(approved) }
+      : { status: 409, body: JSON.stringify(conflict) };
+  await assert.rejects(agent.decidePayment(business, approved, "approve"), { code: "version_conflict" });
+  await agent.decidePayment(business, approved, "retract");
+  await agent.decidePayment(business, approved, "reject");
+});
+
+test("an outage that outlasts an authorization leads to fresh bytes", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context, {}, "base");
+  let firstTimestamp: number | undefined;
+  proxies.intercept = ({ method, timestamp, forward }) =>
+    method === "PUT" && (firstTimestamp ??= timestamp) === timestamp ? createProblem(503, "unavailable") : forward();
+  const intent = { ...INTENT, payee: PAYEES.base, amount: "200" };
+  assert.equal(
+    (await wallet.startPayment("order-1", intent, createAuthorizationBuilder(8))).status,
+    "pending_approval",
+  );
 });
 
 test("an address needs the signatures of three different operators", async (context) => {

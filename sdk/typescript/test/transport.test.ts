@@ -23,15 +23,29 @@ interface MockNode {
   respond: (response: Http2ServerResponse) => void;
 }
 
-/** Starts an HTTP/2 server that describes itself as the cluster's only node. */
-async function startMockNode(context: TestContext, maxConcurrentStreams = 1024): Promise<MockNode> {
+/** Starts an HTTP/2 server that describes itself as the only node of `operators`. */
+async function startMockNode(
+  context: TestContext,
+  maxConcurrentStreams = 1024,
+  operators = [1, 2, 3, 4, 5],
+): Promise<MockNode> {
   const [real] = cluster.nodes;
   assert(real !== undefined);
   const [answer] = (await once(get(`${real.url}/v1/cluster`, { ca: cluster.config.ca }), "response")) as [
     IncomingMessage,
   ];
-  const description = JSON.stringify({ ...((await json(answer)) as object), nodes: [], leaders: [] });
-  const node: Omit<MockNode, "client"> = { resumptions: [], respond: (response) => response.end(description) };
+  const description = (await json(answer)) as object;
+  const node: Omit<MockNode, "client"> = {
+    resumptions: [],
+    respond: (response) =>
+      response.end(
+        JSON.stringify({
+          ...description,
+          nodes: operators.map((operator) => ({ operator, url: urls[0] })),
+          leaders: [],
+        }),
+      ),
+  };
   const options = { ...(await readCertificate(real.config_file)), settings: { maxConcurrentStreams } };
   const server = createSecureServer(options, (_request, response) => node.respond(response));
   server.on("secureConnection", (socket: TLSSocket) => node.resumptions.push(socket.isSessionReused()));
@@ -81,4 +95,24 @@ test("an outage costs few attempts, and ends for all calls despite Retry-After",
   assert(attemptCount <= 200 + 32 + (performance.now() - start) / 100, `200 calls made ${attemptCount} attempts`);
   node.respond = (response) => response.end("{}");
   await calls;
+});
+
+test("a response that keeps arriving is not cut off", async (context) => {
+  const node = await startMockNode(context);
+  const respondSlowly = async (response: Http2ServerResponse): Promise<void> => {
+    for (let count = 0; count < 60 && !response.stream.destroyed; count++) {
+      response.write(" ".repeat(16 << 10));
+      await sleep(100);
+    }
+    response.end('{"version":7}');
+  };
+  node.respond = (response) => void respondSlowly(response);
+  assert.equal((await node.client.getBusiness("acme")).version, 7);
+});
+
+test("an idle client reads an incomplete list of nodes again", { timeout: 60_000 }, async (context) => {
+  const node = await startMockNode(context, undefined, [1]);
+  context.after(() => node.client.close());
+  const response = await new Promise<Http2ServerResponse>((resolve) => (node.respond = resolve));
+  assert.equal(response.req.url, "/v1/cluster");
 });

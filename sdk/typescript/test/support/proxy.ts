@@ -20,6 +20,8 @@ export interface Reply {
 export interface ProxiedRequest {
   proxyIndex: number;
   method: string;
+  /** The header Cuvane-Timestamp. */
+  timestamp: number;
   /** Sends the request on to the node. */
   forward: () => Promise<Reply>;
 }
@@ -61,7 +63,7 @@ export async function startProxies(context: TestContext, cluster: DevCluster): P
           response.end(replaceNodes((await forward()).body, proxies.urls));
           return;
         }
-        const request = { proxyIndex, method, forward };
+        const request = { proxyIndex, method, timestamp: Number(headers["cuvane-timestamp"]), forward };
         proxies.requests.push(request);
         const reply = await proxies.intercept(request);
         if (reply === "reset") {
@@ -80,7 +82,7 @@ function replaceNodes(body: string, urls: string[]): string {
   const description = JSON.parse(body) as ClusterDescription;
   return JSON.stringify({
     ...description,
-    nodes: urls.map((url) => ({ url })),
+    nodes: urls.map((url, index) => ({ url, operator: index + 1 })),
     leaders: description.leaders.map(() => 0),
   });
 }

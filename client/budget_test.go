@@ -1,0 +1,61 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+func TestBudgetServesBothEndsOfItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget retryBudget
+		var grants []<-chan struct{}
+		for range maxBudget + 1000 {
+			granted, withdraw := budget.requestAttempt()
+			defer withdraw()
+			grants = append(grants, granted)
+		}
+		time.Sleep(3 * probeInterval)
+		for name, granted := range map[string]<-chan struct{}{"oldest": grants[maxBudget], "newest": grants[len(grants)-1]} {
+			select {
+			case <-granted:
+			default:
+				t.Errorf("the %s waiter has no attempt after three intervals", name)
+			}
+		}
+	})
+}
+
+func TestTransferIsHedgedOnlyWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := newClient(Config{URLs: []string{"https://node.invalid"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		e, target := &execution{client: c}, c.router.nodes[0]
+		download := &attempt{node: target, startedAt: time.Now(), request: &call{}}
+		upload := &attempt{node: target, startedAt: time.Now(), request: &call{body: make([]byte, 1<<20)}}
+		for range 15 {
+			download.progressAt.Store(new(time.Now()))
+			time.Sleep(stallTimeout / 2)
+			c.router.recordAnswer(target) // The node needs no probe.
+			if !e.isProgressing(download) || !e.isProgressing(upload) {
+				t.Fatalf("a transfer is hedged after %s", time.Since(upload.startedAt))
+			}
+		}
+		if time.Sleep(maxUploadTime); e.isProgressing(download) || e.isProgressing(upload) {
+			t.Error("a stalled transfer is not hedged")
+		}
+	})
+}
+
+func TestPageLimitFollowsTheLink(t *testing.T) {
+	for elapsed, expected := range map[time.Duration]int{0: api.MaxPageSize, 2 * time.Second: 250, time.Minute: api.DefaultPageSize} {
+		if actual := computePageLimit(100, elapsed); actual != expected {
+			t.Errorf("the limit after 100 items in %s is %d, expected %d", elapsed, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// These bound the time between two reads of the list of nodes.
+const (
+	minDiscoveryInterval = 500 * time.Millisecond
+	maxDiscoveryInterval = time.Minute
+)
+
+// discoverOperators reads the list of nodes again until it has one of each operator, or ctx ends. A node lists
+// only the peers that it has heard from since its start, and it may stop before the client's next call.
+func (c *Client) discoverOperators(ctx context.Context) {
+	for start := time.Now(); !c.router.knowsAllOperators(); {
+		if sleep(ctx, min(max(time.Since(start)/4, minDiscoveryInterval), maxDiscoveryInterval)) != nil {
+			return
+		}
+		_, _ = c.GetCluster(ctx) // The next iteration repeats a failed read.
+	}
+}
+
+// refreshNodes reads the list of nodes in the background if it is old, because operators add and move nodes.
+func (c *Client) refreshNodes() {
+	if last := c.refreshedAt.Load(); time.Since(*last) > maxDiscoveryInterval && c.refreshedAt.CompareAndSwap(last, new(time.Now())) {
+		go func() { _, _ = c.GetCluster(c.background) }()
+	}
+}

@@ -1,0 +1,121 @@
+// Retries and hedges, with a fake clock and a fake transport.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+
+import { executeCall, type Call, type Session } from "../src/execution.js";
+import { Router } from "../src/router.js";
+import { decodeResponse, Transport, type HttpResponse } from "../src/transport.js";
+
+const URLS = [1, 2, 3, 4, 5].map((operator) => `https://node${operator}.invalid`);
+const STEP_MS = 20;
+const OK = { status: 200, body: "{}", retryAfterMs: 0 };
+
+interface Simulation {
+  /** Starts a call, and returns an object that gets its duration once it succeeds. */
+  startCall: (overrides?: Partial<Call<object>>) => { durationMs?: number };
+  advanceClock: (durationMs: number) => Promise<void>;
+}
+
+function createSimulation(context: TestContext, send: Transport["send"]): Simulation {
+  let now = 1;
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => now);
+  const session: Session = {
+    transport: Object.assign(new Transport(undefined), { send }),
+    router: new Router(URLS),
+    hedgeDelayMs: 400,
+    timeoutMs: 5000,
+  };
+  session.router.recordLeader(0, URLS[0] ?? "");
+  return {
+    startCall: (overrides) => {
+      const [result, startedAt]: [{ durationMs?: number }, number] = [{}, now];
+      const route = { shard: 0, signRequest: () => ({}) };
+      const call = { method: "GET", target: "/", body: "", holdMs: 0, isMutation: false, route } as const;
+      executeCall(session, { ...call, accept: decodeResponse, ...overrides }).then(
+        () => (result.durationMs = now - startedAt),
+        () => undefined,
+      );
+      return result;
+    },
+    advanceClock: async (durationMs) => {
+      for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+        now += STEP_MS;
+        context.mock.timers.tick(STEP_MS);
+        await yieldToEventLoop();
+      }
+    },
+  };
+}
+
+function respondAfter(delayMs: number, response: HttpResponse = OK): Promise<HttpResponse> {
+  return new Promise((resolve) => setTimeout(() => resolve(response), delayMs));
+}
+
+function createProblem(status: number, code: string): HttpResponse {
+  return { ...OK, status, body: JSON.stringify({ status, code, detail: "injected" }) };
+}
+
+for (const [cause, response, overrides] of [
+  ["a 429", createProblem(429, "overloaded"), {}],
+  ["a 503", createProblem(503, "unavailable"), {}],
+  ["a broken long poll", { ...OK, status: 502 }, { holdMs: 10_000, retryTarget: "/other?retry" }],
+] as const) {
+  test(`a failover does not wait behind calls that retry after ${cause}`, async (context) => {
+    let attemptCount = 0;
+    const { startCall, advanceClock } = createSimulation(context, (_url, { target }) =>
+      respondAfter(STEP_MS, target !== "/" ? response : ++attemptCount === 1 ? { ...OK, status: 502 } : OK),
+    );
+    Array.from({ length: 300 }, () => startCall({ target: "/other", ...overrides }));
+    await advanceClock(500);
+    const call = startCall();
+    await advanceClock(4 * STEP_MS);
+    assert.notEqual(call.durationMs, undefined);
+  });
+}
+
+test("waiting calls are answered after an outage that outlasts their timeout", async (context) => {
+  let response = createProblem(503, "unavailable");
+  const { startCall, advanceClock } = createSimulation(context, () => respondAfter(100, response));
+  const calls = [];
+  for (let index = 0; index < 400; index++) {
+    calls.push(startCall(), startCall());
+    await advanceClock(STEP_MS);
+  }
+  response = OK;
+  await advanceClock(1500);
+  assert.equal(calls.slice(-300).filter(({ durationMs }) => durationMs === undefined).length, 0);
+});
+
+test("a download that makes progress, an upload and a long poll are not hedged", async (context) => {
+  let attemptCount = 0;
+  const { startCall, advanceClock } = createSimulation(context, async (_url, { target }, _headers, onProgress) => {
+    if (target !== "/healthz") {
+      attemptCount++;
+      for (let count = 0; count < 15; count++) {
+        await respondAfter(200);
+        onProgress?.();
+      }
+    }
+    return OK;
+  });
+  const calls = [
+    { mayHaveLargeResponse: true },
+    { body: " ".repeat(1 << 20) },
+    { holdMs: 10_000, retryTarget: "/retry" },
+  ].map(startCall);
+  await advanceClock(4000);
+  assert(calls.every(({ durationMs }) => durationMs !== undefined));
+  assert.equal(attemptCount, calls.length);
+});
+
+test("a long poll and an upload leave a hung node within 2 s", async (context) => {
+  const { startCall, advanceClock } = createSimulation(context, (url) =>
+    respondAfter(url === URLS[0] ? 60_000 : STEP_MS),
+  );
+  const calls = [{ holdMs: 10_000, retryTarget: "/retry" }, { body: " ".repeat(1 << 20) }].map(startCall);
+  await advanceClock(2000);
+  assert(calls.every(({ durationMs }) => durationMs !== undefined));
+});
