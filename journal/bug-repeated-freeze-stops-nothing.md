@@ -15,9 +15,10 @@ current one. Otherwise it deletes the pending edits that would lift it, and stor
 withdrawals, and stores a policy each time. A version whenever an unfreeze is pending has the first flaw too, because the thief can propose
 one.
 
-**Cost.** A delayed unfreeze is recognized by the two admins' clocks. If the freezer's is ahead, lifting waits for the difference. If it is
-behind, an unfreeze that was signed within the difference and is still in transit passes. Votes that the ledger has are voided whatever the
-clocks. Each freeze stores 50 bytes for its receipt and against replays, as before.
+**Cost.** A delayed unfreeze is recognized by its timestamp, which must exceed the freeze's and, from another admin, its log time. With
+wrong clocks, lifting can wait for the difference. An unfreeze that is still in transit passes if its sender's clock is ahead by more than
+the time since it was signed. Votes that the ledger has are voided whatever the clocks. Each freeze stores 50 bytes for its receipt and
+against replays, as before.
 
 **Tests.** `ledger.TestFreezeOfAFrozenTargetEndsWithdrawals`, the other tests of its file, and
 `audit.TestVerifyAcceptsFreezesOfAClosedWallet`.

@@ -53,9 +53,10 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 		l.commitChange(b, c)
 		return
 	}
-	timestamp, key := l.loadFreezeRenewal(b, request.Wallet, version)
+	renewal, key := l.loadFreezeRenewal(b, request.Wallet, version)
+	renewal = freezeRenewal{version, max(renewal.maxTimestamp, request.Timestamp), l.head.Time, request.Key}
 	//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
-	l.set(l.copyIndexKey(key), appendUvarints(nil, version, uint64(max(timestamp, request.Timestamp))))
+	l.set(l.copyIndexKey(key), renewal.append(nil))
 	proposalCount := len(b.proposals)
 	//guard:effect I5 TestRenewedFreezeVoidsPendingVotesToLiftIt
 	l.removeProposals(b, func(p *proposal) bool { return p.kind == kind && p.wallet == request.Wallet && !p.isFrozenPolicy })
@@ -64,25 +65,47 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 	}
 }
 
-// loadFreezeRenewal returns the highest timestamp among the freezes that renewed the given version of a
-// wallet's policy, or of b's if walletID is empty. It is zero if there is none.
-func (l *Ledger) loadFreezeRenewal(b *business, walletID string, version uint64) (timestamp int64, key indexKey) {
-	key = makeWalletIndexKey(prefixFreezeRenewal, walletKey{b.number, walletID}, "")
-	l.decode(l.copyIndexKey(key), func(d *wire.Decoder) {
-		if renewedVersion, stored := d.ReadUvarint(), d.ReadUvarint(); renewedVersion == version {
-			timestamp = int64(stored)
-		}
-	})
-	return timestamp, key
+// A freezeRenewal summarizes the freezes that renewed one version of a policy.
+type freezeRenewal struct {
+	version uint64
+	// maxTimestamp is the highest of their request timestamps.
+	maxTimestamp int64
+	// logTime and sender are those of the last one.
+	logTime int64
+	sender  api.Key
 }
 
-// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that was signed after it.
+func (r *freezeRenewal) append(data []byte) []byte {
+	return append(appendUvarints(data, r.version, uint64(r.maxTimestamp), uint64(r.logTime)), r.sender[:]...)
+}
+
+func (r *freezeRenewal) read(d *wire.Decoder) {
+	r.version, r.maxTimestamp, r.logTime = d.ReadUvarint(), int64(d.ReadUvarint()), int64(d.ReadUvarint())
+	d.ReadFixed(r.sender[:])
+}
+
+// loadFreezeRenewal returns the renewal of the given version of a wallet's policy, or of b's if walletID is
+// empty. It is zero if there is none.
+func (l *Ledger) loadFreezeRenewal(b *business, walletID string, version uint64) (renewal freezeRenewal, key indexKey) {
+	key = makeWalletIndexKey(prefixFreezeRenewal, walletKey{b.number, walletID}, "")
+	if l.decode(l.copyIndexKey(key), renewal.read); renewal.version != version {
+		return freezeRenewal{}, key
+	}
+	return renewal, key
+}
+
+// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that came after it was
+// signed. Another admin's edit is also compared with log time, because the freezer's clock may be behind.
 func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVersion uint64) *api.Problem {
-	timestamp, _ := l.loadFreezeRenewal(b, request.Wallet, currentVersion)
-	if isFrozenPolicy(request) || request.Timestamp > timestamp {
+	renewal, _ := l.loadFreezeRenewal(b, request.Wallet, currentVersion)
+	frozenAt := renewal.maxTimestamp
+	if request.Key != renewal.sender {
+		frozenAt = max(frozenAt, renewal.logTime)
+	}
+	if isFrozenPolicy(request) || request.Timestamp > frozenAt {
 		return nil
 	}
 	return api.NewProblem(api.ProblemVersionConflict,
 		"%s is %d, but an admin repeated the freeze at %d: to lift it, sign the change again with a later time",
-		api.HeaderTimestamp, request.Timestamp, timestamp)
+		api.HeaderTimestamp, request.Timestamp, frozenAt)
 }

@@ -72,6 +72,18 @@ func TestDelayedVoteDoesNotLiftARenewedFreeze(t *testing.T) {
 	}
 }
 
+func TestFreezeFromASlowClockStopsADelayedVote(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	slowFreeze, slowUnfreeze := f.sign(admin2, "POST", "/freeze", nil), f.signUnfreeze(admin2, "/freeze")
+	f.advance(time.Minute)
+	delayedVote := f.signUnfreeze(admin1, "/freeze")
+	f.advance(time.Second)
+	f.expect(f.submit(slowFreeze), "ok")
+	f.expect(f.submit(delayedVote), "version_conflict")
+	f.expect(f.submit(slowUnfreeze), "ok")
+}
+
 func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
 	for _, path := range freezePaths {
 		f := newQuorumFixture(t)

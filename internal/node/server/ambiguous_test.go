@@ -55,7 +55,8 @@ func TestAnswerAboveTheMessageSizeIsForwarded(t *testing.T) {
 	for _, state := range []servertest.LinkState{servertest.LinkUp, servertest.LinkDown} {
 		f.SetLinks(state, f.entry, f.Nodes[0])
 		waitUntil(t, "the answer is not a timeout", func() bool {
-			response := must(f.httpClient.Do(f.newRequest(admin, "POST", walletPath+"/close", nil)))
+			response, err := f.httpClient.Do(f.newRequest(admin, "POST", walletPath+"/close", nil))
+			must(0, err)
 			defer response.Body.Close()
 			if body := must(io.ReadAll(response.Body)); response.StatusCode != 503 && !bytes.Equal(body, must(api.Encode(large))) {
 				t.Fatalf("the answer is %d %.200s, expected the leader's", response.StatusCode, body)

@@ -22,7 +22,8 @@ func TestRequestThatIsCutOffGetsNoFinalRejection(t *testing.T) {
 		connection := must(tls.Dial("tcp", request.URL.Host, &tls.Config{RootCAs: f.RootCAs}))
 		must(connection.Write(encoded.Bytes()[:test.size]))
 		must(0, connection.CloseWrite())
-		response := must(http.ReadResponse(bufio.NewReader(connection), nil))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		must(0, err)
 		if response.StatusCode != test.expectedStatus {
 			t.Errorf("%d of %d bytes got status %d, expected %d", test.size, encoded.Len(), response.StatusCode, test.expectedStatus)
 		}
