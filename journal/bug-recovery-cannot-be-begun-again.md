@@ -13,4 +13,4 @@ index, that replica was never admitted (15 of 1,500 seeds). An import now drops 
 
 **Cost.** None.
 
-**Test.** `sim.TestRandomRecoveries`.
+**Tests.** `sim.TestRecoveryCanBeBegunAgainWithoutTheSource`, `sim.TestRandomRecoveries`.

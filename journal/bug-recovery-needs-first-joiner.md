@@ -12,4 +12,4 @@
 
 **Cost.** None. The small configurations still exist for a few round trips. An operator that stops just then must return, or the recovery is begun again without it.
 
-**Test.** `sim.TestRandomRecoveries`.
+**Tests.** `sim.TestRecoveryFinishesWithoutTheFirstJoiner`, `sim.TestRandomRecoveries`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `sim.TestRandomRecoveries`.
+**Tests.** `sim.TestRecoveryFinishesBesideARebuiltSurvivor`, `sim.TestRandomRecoveries`.

@@ -11,4 +11,4 @@ admitted while its sibling held any replica, even that empty one.
 
 **Cost.** The empty node still takes the shard over later, by a needless checkpoint.
 
-**Test.** `sim.TestRandomRecoveries`.
+**Tests.** `sim.TestRecoveryFinishesIfEmptySiblingsStartFirst`, `sim.TestRandomRecoveries`.

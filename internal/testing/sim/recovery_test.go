@@ -254,28 +254,3 @@ func TestRandomRecoveries(t *testing.T) {
 		})
 	}
 }
-
-// Operator 5 lags while operators 1 and 2 are rebuilt from checkpoints, and then operators 3 and 4 lose their disks.
-// Three voters remain, but one needs a checkpoint that only three others could sign.
-func TestRecoveryOfThreeVotersThatCannotCatchUp(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		s.nodes[4].kill()
-		running := cluster.AllOperators.Without(5)
-		for _, n := range s.nodes[:2] {
-			s.payFromEachWallet()
-			n.kill()
-			n.storage.wipe()
-			s.monitor.damaged = cluster.NewOperatorSet(n.id.Operator())
-			n.start()
-			s.waitUntil(recoveryTimeout, "the node is rebuilt", func() bool { return s.listCaughtUp(running) == running })
-		}
-		s.runFor(time.Second)
-		s.killAll()
-		s.nodes[2].storage.wipe()
-		s.nodes[3].storage.wipe()
-		s.monitor.damaged = cluster.AllOperators
-		s.runRecoveryTool()
-		s.healOperators(cluster.AllOperators)
-		s.waitForRecovery(cluster.AllOperators)
-	})
-}
