@@ -198,7 +198,7 @@ func (v *verifier) readRecord(record []byte) error {
 	if err != nil {
 		return err
 	}
-	event := &api.Event{Sequence: v.head.Count, Time: time.UnixMilli(stored.Time).UTC()}
+	event := &api.Event{Sequence: stored.SequenceOffset + v.head.Count, Time: time.UnixMilli(stored.Time).UTC()}
 	switch {
 	case len(v.derived) > 0:
 		event.Change, err = v.checkDerivedChange(stored)

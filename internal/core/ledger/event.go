@@ -19,7 +19,9 @@ type Event struct {
 	Change  *ChangeRecord
 	// Pending is a change without its content, after a vote that did not complete its quorum.
 	Pending *api.Change
-	links   eventLinks
+	// SequenceOffset is added to the event's position in the history to give the API's sequence number.
+	SequenceOffset uint64
+	links          eventLinks
 }
 
 // eventLinks holds the sequences of earlier events of the same class, or zero. They form linked
@@ -41,8 +43,12 @@ const (
 )
 
 func (e *Event) append(data []byte) []byte {
-	data = appendUvarints(append(data, eventVersion),
-		uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.inSubset)
+	if e.SequenceOffset == 0 {
+		data = append(data, eventVersion)
+	} else {
+		data = appendUvarints(append(data, eventVersionWithOffset), e.SequenceOffset)
+	}
+	data = appendUvarints(data, uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.inSubset)
 	if e.Payment != nil {
 		return e.Payment.append(append(data, eventKindPayment), e.Time)
 	}
@@ -54,7 +60,11 @@ func (e *Event) append(data []byte) []byte {
 }
 
 func (e *Event) read(d *wire.Decoder) {
-	d.ReadVersion(eventVersion)
+	if d.ReadVersion(eventVersionWithOffset) == eventVersionWithOffset {
+		if e.SequenceOffset = d.ReadUvarint(); e.SequenceOffset == 0 {
+			d.Fail("event has sequence offset 0")
+		}
+	}
 	e.Time = int64(d.ReadUvarint())
 	e.links = eventLinks{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	switch d.ReadUint8() {
@@ -102,7 +112,7 @@ func ExtendEventChain(head api.Hash, event []byte) api.Hash {
 
 // appendEvent stores event at the current log time, with the sequence b.eventCount+1.
 func (l *Ledger) appendEvent(b *business, event Event) {
-	event.Time = l.head.Time
+	event.Time, event.SequenceOffset = l.head.Time, l.getSequenceOffset()
 	l.indexIfDelayed(b, &event)
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++

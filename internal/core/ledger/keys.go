@@ -12,7 +12,11 @@ import (
 )
 
 // eventVersion is the first byte of every event. metadata.version covers the rest of the layout below.
-const eventVersion = 1
+const (
+	eventVersion = 1
+	// eventVersionWithOffset replaces it in an event that has a SequenceOffset, which follows it.
+	eventVersionWithOffset = 2
+)
 
 // The first byte of a key. Each comment gives the rest of the key, then the value. Numbers in keys
 // are big-endian, and "business" is the business's number. Data that changes with each payment has

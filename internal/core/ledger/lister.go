@@ -34,6 +34,8 @@ type Lister struct {
 	caller     api.Key
 	businessID string
 	now        int64
+	// sequenceOffset is the SequenceOffset of the shard's next event.
+	sequenceOffset uint64
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
 	budget        int
@@ -58,7 +60,7 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	snapshot := l.state.NewSnapshot()
 	return &Lister{
 		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		caller: caller, businessID: businessID, now: max(now, l.head.Time),
+		caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(),
 	}, nil
 }
 
@@ -204,8 +206,9 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 	if err != nil {
 		return page, err
 	}
-	if after < b.eventCount {
-		r.scanEvents(b, after+1, false, func(sequence uint64, event *Event) bool {
+	if count := r.countEventsThrough(b, after); count < b.eventCount {
+		r.scanEvents(b, count+1, false, func(position uint64, event *Event) bool {
+			sequence := event.SequenceOffset + position
 			item := api.Event{Sequence: sequence, Time: convertTime(event.Time)}
 			switch {
 			case event.Payment != nil:

@@ -133,7 +133,11 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 // buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry.
 func (p *Participant) buildFreezeEntry(store Store, plan Plan) (disk.Entry, error) {
-	freeze := wire.FreezeAll{Operator: p.keys.Operator, Nonce: plan.Index}
+	applied, err := p.openLedger(store, plan.Shard)
+	if err != nil {
+		return disk.Entry{}, err
+	}
+	freeze := wire.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
 	freeze.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
 	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendFreezeAll(nil, freeze))}, nil
 }

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// A recovery can lose events whose sequence numbers consumers hold as cursors. So the nonce of its freeze is its
+// time in Unix microseconds, and is added to the sequence numbers of all later events in the shard. Those exceed
+// every lost one, even after two recoveries from one backup, because no business has an event in each microsecond.
+const (
+	// minSequenceOffset excludes the nonces from before wire.EntryVersion3, which were log indexes.
+	minSequenceOffset = 1 << 48
+	// maxSequenceOffset keeps sequence numbers exact in a float64, whatever nonce an operator signs.
+	maxSequenceOffset = 1 << 52
+)
+
+// getSequenceOffset returns the SequenceOffset of the next event. It never decreases.
+func (m *metadata) getSequenceOffset() uint64 {
+	if nonce := slices.Max(m.freezeNonces[:]); m.version >= wire.EntryVersion3 && nonce >= minSequenceOffset {
+		return min(nonce, maxSequenceOffset)
+	}
+	return 0
+}
+
+// ChooseFreezeNonce returns the nonce for operator's wire.FreezeAll in a recovery at the time now.
+func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uint64 {
+	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
+}
+
+// countEventsThrough returns the number of b's events whose sequence number in the API is at most sequence.
+func (r *Lister) countEventsThrough(b *business, sequence uint64) uint64 {
+	isAfter := func(position uint64) bool {
+		event, _ := r.loadEvent(b, position)
+		return event == nil || event.SequenceOffset+position > sequence
+	}
+	offset := r.sequenceOffset
+	if offset == 0 {
+		return min(sequence, b.eventCount)
+	}
+	// A cursor from after the latest recovery needs no search.
+	if count := min(sequence-offset, b.eventCount); sequence > offset && (count == b.eventCount || isAfter(count+1)) {
+		return count
+	}
+	return uint64(sort.Search(int(b.eventCount), func(index int) bool { return isAfter(uint64(index) + 1) }))
+}

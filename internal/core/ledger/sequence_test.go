@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// readEventsAfter reads pages of one event, and returns the events and the last cursor.
+func (f *fixture) readEventsAfter(cursor uint64) (events []api.Event, next uint64) {
+	lister := f.openLister(admin1.key)
+	for range 100 {
+		page := must(lister.ListEvents(cursor, 1))
+		events, cursor = append(events, page.Items...), must(strconv.ParseUint(page.NextCursor, 10, 64))
+	}
+	return events, cursor
+}
+
+// Each ledger continues the same backup and is then lost. One consumer follows all of them.
+func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
+	var cursor uint64
+	for recoveryCount, paymentCount := range []int{5, 3, 1} {
+		f := newFixture(t)
+		survivingCount := f.GetAuditHead("acme").Count
+		if recoveryCount == 0 {
+			cursor = survivingCount
+		} else {
+			f.apply(f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now).Add(time.Duration(recoveryCount)*time.Second))))
+		}
+		for i := range paymentCount {
+			requestID := fmt.Sprint("above-limit-", i)
+			f.call(agent1, "PUT", "/wallets/w/payments/"+requestID, f.newPayment("w", requestID, 0, 1_000_000))
+		}
+		var events []api.Event
+		events, cursor = f.readEventsAfter(cursor)
+		expectEqual(t, "events after the cursor", len(events), min(recoveryCount, 1)+paymentCount)
+		all, last := f.readEventsAfter(0)
+		expectEqual(t, "all events", len(all), int(survivingCount)+len(events))
+		expectEqual(t, "last cursor", last, cursor)
+	}
+
+	// The business itself was lost, and is created again.
+	f := newEmptyFixture(t, 1)
+	f.apply(f.signFreezeAll(1, 1, f.ChooseFreezeNonce(1, time.UnixMilli(f.now).Add(time.Minute))))
+	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+	events, _ := f.readEventsAfter(cursor)
+	expectEqual(t, "events of the new business", len(events), 1)
+}
+
+func TestSequenceNumbersIncreaseWithAnyFreezeNonce(t *testing.T) {
+	f := newFixture(t)
+	for _, nonce := range []uint64{5000, minSequenceOffset, minSequenceOffset + 1, minSequenceOffset + 2, math.MaxUint64 - 1, math.MaxUint64} {
+		f.apply(f.signFreezeAll(2, 2, nonce))
+		events, cursor := f.readEventsAfter(0)
+		expectEqual(t, "event count", uint64(len(events)), f.GetAuditHead("acme").Count)
+		expectEqual(t, "cursor is the count", cursor == uint64(len(events)), nonce < minSequenceOffset)
+		expectEqual(t, "cursor fits a float64", cursor < 1<<53, true)
+	}
+}
