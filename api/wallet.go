@@ -57,6 +57,9 @@ type Wallet struct {
 	Proof   AddressProof `json:"address_proof,omitzero"`
 	// Closed says that the wallet takes no more payments or edits. Withdrawals remain possible.
 	Closed bool `json:"closed,omitzero"`
+	// AddressMayHaveChanged says that a recovery found the key generation unfinished. If the creation returned
+	// another address before that, nobody has its key.
+	AddressMayHaveChanged bool `json:"address_may_have_changed,omitzero"`
 	// UnconfirmedOperators lists the operators that have not yet confirmed that they hold a share of the
 	// key. Until it is empty, one dishonest operator may be able to block the wallet's funds. The SDKs set
 	// it from the signatures in Proof that they have verified.

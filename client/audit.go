@@ -15,7 +15,7 @@ import (
 
 const attestationRetryInterval = 100 * time.Millisecond
 
-// GetAuditRecords returns, for an admin, up to limit stored events whose sequence numbers are above
+// GetAuditRecords returns, for an admin, up to limit stored events whose positions in the history are above
 // after. The page is one node's word until its events lead to a head that three operators attest.
 func (c *Client) GetAuditRecords(ctx context.Context, business string, after uint64, limit int) (*api.AuditPage, error) {
 	request := c.newCall(http.MethodGet, businessPath+"/audit/records", business)

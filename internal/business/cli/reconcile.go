@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
@@ -39,6 +41,9 @@ func (s *session) reconcileBusiness(isConfirmed bool) error {
 		return err
 	}
 	s.printContext(text + review.FormatRecoveryWarning(freeze))
+	if err := s.warnOfChangedAddresses(); err != nil {
+		return err
+	}
 	if err := s.confirm(isConfirmed, "Are the agents stopped, and their records compared with the chain?"); err != nil {
 		return err
 	}
@@ -51,8 +56,23 @@ func (s *session) reconcileBusiness(isConfirmed bool) error {
 // warnOfRecovery prints a warning if the business is frozen because its operators lost data.
 func (s *session) warnOfRecovery() error {
 	freeze, err := review.FindRecoveryFreeze(s.ctx, s.client, s.business)
-	if freeze != nil {
-		s.printContext(review.FormatRecoveryWarning(freeze))
+	if freeze == nil {
+		return err
 	}
-	return err
+	s.printContext(review.FormatRecoveryWarning(freeze))
+	return s.warnOfChangedAddresses()
+}
+
+// warnOfChangedAddresses names the wallets whose key generation was unfinished at a recovery.
+func (s *session) warnOfChangedAddresses() error {
+	for wallet, err := range s.client.ListWallets(s.business, "").All(s.ctx) {
+		if err != nil {
+			return err
+		}
+		if wallet.AddressMayHaveChanged {
+			s.printContext(fmt.Sprintf("WARNING: wallet %s got its address %s after a recovery.\n"+
+				"If its creation returned another address, send nothing to that one: nobody has its key.\n\n", wallet.ID, wallet.Address))
+		}
+	}
+	return nil
 }

@@ -91,12 +91,9 @@ func (l *Ledger) createBusiness(request *wire.Request) *business {
 }
 
 func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
-	//guard:reject I1 TestFreezeAll only=l.
-	if !freeze.Operator.IsValid() || freeze.Nonce <= l.freezeNonces[freeze.Operator-1] ||
-		!l.manifest.VerifyStatement(freeze.Operator, freeze.AppendStatement(nil, l.clusterID, l.shard), freeze.Signature) {
+	if !l.acceptRecoveryNonce(freeze, freeze.AppendStatement(nil, l.clusterID, l.shard)) {
 		return
 	}
-	l.freezeNonces[freeze.Operator-1] = freeze.Nonce
 	for number := range l.businessCount {
 		// A frozen business gets a new version too, which tells its admins and voids a pending unfreeze.
 		if b := l.loadBusinessByNumber(number + 1); b != nil {
@@ -108,6 +105,7 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 	if l.version >= wire.EntryVersion3 {
 		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.endAllReservations()
+		l.markUnfinishedWallets()
 	}
 }
 

@@ -58,6 +58,8 @@ func (l *Ledger) applyCommand(command wire.Command) {
 		l.applyRejection(command)
 	case *wire.FreezeAll:
 		l.applyFreezeAll(*command)
+	case *wire.Renumbering:
+		l.acceptRecoveryNonce(wire.FreezeAll(*command), command.AppendStatement(nil, l.clusterID, l.shard))
 	case *wire.Checkpoint:
 		if l.err == nil {
 			l.observer.HandleCheckpoint()

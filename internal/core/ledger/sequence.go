@@ -27,7 +27,18 @@ func (m *metadata) getSequenceOffset() uint64 {
 	return 0
 }
 
-// ChooseFreezeNonce returns the nonce for operator's wire.FreezeAll in a recovery at the time now.
+// acceptRecoveryNonce stores the nonce of signed and returns true, if it is new and its operator has signed statement.
+func (l *Ledger) acceptRecoveryNonce(signed wire.FreezeAll, statement []byte) bool {
+	//guard:reject I1 TestFreezeAll only=l.
+	if !signed.Operator.IsValid() || signed.Nonce <= l.freezeNonces[signed.Operator-1] ||
+		!l.manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
+		return false
+	}
+	l.freezeNonces[signed.Operator-1] = signed.Nonce
+	return true
+}
+
+// ChooseFreezeNonce returns the nonce for operator's wire.FreezeAll or wire.Renumbering in a recovery at the time now.
 func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uint64 {
 	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
 }

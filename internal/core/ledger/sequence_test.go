@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // readEventsAfter reads pages of one event, and returns the events and the last cursor.
@@ -59,5 +61,17 @@ func TestSequenceNumbersIncreaseWithAnyFreezeNonce(t *testing.T) {
 		expectEqual(t, "event count", uint64(len(events)), f.GetAuditHead("acme").Count)
 		expectEqual(t, "cursor is the count", cursor == uint64(len(events)), nonce < minSequenceOffset)
 		expectEqual(t, "cursor fits a float64", cursor < 1<<53, true)
+	}
+}
+
+func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
+	f := newFixture(t)
+	renumbering := wire.Renumbering{Operator: 2, Nonce: minSequenceOffset}
+	for i, statement := range [][]byte{(*wire.FreezeAll)(&renumbering).AppendStatement(nil, f.clusterID, 0), renumbering.AppendStatement(nil, f.clusterID, 0)} {
+		renumbering.Signature = [64]byte(ed25519.Sign(newOperator(2).private, statement))
+		f.apply(wire.AppendRenumbering(nil, renumbering))
+		f.expect(f.finish(f.reserve(fmt.Sprint("payment-", i), 1)), "signed")
+		events, _ := f.readEventsAfter(1000)
+		expectEqual(t, "events after a dropped log's cursor", len(events), i)
 	}
 }

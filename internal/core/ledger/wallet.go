@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -28,6 +29,8 @@ type walletRecord struct {
 	isClosed        bool
 	// hasNoPayloadKeys holds from a creation under entry version 2 until a payment needs a payload key.
 	hasNoPayloadKeys bool
+	// addressMayHaveChanged says that the wallet had no address at a recovery.
+	addressMayHaveChanged bool
 }
 
 type wallet struct {
@@ -94,6 +97,7 @@ func (s *store) loadWalletRecord(key walletKey) (r walletRecord, found bool) {
 		d.ReadFixed(r.firstPolicyHash[:])
 		r.isClosed = d.Len() > 0 && d.ReadBool()
 		r.hasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
+		r.addressMayHaveChanged = d.Len() > 0 && d.ReadBool()
 	})
 	if r.chain = s.chains[r.chainID]; found && r.chain == nil {
 		s.fail(fmt.Errorf("wallet %q is on chain %s, which is not configured", key.id, r.chainID))
@@ -110,10 +114,36 @@ func (s *store) saveWalletRecord(key walletKey, r walletRecord) {
 	var buffer [128]byte
 	data := wire.AppendAddress(append(buffer[:0], byte(r.chainID)), r.address)
 	data = appendUvarints(data, uint64(r.key.Batch), uint64(r.key.Index), r.lastChange)
-	if data = append(data, r.firstPolicyHash[:]...); r.isClosed || r.hasNoPayloadKeys {
+	if data = append(data, r.firstPolicyHash[:]...); r.isClosed || r.hasNoPayloadKeys || r.addressMayHaveChanged {
 		data = wire.AppendBool(wire.AppendBool(data, r.isClosed), r.hasNoPayloadKeys)
 	}
+	if r.addressMayHaveChanged {
+		data = wire.AppendBool(data, true)
+	}
 	s.set(s.makeWalletKey(prefixWallet, key), data)
+}
+
+// markUnfinishedWallets marks the wallets that have no address at a recovery. The lost log may have
+// finished their key generation with other dealings, and returned those addresses.
+func (l *Ledger) markUnfinishedWallets() {
+	for id := range l.lastKeyBatch {
+		batch := l.FindKeySummary(id + 1)
+		if batch == nil || batch.Confirmed.Len() >= cluster.Threshold {
+			continue
+		}
+		b := l.loadBusiness(batch.Business)
+		if b == nil {
+			l.fail(errMissingKey)
+			return
+		}
+		for _, walletID := range batch.Wallets {
+			key := walletKey{b.number, walletID}
+			if record, found := l.loadWalletRecord(key); found {
+				record.addressMayHaveChanged = true
+				l.saveWalletRecord(key, record)
+			}
+		}
+	}
 }
 
 func (w *wallet) appendCounters(data []byte) []byte {
@@ -164,7 +194,9 @@ func (s *store) describeWallet(b *business, w *wallet, now int64) api.Wallet {
 // describeWalletRecord returns a wallet without its policy and budget. One that is not ready has no address
 // and no proof.
 func (s *store) describeWalletRecord(id string, record *walletRecord) api.Wallet {
-	description := api.Wallet{ID: id, Chain: record.chainID, Address: record.address, Closed: record.isClosed}
+	description := api.Wallet{
+		ID: id, Chain: record.chainID, Address: record.address, Closed: record.isClosed, AddressMayHaveChanged: record.addressMayHaveChanged,
+	}
 	if !record.isReady() {
 		return description
 	}

@@ -72,16 +72,30 @@ type KeyMessage struct {
 // a recovery that may have lost payments.
 type FreezeAll struct {
 	Operator cluster.Operator
-	// Nonce must exceed that of the operator's previous FreezeAll in the shard; Unix time serves.
+	// Nonce must exceed that of the operator's previous FreezeAll or Renumbering in the shard. It is the
+	// Unix time in microseconds, and is added to the sequence numbers of later events.
 	Nonce     uint64
 	Signature [64]byte
 }
 
 // AppendStatement appends the bytes that f.Signature signs.
 func (f *FreezeAll) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
-	statement = append(append(statement, "cuvane-freeze-all-v1\n"...), clusterID[:]...)
+	return f.appendSignedFields(append(statement, "cuvane-freeze-all-v1\n"...), clusterID, shard)
+}
+
+func (f *FreezeAll) appendSignedFields(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
+	statement = append(statement, clusterID[:]...)
 	statement = append(binary.BigEndian.AppendUint16(statement, uint16(shard)), byte(f.Operator))
 	return binary.BigEndian.AppendUint64(statement, f.Nonce)
+}
+
+// Renumbering takes the place of FreezeAll after a recovery that lost no payment. It only moves the sequence
+// numbers of later events past those of a dropped log.
+type Renumbering FreezeAll
+
+// AppendStatement appends the bytes that r.Signature signs.
+func (r *Renumbering) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
+	return (*FreezeAll)(r).appendSignedFields(append(statement, "cuvane-renumbering-v1\n"...), clusterID, shard)
 }
 
 // Checkpoint changes no state. It tells each replica to take a snapshot after this entry.
@@ -203,6 +217,11 @@ func (d *Decoder) readKeyMessage() (message KeyMessage) {
 	message.Operator, message.Data = cluster.Operator(d.ReadUint8()), d.ReadBytes()
 	d.ReadFixed(message.Signature[:])
 	return message
+}
+
+// AppendRenumbering appends the command for renumbering.
+func AppendRenumbering(commands []byte, renumbering Renumbering) []byte {
+	return (*FreezeAll)(&renumbering).Append(append(commands, tagRenumbering))
 }
 
 // AppendFreezeAll appends the command for freeze.

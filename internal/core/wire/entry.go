@@ -35,6 +35,7 @@ const (
 	tagCheckpoint
 	tagSignedAbort // from EntryVersion2 on
 	tagRejection
+	tagRenumbering // from EntryVersion3 on
 )
 
 // ErrUnknownVersion reports data that a later release wrote. It must not be skipped like malformed
@@ -74,7 +75,7 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, KeyMessage, FreezeAll,
-// Checkpoint or Rejection.
+// Checkpoint, Rejection or Renumbering.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -135,6 +136,10 @@ func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
 		return new(d.readKeyMessage())
 	case tagFreezeAll:
 		return new(d.ReadFreezeAll())
+	case tagRenumbering:
+		if version >= EntryVersion3 {
+			return new(Renumbering(d.ReadFreezeAll()))
+		}
 	case tagCheckpoint:
 		return new(Checkpoint)
 	case tagRejection:

@@ -115,11 +115,10 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 			result.LearnerCount++
 			break
 		}
-		if result.SourceCount++; plan.Fork == nil || plan.Fork.MayLosePayments {
-			var freeze disk.Entry
-			freeze, err = p.buildFreezeEntry(store, plan.Plan)
-			write.Entries = append(write.Entries, freeze)
-		}
+		result.SourceCount++
+		var freeze disk.Entry
+		freeze, err = p.buildFreezeEntry(store, plan.Plan)
+		write.Entries = append(write.Entries, freeze)
 	}
 	return func() error { return appendDurably(log, write) }, err
 }
@@ -131,13 +130,21 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 }
 
 // buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
-// so the time of each business's freeze is that of the last surviving entry.
+// so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
+// the entry only renumbers the events.
 func (p *Participant) buildFreezeEntry(store Store, plan Plan) (disk.Entry, error) {
 	applied, err := p.openLedger(store, plan.Shard)
 	if err != nil {
 		return disk.Entry{}, err
 	}
 	freeze := wire.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
-	freeze.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendFreezeAll(nil, freeze))}, nil
+	var command []byte
+	if renumbering := wire.Renumbering(freeze); plan.Fork != nil && !plan.Fork.MayLosePayments {
+		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
+		command = wire.AppendRenumbering(nil, renumbering)
+	} else {
+		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
+		command = wire.AppendFreezeAll(nil, freeze)
+	}
+	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, command)}, nil
 }

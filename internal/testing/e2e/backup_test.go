@@ -11,6 +11,15 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 )
 
+// expectEventsAfterLostCursor requires the events since a recovery to follow any cursor from before it.
+func (f *fixture) expectEventsAfterLostCursor() {
+	f.Helper()
+	const lostCursor = 1_000_000
+	if events, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], lostCursor, 0); err != nil || len(events) == 0 {
+		f.Fatalf("the events after %d are %v with error %v, expected those since the recovery", lostCursor, events, err)
+	}
+}
+
 func TestRecoveryFromBackups(t *testing.T) {
 	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
 	f.payMany(shardCount)
@@ -41,4 +50,5 @@ func TestRecoveryFromBackups(t *testing.T) {
 	}
 	f.startNodes(all...)
 	f.reconcileBusinesses()
+	f.expectEventsAfterLostCursor()
 }

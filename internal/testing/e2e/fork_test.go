@@ -139,6 +139,7 @@ func TestRecoveryOfAForkThatSignedOnOneSide(t *testing.T) {
 	}
 	f.startNodes(2, 3, 4, 5)
 	f.checkWithOnly(3, 4, 5)
+	f.expectEventsAfterLostCursor()
 }
 
 func startArchivingFixture(t *testing.T, minFreePercent int) *fixture {

@@ -198,6 +198,11 @@ export interface WalletDetails extends NewWallet {
    * this is absent: until then, one dishonest operator may be able to block its funds.
    */
   unconfirmed_operators?: number[];
+  /**
+   * A recovery found the key generation unfinished. If the creation returned another address before
+   * that, nobody has its key.
+   */
+  address_may_have_changed?: boolean;
 }
 
 /** The answer to a very large repeated creation omits the policies and budgets of its later wallets. */

@@ -1,0 +1,19 @@
+# Event consumers skipped events after a recovery
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** After a recovery that lost ten events, `cuvane events --follow` never printed the next ten, among them the freeze and seven signed payments.
+
+**Cause.** The recovered log used the lost sequence numbers again.
+
+**Fix.** The nonce of the recovery's freeze is its time in microseconds, and is added to the sequence numbers of all later events in the shard. They exceed every
+lost number, also for a business that is created again, and after two recoveries from one backup. A fork recovery without a freeze appends a `Renumbering` for
+the same effect. Positions in the hash chain stay dense, so the format of exports is unchanged.
+
+**Rejected.** An error for a cursor beyond the end misses a consumer that returns later. An epoch in the cursor misses every program that stores the bare
+`sequence`, as the manual tells it to.
+
+**Cost.** One jump in the numbers, and 8 bytes in each later event. An entry that the source held uncommitted precedes the jump, so a consumer can still miss its event,
+but it sees the freeze. An operator that signs the largest nonce prevents later jumps in that shard.
+
+**Tests.** `ledger.TestCursorOfLostEventsSkipsNoEventAfterRecovery`, `e2e.TestRecoveryFromBackups`, `e2e.TestRecoveryOfAForkThatSignedOnOneSide`.
