@@ -29,11 +29,11 @@ type Peer struct {
 	RoundTrip    time.Duration
 	IsResponsive bool
 
-	receivedAt, meanRoundTrip time.Duration
+	receivedAt, meanRoundTrip, meanLateness time.Duration
 }
 
-func (p *Peer) isResponsiveAt(now time.Duration) bool {
-	return p.receivedAt != 0 && now-p.receivedAt < silenceTimeout
+func (p *Peer) isResponsiveAt(now, expectedSilence time.Duration) bool {
+	return p.receivedAt != 0 && now-p.receivedAt < max(silenceTimeout, StatusInterval+expectedSilence)
 }
 
 // Table collects the peers' status messages and publishes them as a View. It is safe for concurrent use.
@@ -91,7 +91,9 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 	}
 	peer := &t.peers[index]
 	t.silentTicks[id.Operator()-1] = 0
-	peer.Status, peer.receivedAt = status, t.clock.GetMonotonicTime()
+	now := t.clock.GetMonotonicTime()
+	peer.recordStatusGap(now - cmp.Or(peer.receivedAt, now))
+	peer.Status, peer.receivedAt = status, now
 	if status.Echo > 0 && status.Echo <= peer.receivedAt && id != t.self {
 		// Queueing only adds delay, so the estimate falls at once and rises slowly.
 		sample := min(peer.receivedAt-status.Echo, maxRoundTrip)
@@ -111,7 +113,7 @@ func (t *Table) Broadcast(own wire.NodeStatus) {
 	t.mutex.Unlock()
 	now, quorumRoundTrip := t.clock.GetMonotonicTime(), t.GetView().getQuorumRoundTrip(t.self.Operator())
 	for _, peer := range peers {
-		if peer.isResponsiveAt(now) {
+		if peer.isResponsiveAt(now, t.GetView().ExpectedSilence) {
 			own.Responsive = append(own.Responsive, peer.ID)
 		}
 	}
@@ -141,10 +143,10 @@ func (t *Table) Refresh() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.clock.GetMonotonicTime()
-	view := &View{Peers: slices.Clone(t.peers), silentTicks: t.silentTicks}
+	view := &View{Peers: slices.Clone(t.peers), ExpectedSilence: computeExpectedSilence(t.peers, t.self.Operator()), silentTicks: t.silentTicks}
 	for i := range view.Peers {
 		peer := &view.Peers[i]
-		peer.IsResponsive = peer.isResponsiveAt(now)
+		peer.IsResponsive = peer.isResponsiveAt(now, view.ExpectedSilence)
 	}
 	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
 	view.shards = summarizeShards(view.Peers, t.shardCount)

@@ -17,6 +17,8 @@ type View struct {
 	// IsIsolated says that this node is connected to no node that hears a quorum, itself included. It can
 	// then neither lead nor forward a call.
 	IsIsolated bool
+	// ExpectedSilence is how long a working peer may be silent, because most nodes or links are overloaded.
+	ExpectedSilence time.Duration
 	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
 	IsStockExhausted bool
 

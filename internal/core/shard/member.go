@@ -187,6 +187,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 }
 
 func (m *member) tick() {
+	m.replica.SetExpectedSilence(m.set.Peers.GetView().ExpectedSilence)
 	m.replica.Tick(m.now)
 	m.sampleStalledWrite()
 	if m.isUnfit() {

@@ -93,3 +93,16 @@ func TestRandomFaultsInSlowClusters(t *testing.T) {
 		})
 	}
 }
+
+// Without enough CPU, the goroutines that read from peers wait long for their turn, while the ticks go on.
+func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(1000 * paymentAmount)
+		var termCount uint64
+		for jitter := 100 * time.Millisecond; jitter <= 600*time.Millisecond; jitter += 100 * time.Millisecond {
+			s.network.impair(s.nodes, s.nodes, impairment{orderedJitter: jitter})
+			termCount += s.requireSigning(3*time.Second, 10*time.Second)
+		}
+		s.require(termCount == 0, "%d terms began without a fault", termCount)
+	})
+}

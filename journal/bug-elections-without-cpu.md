@@ -1,0 +1,19 @@
+# Nodes without enough CPU kept electing
+
+**Found by** the models that measured [overload](overload.md#a-collapse-on-one-core) and [upgrades](upgrade.md#what-remains).
+
+**How it showed.** One-core nodes in overload had 85 to 107 elections and signed almost nothing for a minute. An upgrade on a starved machine kept electing for 40 s.
+
+**Cause.** Neither run was traced. Peers' messages wait for their readers' turn, so they arrive late and in bursts, and the timeouts were fixed. The simulation
+collapses in that way once all messages are held up by as much as 400 ms.
+
+**Fix.** Elections now allow for the [round trip](bug-no-leader-at-long-round-trips.md) and for [slow writes](bug-slow-syncs-depose-leaders.md). A node also measures how late each peer's statuses
+are. If even its most punctual quorum is late, the election timeout, the quorum check and the test for a responsive peer grow with that, to about 1 s. Two faulty
+operators cannot cause this, and one outage adds nothing, so failover among healthy nodes is as fast as before. No safety bound changes.
+
+**What remains.** The estimate takes about a second to rise, so a sudden delay can still cost the leader. No successor is elected while every round trip exceeds
+the 400 ms that a vote lasts.
+
+**Cost.** In such an overload, a real failure takes up to five times as long to detect.
+
+**Tests.** `sim.TestLeaderStaysWhileAllMessagesArriveInBursts`, `peers.TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts`.
