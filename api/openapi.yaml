@@ -776,6 +776,7 @@ components:
         leader: {type: string, description: The leading node. Absent while the replica knows none.}
         term: {type: integer, format: int64}
         lag: {type: integer, format: int64, description: Committed log entries that the replica has not applied.}
+        unready: {type: boolean, description: "True for a voter that cannot sign now, for a reason that makes the node unready. Otherwise absent."}
     Alarm:
       type: object
       additionalProperties: false

@@ -98,6 +98,8 @@ type ReplicaStatus struct {
 	Term   uint64 `json:"term"`
 	// Lag is the number of committed log entries that the replica has not applied.
 	Lag uint64 `json:"lag"`
+	// IsUnready says that the replica is a voter that cannot sign now, for a reason that makes the node unready.
+	IsUnready bool `json:"unready,omitempty"`
 }
 
 // Alarm is a condition that needs an operator's attention. It stays until the node restarts.

@@ -43,6 +43,20 @@ func TestStatusFindsProblems(t *testing.T) {
 				node.Status.Replicas[0].Leader = ""
 			}
 		}, health.Unavailable, "in shard 0"},
+		{func(n []health.Node) {
+			n[2].Status, n[3].Status.Replicas[1].IsUnready, n[4].Status.Replicas[1].IsUnready = nil, true, true
+		}, health.Unavailable, "are ready and free of bans in shard 1"},
+		{func(n []health.Node) {
+			for _, node := range n[2:] {
+				node.Status.BannedOperators = []int{1}
+			}
+		}, health.Unavailable, "free of bans in 2 shards"},
+		{func(n []health.Node) {
+			for _, node := range n[:4] {
+				node.Status.BannedOperators = []int{5}
+			}
+		}, health.Degraded, "node 4.1 has banned operator 5"},
+		{func(n []health.Node) { n[2].Status.BannedOperators, n[3].Status, n[4].Status = []int{2}, nil, nil }, health.Unavailable, "free of bans in 2 shards"},
 	} {
 		nodes := newHealthyNodes()
 		test.edit(nodes)

@@ -130,6 +130,7 @@ func (n *Node) listReplicas() []api.ReplicaStatus {
 			continue
 		}
 		status := api.ReplicaStatus{Shard: id, State: getReplicaState(&replica), Term: replica.Term}
+		status.IsUnready = status.State == api.ReplicaVoter && n.set.CheckShardReady(cluster.Shard(id)) != nil
 		if !replica.IsRemoved {
 			status.Lag = max(replica.Commit, view.GetShard(cluster.Shard(id)).Applied, replica.Applied) - replica.Applied
 		}

@@ -35,15 +35,18 @@ func (s *SignerSet) FindSigners(leader cluster.Operator) (signers cluster.Operat
 	return signers
 }
 
-// CanSign reports whether the shard can sign under some leader.
-func (s *SignerSet) CanSign() bool {
+// FindAllSigners returns the operators that can sign under some available leader.
+func (s *SignerSet) FindAllSigners() (signers cluster.OperatorSet) {
 	for leader := range s.Available.All() {
-		if s.FindSigners(leader) != 0 {
-			return true
+		if signers |= s.FindSigners(leader); signers == s.Available {
+			break
 		}
 	}
-	return false
+	return signers
 }
+
+// CanSign reports whether the shard can sign under some leader.
+func (s *SignerSet) CanSign() bool { return s.FindAllSigners() != 0 }
 
 // ExcludesLeader reports whether the shard can sign, but not under leader.
 func (s *SignerSet) ExcludesLeader(leader cluster.Operator) bool {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,8 @@ type freshness struct {
 	// target is the index that the replica had to apply at targetAt to be current.
 	target   uint64
 	targetAt time.Duration
+	// allowance is added to maxStaleness.
+	allowance time.Duration
 	// expiresAt is the monotonic time from which the replica counts as stale.
 	expiresAt atomic.Int64
 }
@@ -38,7 +41,7 @@ func (f *freshness) update(now time.Duration, applied, required uint64) {
 		return
 	}
 	if f.targetAt != 0 {
-		f.expiresAt.Store(int64(f.targetAt + maxStaleness))
+		f.expiresAt.Store(int64(f.targetAt + maxStaleness + f.allowance))
 	}
 	f.target, f.targetAt = required, now
 }
@@ -47,8 +50,12 @@ func (f *freshness) isStale(now time.Duration) bool { return now >= time.Duratio
 
 func (s *Set) updateFreshness(now time.Duration) {
 	view := s.Peers.GetView()
+	// A replica is known to be current once in two commits, and a commit can take three times the mean latency.
+	allowance := max(0, 6*view.ComputeQuorumLatency()-maxStaleness)
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
+		shard.freshness.allowance = allowance
+		shard.service.update(now, view, s.config.Self, shard.id, &status)
 		// Only the replica's own leader is believed, or else any peer could make all nodes unready.
 		if reported := view.FindShardStatus(status.Leader, shard.id); reported != nil {
 			// The replica's own entries count too, so that a shard that cannot commit turns stale.
@@ -76,11 +83,18 @@ func (s *Set) hasCorrectClock() bool {
 func (s *Set) IsReady() bool { return s.CheckReady() == nil }
 
 // CheckReady is nil if IsReady is true. Otherwise it gives the first reason why not.
-func (s *Set) CheckReady() error { return s.checkReplicas(isReplicaReady) }
+func (s *Set) CheckReady() error { return s.checkShards(s.CheckShardReady) }
 
-// CheckCaughtUp is nil if the node is ready and all its replicas, without exception, have caught up.
-// Otherwise it gives the first reason why not.
-func (s *Set) CheckCaughtUp() error { return s.checkReplicas(isReplicaCaughtUp) }
+// CheckShardReady is like CheckReady for one shard.
+func (s *Set) CheckShardReady(id cluster.Shard) error {
+	return cmp.Or(s.checkVoterCount(id), s.checkReplica(id, isReplicaReady), s.shards[id].service.getSignerError())
+}
+
+// CheckCaughtUp is nil if the node hears a quorum, has a correct clock, and all its replicas, without exception,
+// have caught up. Otherwise it gives the first reason why not.
+func (s *Set) CheckCaughtUp() error {
+	return s.checkShards(func(id cluster.Shard) error { return s.checkReplica(id, isReplicaCaughtUp) })
+}
 
 // replicaHealth is this node's part in one shard.
 type replicaHealth struct {
@@ -101,9 +115,24 @@ func isReplicaReady(h *replicaHealth) bool {
 	return isReplicaCaughtUp(h) || h.isOnSibling && !h.IsHalted
 }
 
-func (s *Set) checkReplicas(isAcceptable func(*replicaHealth) bool) error {
+func (s *Set) checkShards(check func(cluster.Shard) error) error {
+	for _, shard := range s.shards {
+		if err := check(shard.id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) checkReplica(id cluster.Shard, isAcceptable func(*replicaHealth) bool) error {
 	view, self, now := s.Peers.GetView(), s.config.Self, s.config.Clock.GetMonotonicTime()
 	operatorCount := view.GetResponsiveOperators().With(self.Operator()).Len()
+	shard, voter := s.shards[id], view.GetShard(id).Voters[self.Operator()-1]
+	health := replicaHealth{
+		Status: shard.GetStatus(), isStale: shard.freshness.isStale(now),
+		isOnSibling: voter != self && (voter != 0 || now < time.Duration(shard.service.siblingExpiresAt.Load())),
+	}
+	clusterTime, _ := s.Peers.GetClusterTime()
 	switch {
 	case s.isStopping.Load():
 		return errors.New("the node is stopping")
@@ -111,19 +140,10 @@ func (s *Set) checkReplicas(isAcceptable func(*replicaHealth) bool) error {
 		return errors.New("fewer than two other operators respond")
 	case !s.hasCorrectClock():
 		return errors.New("fewer than three operators have reported clocks that agree with this node's")
-	}
-	clusterTime, _ := s.Peers.GetClusterTime()
-	for _, shard := range s.shards {
-		voter := view.GetShard(shard.id).Voters[self.Operator()-1]
-		health := replicaHealth{
-			Status: shard.GetStatus(), isStale: shard.freshness.isStale(now), isOnSibling: voter != 0 && voter != self,
-		}
-		if peers.IsFarAhead(health.LogTime, clusterTime) {
-			return errors.New(peers.DescribeLogTimeAhead(shard.id, health.LogTime, clusterTime))
-		}
-		if !isAcceptable(&health) {
-			return describeUnreadyReplica(shard.id, &health.Status, operatorCount > cluster.Threshold && now < reportTimeout)
-		}
+	case peers.IsFarAhead(health.LogTime, clusterTime):
+		return errors.New(peers.DescribeLogTimeAhead(id, health.LogTime, clusterTime))
+	case !isAcceptable(&health):
+		return describeUnreadyReplica(id, &health.Status, operatorCount > cluster.Threshold && now < reportTimeout)
 	}
 	return nil
 }

@@ -92,6 +92,7 @@ type Shard struct {
 	leader    atomic.Uint32
 	watchers  watchers
 	freshness freshness
+	service   serviceState
 
 	// mutex guards the fields up to status.
 	mutex sync.Mutex

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
 // maxClockOffsetMilliseconds is far below api.MaxClockSkew, at which a node stops signing.
@@ -27,7 +28,7 @@ const (
 	Healthy State = "healthy"
 	// Degraded means that every shard can sign, but there are problems.
 	Degraded State = "degraded"
-	// Unavailable means that a shard has no leader, or fewer than three operators with a caught-up voter.
+	// Unavailable means that a shard has no leader, or fewer than three operators with a voter that can sign.
 	Unavailable State = "unavailable"
 )
 
@@ -94,24 +95,60 @@ func (r *Report) addProblem(format string, arguments ...any) {
 	}
 }
 
+// shardHealth is what the caught-up voters of one shard report.
+type shardHealth struct {
+	voters, leaders cluster.OperatorSet
+	signers         peers.SignerSet
+}
+
+func (h *shardHealth) addVoter(node *Node, replica *api.ReplicaStatus) {
+	operator := cluster.Operator(node.Operator)
+	if h.voters = h.voters.With(operator); !replica.IsUnready {
+		h.signers.Available = h.signers.Available.With(operator)
+	}
+	for other := range cluster.AllOperators.All() {
+		if slices.Contains(node.Status.BannedOperators, int(other)) {
+			h.signers.AddBans(operator, cluster.NewOperatorSet(other))
+		}
+		if strings.HasPrefix(replica.Leader, fmt.Sprintf("%d.", other)) {
+			h.leaders = h.leaders.With(other)
+		}
+	}
+}
+
+func (h *shardHealth) hasQuorum() bool { return h.leaders != 0 && h.voters.Len() >= cluster.Threshold }
+
+func (h *shardHealth) canSign() bool {
+	for leader := range h.leaders.All() {
+		if h.signers.FindSigners(leader) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Report) checkShards() {
-	voters, hasLeader := make([]cluster.OperatorSet, r.ShardCount), make([]bool, r.ShardCount)
+	health := make([]shardHealth, r.ShardCount)
 	for _, node := range r.Nodes {
 		if node.Status == nil || node.Operator < 1 || node.Operator > cluster.OperatorCount {
 			continue
 		}
 		for _, replica := range node.Status.Replicas {
 			if id := replica.Shard; replica.State == api.ReplicaVoter && id >= 0 && id < r.ShardCount {
-				voters[id], hasLeader[id] = voters[id].With(cluster.Operator(node.Operator)), hasLeader[id] || replica.Leader != ""
+				health[id].addVoter(&node, &replica)
 			}
 		}
 	}
-	if shards := r.selectShards(func(id int) bool { return !hasLeader[id] || voters[id].Len() < cluster.Threshold }); len(shards) > 0 {
+	if shards := r.selectShards(func(id int) bool { return !health[id].hasQuorum() }); len(shards) > 0 {
 		r.State = Unavailable
 		r.addProblem("no leader, or fewer than %d caught-up voters, in %s", cluster.Threshold, formatShards(shards))
 	}
+	if shards := r.selectShards(func(id int) bool { return health[id].hasQuorum() && !health[id].canSign() }); len(shards) > 0 {
+		r.State = Unavailable
+		r.addProblem("fewer than %d voters are ready and free of bans in %s", cluster.Threshold, formatShards(shards))
+	}
 	for operator := range cluster.AllOperators.All() {
-		if shards := r.selectShards(func(id int) bool { return !voters[id].Contains(operator) }); len(shards) > 0 {
+		if shards := r.selectShards(func(id int) bool { return !health[id].voters.Contains(operator) }); len(shards) > 0 {
 			r.addProblem("operator %d has no caught-up voter in %s", operator, formatShards(shards))
 		}
 	}

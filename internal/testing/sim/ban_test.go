@@ -5,8 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
+
+// banOperator restarts each of nodes in turn with a ban of operator.
+func (s *scenario) banOperator(operator cluster.Operator, nodes []*node) {
+	for _, n := range nodes {
+		n.kill()
+		n.bans = n.bans.With(operator)
+		n.start()
+		s.waitUntil(recoveryTimeout, "all replicas have converged", s.hasConverged)
+	}
+}
 
 func TestShardSignsAfterItsLeaderIsBanned(t *testing.T) {
 	t.Parallel()
@@ -14,12 +25,7 @@ func TestShardSignsAfterItsLeaderIsBanned(t *testing.T) {
 		t.Run(fmt.Sprint("by ", banCount), func(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				s.wallet = s.addWallet(1000 * paymentAmount)
-				for _, n := range s.nodes[len(s.nodes)-banCount:] {
-					n.kill()
-					n.bans = n.bans.With(1)
-					n.start()
-					s.waitUntil(recoveryTimeout, "all replicas have converged", s.hasConverged)
-				}
+				s.banOperator(1, s.nodes[len(s.nodes)-banCount:])
 				longest := s.measureLongestWait(3 * time.Second)
 				s.require(longest < history.MaxWait, "the longest wait is %v", longest)
 				// Operator 1 is the first to campaign in this shard.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -58,5 +60,51 @@ func TestLeadershipMovesAroundAPartialPartition(t *testing.T) {
 		s.runFor(history.MaxWait + 500*time.Millisecond)
 		s.requireReadyFor(5*time.Second, s.nodes)
 		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
+}
+
+func TestBannedNodeAndShardWithoutSignersAreNotReady(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.banOperator(1, s.nodes[1:])
+		s.runFor(time.Second)
+		s.requireReadyFor(time.Second, s.nodes[1:])
+		s.require(isUnready(s.nodes[0]), "the banned node is ready")
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.runFor(3 * time.Second)
+		s.require(s.findLeader(0) != nil && isUnready(s.nodes[1]) && isUnready(s.nodes[2]), "expected a leader and no ready node")
+	})
+}
+
+func TestReadinessOfANodeWithoutTheReplicaOutlastsAnElection(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(5))
+		s.runFor(time.Second)
+		s.findLeader(0).kill()
+		s.requireReadyFor(2*time.Second, s.nodes[5:])
+		s.nodes[1].kill()
+		s.nodes[2].kill()
+		s.runFor(2 * time.Second)
+		s.require(isUnready(s.nodes[5]), "the node is ready although the shard has no quorum")
+	})
+}
+
+func TestRecoveredShardIsNotReadyBeforeFourOperatorsJoin(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.killAll()
+		for _, n := range s.nodes[2:] {
+			n.storage.wipe()
+		}
+		s.monitor.damaged = cluster.AllOperators
+		s.runRecoveryTool()
+		s.healOperators(cluster.NewOperatorSet(1, 2, 3))
+		s.runFor(3 * time.Second)
+		for _, n := range s.nodes[:3] {
+			reason := n.process.set.CheckReady()
+			s.require(reason != nil && strings.Contains(reason.Error(), "until 4 operators"), "node %v is unready with the reason %v", n.id, reason)
+		}
+		s.nodes[3].start()
+		s.waitUntil(recoveryTimeout, "four nodes are ready", func() bool { return !slices.ContainsFunc(s.nodes[:4], isUnready) })
 	})
 }
