@@ -34,7 +34,7 @@ const (
 	prefixAdminRequest     = 'X' // hash of a signed admin request that was executed: nothing
 	prefixAcknowledgement  = 'V' // the receipt leaf of an admin request that took effect: nothing
 	prefixRejection        = 'J' // hash of a rejected request, or of an interval of them: rejection
-	prefixFreezeRenewal    = 'Z' // hash of business and of a wallet ID or nothing: policy version, timestamp (freeze.go)
+	prefixFreezeRenewal    = 'Z' // hash of business and of a wallet ID or nothing: freezeRenewal
 	prefixChangeBytes      = 'Y' // hash of business and of a key, a signature or nothing: policy.DayTotal
 
 	prefixWallet          = 'W' // business, wallet ID: walletRecord
