@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
@@ -96,8 +95,6 @@ func (c *Coordinator) getRanking() *ranking {
 	}
 	sorted, view, self := latencies, c.service.config.Peers.GetView(), c.service.config.Self
 	slices.Sort(sorted[:])
-	// The signers that have banned an operator abstain, so its own rank would never fall.
-	possibleSigners := view.GetShard(c.config.Shard).Signers.FindSigners(self.Operator())
 	for operator := range cluster.AllOperators.All() {
 		peer, latency, rank := view.GetPeer(c.status.Voters[operator-1]), latencies[operator-1], uint32(operator)
 		if peer == nil {
@@ -111,8 +108,7 @@ func (c *Coordinator) getRanking() *ranking {
 			rank |= penaltySuspect
 		}
 		isCaughtUp := peer.ID == self || view.GetShard(c.config.Shard).CaughtUp.Contains(operator)
-		isExcluded := possibleSigners != 0 && !possibleSigners.Contains(operator)
-		if !peer.IsResponsive || !isCaughtUp || !view.HasCorrectClock(peer) || isExcluded {
+		if !peer.IsResponsive || !isCaughtUp || !view.HasCorrectClock(peer) {
 			rank |= penaltySilent
 		} else if isFast {
 			c.ranking.fastVoterCount++
@@ -126,9 +122,8 @@ func (c *Coordinator) getRanking() *ranking {
 	return &c.ranking
 }
 
-// chooseSigners returns up to three of the eligible operators by rank, and the highest penalty among them.
-// For an interactive scheme it returns the best three that reach each other, or none, because any other round
-// would fail after it has used stock.
+// chooseSigners returns the best three eligible operators that can sign together, or none, and their highest penalty.
+// Any other round would fail, and in an interactive scheme only after it has used stock.
 func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
 	unstocked := c.service.config.Peers.GetView().GetUnstockedOperators(criteria.scheme, c.config.Shard)
 	ranks := make([]uint32, 0, cluster.OperatorCount)
@@ -150,23 +145,24 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 		ranks = append(ranks, rank|uint32(failureCount)*penaltyFailure)
 	}
 	slices.Sort(ranks)
-	if criteria.scheme.IsInteractive() {
-		ranks = c.findConnectedRanks(c.service.config.Peers.GetView(), ranks)
-	}
-	for _, rank := range ranks[:min(len(ranks), cluster.Threshold)] {
+	for _, rank := range c.findCompatibleRanks(criteria.scheme, ranks) {
 		signers, penalty = signers.With(cluster.Operator(rank&7)), rank&^(penaltyUnconfirmed-1)
 	}
 	return signers, penalty
 }
 
-// findConnectedRanks returns the first three of the sorted ranks whose nodes reach each other, or nil.
-func (c *Coordinator) findConnectedRanks(view *peers.View, ranks []uint32) []uint32 {
+// findCompatibleRanks returns the first three of the sorted ranks whose nodes can sign together, or nil: their bans
+// allow it and, for an interactive scheme, they reach each other. It overwrites ranks.
+func (c *Coordinator) findCompatibleRanks(id scheme.ID, ranks []uint32) []uint32 {
+	view, self := c.service.config.Peers.GetView(), c.service.config.Self.Operator()
 	getVoter := func(index int) cluster.NodeID { return c.status.Voters[ranks[index]&7-1] }
 	for k := range ranks {
 		for j := range k {
 			for i := range j {
-				if view.AreConnected([]cluster.NodeID{getVoter(i), getVoter(j), getVoter(k)}) {
-					return []uint32{ranks[i], ranks[j], ranks[k]}
+				nodes := []cluster.NodeID{getVoter(i), getVoter(j), getVoter(k)}
+				signers := cluster.NewOperatorSet(nodes[0].Operator(), nodes[1].Operator(), nodes[2].Operator())
+				if view.GetShard(c.config.Shard).Signers.AllowsRound(self, signers) && (!id.IsInteractive() || view.AreConnected(nodes)) {
+					return append(ranks[:0], ranks[i], ranks[j], ranks[k])
 				}
 			}
 		}

@@ -16,19 +16,20 @@ func (s *SignerSet) AddBans(operator cluster.Operator, banned cluster.OperatorSe
 	s.bans[operator-1] |= banned
 }
 
+// AllowsRound reports whether the bans permit a round of signers that leader coordinates.
+func (s *SignerSet) AllowsRound(leader cluster.Operator, signers cluster.OperatorSet) bool {
+	banned := s.bans[leader-1] & signers
+	for signer := range signers.All() {
+		banned |= s.bans[signer-1]
+	}
+	return banned&signers.With(leader) == 0
+}
+
 // FindSigners returns the operators that can sign in some round that leader coordinates. It is empty if there is no
 // such round. No report of two operators can remove the other three from it, if one of those leads.
 func (s *SignerSet) FindSigners(leader cluster.Operator) (signers cluster.OperatorSet) {
-	eligible := s.Available &^ s.bans[leader-1]
 	for round := range cluster.AllOperators {
-		if round&^eligible != 0 || !round.IsQuorum() {
-			continue
-		}
-		var banned cluster.OperatorSet
-		for signer := range round.All() {
-			banned |= s.bans[signer-1]
-		}
-		if banned&round.With(leader) == 0 {
+		if round&^s.Available == 0 && round.IsQuorum() && s.AllowsRound(leader, round) {
 			signers |= round
 		}
 	}

@@ -36,3 +36,15 @@ func TestShardSignsAfterItsLeaderIsBanned(t *testing.T) {
 		})
 	}
 }
+
+func TestNoRoundJoinsSignersOfWhichOneHasBannedAnother(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(1000 * paymentAmount)
+		s.banOperator(2, s.nodes[2:4])
+		s.runFor(time.Second)
+		s.measureLongestWait(2 * time.Second)
+		counters := &s.findLeader(0).process.set.Coordinators.Counters
+		s.require(counters.Signatures.Load() > 0 && counters.Abstentions.Load() == 0,
+			"%d payments were signed after %d abstentions, expected no abstention", counters.Signatures.Load(), counters.Abstentions.Load())
+	})
+}
