@@ -57,6 +57,8 @@ type fixture struct {
 	paymentCount atomic.Int64
 	// signed maps each payment's number to the *api.Payment that was returned for it.
 	signed sync.Map
+	// unknown holds the payments whose outcome a recovery made unknown, by request ID.
+	unknown [shardCount]sync.Map
 }
 
 func must[T any](value T, err error) T {
@@ -213,6 +215,11 @@ func (f *fixture) checkPayments() {
 	}
 	group.Wait()
 	for shard, expected := range totals {
+		for _, value := range f.unknown[shard].Range {
+			if payment := value.(*api.Payment); payment.Day == today {
+				expected += payment.Intent.Amount
+			}
+		}
 		if budget := must(f.admin.GetBusinessBudget(f.Context(), f.businesses[shard])); budget.Day == today && budget.Signed != expected {
 			f.Errorf("%s has signed %s, expected %s", f.businesses[shard], budget.Signed, expected)
 		}

@@ -62,18 +62,21 @@ func (f *fixture) reconcileBusinesses() {
 	}
 }
 
-func (f *fixture) expectUnknownOutcome(err error) {
+func (f *fixture) expectUnknownOutcome(shard int, err error) {
 	f.Helper()
-	if failure, isFailed := errors.AsType[*client.FailedError](err); !isFailed || failure.Code != api.ReasonOutcomeUnknown {
+	failure, isFailed := errors.AsType[*client.FailedError](err)
+	if !isFailed || failure.Code != api.ReasonOutcomeUnknown {
 		f.Fatalf("the payment returned %v, expected a failure with %s", err, api.ReasonOutcomeUnknown)
 	}
+	f.unknown[shard].Store(failure.Payment.RequestID, failure.Payment)
 }
 
 // liftFreezes checks that each business is frozen, and that its wallet's key still signs after an admin lifts that.
 func (f *fixture) liftFreezes() {
 	f.Helper()
 	for range shardCount {
-		f.expectUnknownOutcome(f.pay())
+		err := f.pay()
+		f.expectUnknownOutcome(int(f.paymentCount.Load()%shardCount), err)
 	}
 	f.checkPayments()
 	for _, business := range f.businesses {
@@ -119,9 +122,9 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 
 	// A lost request ID that is sent between the reconciliation and the unfreeze is never signed again.
 	expectLostPaymentsFailed := func() {
-		for _, wallet := range f.wallets {
+		for shard, wallet := range f.wallets {
 			_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
-			f.expectUnknownOutcome(err)
+			f.expectUnknownOutcome(shard, err)
 		}
 	}
 	expectLostPaymentsFailed()
