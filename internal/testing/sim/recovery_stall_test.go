@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // rebuildNode gives n a log that starts at a checkpoint.
@@ -102,5 +104,52 @@ func TestRecoveryCanBeBegunAgainWithoutTheSource(t *testing.T) {
 		s.startInOrder(s.nodes[2:]...)
 		s.startInOrder(s.nodes[:2]...)
 		s.waitForRecovery(cluster.AllOperators)
+	})
+}
+
+func TestRecoveryFinishesIfAnOperatorStopsDuringThePromotions(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.recoverFromLoss(1, s.nodes[2:]...)
+		s.healOperators(cluster.AllOperators)
+		var promoted *node
+		s.waitUntil(recoveryTimeout, "the shard has a second voter", func() bool {
+			for i, voter := range s.nodes[0].getStatus(0).Voters {
+				if i > 0 && voter != 0 {
+					promoted = s.nodes[i]
+				}
+			}
+			return promoted != nil
+		})
+		promoted.kill()
+		var violation error
+		if s.runFor(recoveryTimeout); s.findLeader(0) == nil {
+			violation = errors.New("four operators run, but the shard has no leader")
+		}
+		knownbug.ExpectFailure(t, violation)
+
+		s.recoverFromLoss(1, promoted)
+		running := cluster.AllOperators.Without(promoted.id.Operator())
+		s.healOperators(running)
+		s.waitForRecovery(running)
+	})
+}
+
+func TestImagesWithAnchorsElectNoLeader(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		var images []diskImage
+		for _, n := range s.nodes {
+			images = append(images, n.storage.disks.clone())
+		}
+		s.payFromEachWallet()
+		s.killAll()
+		s.monitor.references = nil
+		for i, n := range s.nodes {
+			n.storage.restore(images[i])
+		}
+		var violation error
+		if s.startInOrder(s.nodes...); s.findLeader(0) != nil {
+			violation = errors.New("the shard has a leader that lacks a signed payment")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
