@@ -137,7 +137,7 @@ paths:
       tags: [businesses]
       summary: List the business's events in their stored form, oldest first (admins)
       parameters:
-        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The sequence number before the first record.}
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The number of records to skip.}
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
@@ -879,7 +879,7 @@ components:
         Has `payment` when one became final, `pending_approval` or `approved`, `change` when one took effect,
         or `pending_change`, without its content, when an admin sent one that still waits.
       properties:
-        sequence: {type: integer, format: int64, minimum: 1}
+        sequence: {type: integer, format: int64, minimum: 1, description: "Counts from 1, and jumps forward after a recovery. It stays below 2^53."}
         time: {$ref: "#/components/schemas/Time"}
         payment: {$ref: "#/components/schemas/Payment"}
         change: {$ref: "#/components/schemas/Change"}
@@ -952,6 +952,7 @@ components:
         budget: {$ref: "#/components/schemas/Budget"}
         address_proof: {$ref: "#/components/schemas/AddressProof"}
         closed: {type: boolean, description: The wallet takes no more payments or edits.}
+        address_may_have_changed: {type: boolean, description: "A recovery found the key generation unfinished. If the creation returned another address before that, nobody has its key."}
         unconfirmed_operators:
           type: array
           items: {type: integer, minimum: 1, maximum: 5}
