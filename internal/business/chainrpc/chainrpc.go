@@ -23,23 +23,42 @@ const (
 	firstRetryDelay = 250 * time.Millisecond
 )
 
-// ErrNoResult means that the server answered with a JSON-RPC error, or with null for a required result.
+// ErrNoResult means that the server answered with a JSON-RPC error, a lasting rate limit, or null for a required result.
 var ErrNoResult = errors.New("the RPC server gave no result")
 
-var urlPattern = regexp.MustCompile(`https?://\S+`)
+var errRateLimited = fmt.Errorf("%w: HTTP status %d", ErrNoResult, http.StatusTooManyRequests)
+
+var (
+	urlPattern       = regexp.MustCompile(`https?://\S+`)
+	rateLimitPattern = regexp.MustCompile(`(?i)rate limit|too many requests`)
+)
 
 // Client is safe for concurrent use.
 type Client struct {
 	rpc jsonrpc.RPCClient
 	// retryMutex is held by a call that retries after a rate limit. New calls wait for it, so they cannot starve it.
 	retryMutex sync.Mutex
+	// exhaustedMethods holds the methods whose rate limit outlasted the retries. They get no retries until the
+	// limit ends, so that a spent quota does not cost callTimeout for each payment.
+	exhaustedMethods sync.Map
+}
+
+// httpClient reports status 429 as an error, because the JSON-RPC library hides the status of a response that it can decode.
+type httpClient struct{ http.Client }
+
+func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.Client.Do(request)
+	if err == nil && response.StatusCode == http.StatusTooManyRequests {
+		return nil, errors.Join(errRateLimited, response.Body.Close())
+	}
+	return response, err
 }
 
 // New returns a client of the server at serverURL.
 func New(serverURL string) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = MaxConcurrentCalls
-	return &Client{rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &http.Client{Transport: transport}})}
+	return &Client{rpc: jsonrpc.NewClientWithOpts(serverURL, &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: transport}}})}
 }
 
 // Call returns the result of method, which must not be null.
@@ -54,7 +73,7 @@ func Call[T any](ctx context.Context, c *Client, method string, parameters ...an
 	return *result, nil
 }
 
-// CallOptional returns nil for a null result. It retries after HTTP status 429 for up to 30 seconds.
+// CallOptional returns nil for a null result. It retries after a rate limit for up to 30 seconds.
 func CallOptional[T any](ctx context.Context, c *Client, method string, parameters ...any) (*T, error) {
 	var result *T
 	send := func(ctx context.Context) error {
@@ -62,7 +81,9 @@ func CallOptional[T any](ctx context.Context, c *Client, method string, paramete
 	}
 	err := c.sendOnce(ctx, send)
 	if isRateLimited(err) {
-		err = c.sendWithBackoff(ctx, send)
+		err = c.sendWithBackoff(ctx, method, send)
+	} else {
+		c.exhaustedMethods.Delete(method)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", method, convertError(err))
@@ -79,32 +100,36 @@ func (c *Client) sendOnce(ctx context.Context, send func(context.Context) error)
 	return send(ctx)
 }
 
-func (c *Client) sendWithBackoff(ctx context.Context, send func(context.Context) error) error {
+func (c *Client) sendWithBackoff(ctx context.Context, method string, send func(context.Context) error) error {
 	c.retryMutex.Lock()
 	defer c.retryMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for delay := firstRetryDelay; ; delay *= 2 {
 		err := send(ctx)
-		if !isRateLimited(err) {
+		if _, isExhausted := c.exhaustedMethods.Load(method); isExhausted || !isRateLimited(err) {
 			return err
 		}
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
+			c.exhaustedMethods.Store(method, true)
 			return err
 		}
 	}
 }
 
-// isRateLimited also accepts 429 as a JSON-RPC error code, because the library then hides the HTTP status.
+// isRateLimited also reads a JSON-RPC error's message, because proxies pass the error on with status 200, and the
+// providers' codes -32005 and -32016 have other meanings on Solana.
 func isRateLimited(err error) bool {
-	httpError, isHTTP := errors.AsType[*jsonrpc.HTTPError](err)
 	rpcError, isRPC := errors.AsType[*jsonrpc.RPCError](err)
-	return isHTTP && httpError.Code == http.StatusTooManyRequests || isRPC && rpcError.Code == http.StatusTooManyRequests
+	return errors.Is(err, errRateLimited) || isRPC && (rpcError.Code == http.StatusTooManyRequests || rateLimitPattern.MatchString(rpcError.Message))
 }
 
 func convertError(err error) error {
+	if errors.Is(err, errRateLimited) {
+		return errRateLimited
+	}
 	if answer, ok := errors.AsType[*jsonrpc.RPCError](err); ok {
 		return fmt.Errorf("%w: error %d: %.200s", ErrNoResult, answer.Code, answer.Message)
 	}

@@ -1,6 +1,7 @@
 package chainrpc
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gagliardetto/solana-go/rpc/jsonrpc"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -15,18 +20,42 @@ import (
 )
 
 func TestCallRetriesAfterRateLimit(t *testing.T) {
-	var callCount atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		if callCount.Add(1) == 1 {
-			http.Error(response, "rate limit", http.StatusTooManyRequests)
-			return
+	for body, status := range map[string]int{
+		"rate limit": http.StatusTooManyRequests,
+		`{"error":{"code":-32005,"message":"try again later"}}`: http.StatusTooManyRequests,
+		`{"error":{"code":-32016,"message":"over rate limit"}}`: http.StatusOK,
+	} {
+		var callCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			if callCount.Add(1) == 1 {
+				http.Error(response, body, status)
+				return
+			}
+			fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":7}`)
+		}))
+		if slot, err := Call[int](t.Context(), New(server.URL), "getSlot"); slot != 7 || err != nil {
+			t.Errorf("Call() = %d, %v after %s, expected 7", slot, err, body)
 		}
-		fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":7}`)
-	}))
-	defer server.Close()
-	if slot, err := Call[int](t.Context(), New(server.URL), "getSlot"); slot != 7 || err != nil {
-		t.Errorf("Call() = %d, %v, expected 7", slot, err)
+		server.Close()
 	}
+}
+
+type rateLimitedTransport struct{}
+
+func (rateLimitedTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusTooManyRequests, Body: http.NoBody}, nil
+}
+
+func TestLastingRateLimitIsAwaitedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: rateLimitedTransport{}}}}
+		server, start := &Client{rpc: jsonrpc.NewClientWithOpts("http://rpc.invalid", options)}, time.Now()
+		for range 3 {
+			if _, err := Call[int](t.Context(), server, "getSlot"); !errors.Is(err, ErrNoResult) || time.Since(start) != callTimeout {
+				t.Errorf("Call() = %v after %s, expected ErrNoResult after %s", err, time.Since(start), callTimeout)
+			}
+		}
+	})
 }
 
 func TestErrorsOmitURL(t *testing.T) {

@@ -14,15 +14,6 @@ import (
 	"github.com/cuvane/cuvane/client"
 )
 
-// CheckChainID returns an error unless the server serves the EVM chain with the expected ID.
-func (c *Client) CheckChainID(ctx context.Context, expected uint64) error {
-	chainID, err := Call[hexutil.Uint64](ctx, c, "eth_chainId")
-	if err == nil && uint64(chainID) != expected {
-		return fmt.Errorf("the server has another network than the cluster's: chain ID is %d, expected %d", uint64(chainID), expected)
-	}
-	return err
-}
-
 // FetchBaseOptions returns wallet's next nonce, and a fee cap that leaves room for the gas price to double.
 func (c *Client) FetchBaseOptions(ctx context.Context, wallet api.Address) (options client.BaseTransactionOptions, err error) {
 	fetch := func(method string, parameters ...any) uint64 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -40,7 +41,9 @@ func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL str
 	if err != nil {
 		return err
 	}
-	checker, err := settlement.NewChecker(s.ctx, manifest, solanaURL, baseURL)
+	checker, err := settlement.NewChecker(s.ctx, manifest, solanaURL, baseURL, func(walletID string) iter.Seq2[api.Payment, error] {
+		return s.listPayments(api.PaymentFilter{Status: api.StatusSigned}, []string{walletID})
+	})
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,8 @@ func startTestnetRPC(t *testing.T, transactionID string) string {
 		results := map[string]string{
 			"getGenesisHash": `"EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG"`, "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0",
 			"getBlockTime": strings.Trim(string(call.Params), "[]"), "isBlockhashValid": fmt.Sprintf(`{"context":{"slot":%d},"value":false}`, tomorrow),
-			"getSignaturesForAddress": fmt.Sprintf(`[{"signature":%q,"err":null}]`, transactionID), "eth_chainId": `"0x14a34"`,
+			"getSignaturesForAddress": fmt.Sprintf(`[{"signature":%q,"err":null},{"signature":"old","err":null,"blockTime":1}]`, transactionID),
+			"getSignatureStatuses":    fmt.Sprintf(`{"context":{"slot":%d},"value":[null]}`, tomorrow), "eth_chainId": `"0x14a34"`,
 			"getLatestBlockhash":   fmt.Sprintf(`{"value":{"blockhash":%q}}`, solana.Hash{1}),
 			"eth_getBlockByNumber": fmt.Sprintf(`{"number":"0x1","timestamp":"%#x"}`, tomorrow), "eth_call": fmt.Sprintf(`"0x%064x"`, 0),
 		}

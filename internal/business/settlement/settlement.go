@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -60,9 +61,12 @@ type chainChecker interface {
 // Checker holds the caches of one run. Payments with different [GroupKey] values may be checked concurrently.
 type Checker struct{ chains map[api.Chain]chainChecker }
 
+// PaymentLister yields all signed payments of a wallet.
+type PaymentLister func(walletID string) iter.Seq2[api.Payment, error]
+
 // NewChecker returns an error unless each server serves the manifest's network. An empty URL makes
 // the signed payments of its chain Unknown.
-func NewChecker(ctx context.Context, manifest *cluster.Manifest, solanaURL, baseURL string) (_ *Checker, err error) {
+func NewChecker(ctx context.Context, manifest *cluster.Manifest, solanaURL, baseURL string, listPayments PaymentLister) (_ *Checker, err error) {
 	chains := make(map[api.Chain]chainChecker)
 	if solanaURL != "" {
 		if chains[api.ChainSolana], err = newSolanaChecker(ctx, chainrpc.New(solanaURL), manifest.Solana); err != nil {
@@ -70,7 +74,7 @@ func NewChecker(ctx context.Context, manifest *cluster.Manifest, solanaURL, base
 		}
 	}
 	if baseURL != "" {
-		if chains[api.ChainBase], err = newBaseChecker(ctx, chainrpc.New(baseURL), manifest.Base); err != nil {
+		if chains[api.ChainBase], err = newBaseChecker(ctx, chainrpc.New(baseURL), manifest.Base, listPayments); err != nil {
 			return nil, fmt.Errorf("the Base RPC server: %w", err)
 		}
 	}
@@ -83,6 +87,8 @@ func (c *Checker) CheckTransfer(ctx context.Context, transfer *Transfer) (Result
 	switch {
 	case transfer.Payment.Status == api.StatusSigning:
 		return newResult(Open, "the cluster is signing the payment"), nil
+	case hasLostOutcome(transfer.Payment):
+		return newResult(Unknown, "the cluster lost data, and may have signed other bytes than the stored ones; compare the agent's record with the chain"), nil
 	case !mayHaveSignature(transfer.Payment):
 		return Result{Outcome: Unsigned}, nil
 	case checker == nil:

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,22 +96,40 @@ type mockSolana struct {
 	methods
 	history      []object
 	transactions map[any]any
+	account      string
+	// hiddenCount is the number of oldest transactions that getSignaturesForAddress omits.
+	hiddenCount atomic.Int32
 }
 
 func newMockSolana(wallet api.Address) *mockSolana {
 	account, _, _ := solana.FindAssociatedTokenAddress(wallet.Bytes, solana.MPK("EPjFWdd5AufqSSqeM2qN1xzybapC8G4wEGGkZwyTDt1v"))
-	m := &mockSolana{history: []object{}, transactions: map[any]any{}}
+	m := &mockSolana{account: account.String(), history: []object{}, transactions: map[any]any{}}
 	m.methods = methods{
 		"getGenesisHash": "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d", "getSlot": finalizedAt, "getFirstAvailableBlock": 0,
 		"getBlockTime":     func(p []any) any { return int64(p[0].(float64)) },
 		"getTransaction":   func(p []any) any { return m.transactions[p[0]] },
 		"isBlockhashValid": newValidity(finalizedAt, false),
 		"getSignaturesForAddress": func(p []any) any {
-			if p[0] != account.String() {
+			if p[0] != m.account {
 				return errors.New("unexpected account")
 			}
 			start := 1 + slices.IndexFunc(m.history, func(entry object) bool { return entry["signature"] == p[1].(object)["before"] })
-			return m.history[start:min(start+2, len(m.history))]
+			return m.history[start:min(start+2, len(m.history)-int(m.hiddenCount.Load()))]
+		},
+		"getAccountInfo": func([]any) any {
+			if len(m.history) == 0 {
+				return newValidity(finalizedAt, nil)
+			}
+			return newValidity(finalizedAt, object{"lamports": 1})
+		},
+		"getSignatureStatuses": func(p []any) any {
+			statuses := []any{nil}
+			for _, entry := range m.history {
+				if entry["signature"] == p[0].([]any)[0] && p[1].(object)["searchTransactionHistory"] == true {
+					statuses[0] = object{"err": entry["err"], "confirmationStatus": "finalized"}
+				}
+			}
+			return newValidity(finalizedAt, statuses)
 		},
 	}
 	return m
@@ -119,7 +139,7 @@ func newValidity(slot int, isValid any) object {
 	return object{"context": object{"slot": slot}, "value": isValid}
 }
 
-// executeMessage adds a transaction whose signatures all consist of signatureByte.
+// executeMessage adds a transaction whose signatures all consist of signatureByte. The first one creates the account.
 func (m *mockSolana) executeMessage(message []byte, signatureByte byte, failure any) {
 	signerCount := message[message[0]>>7]
 	signatures := bytes.Repeat([]byte{signatureByte}, 64*int(signerCount))
@@ -128,8 +148,9 @@ func (m *mockSolana) executeMessage(message []byte, signatureByte byte, failure 
 		encoding = slices.Concat(message, signatures)
 	}
 	id := solana.SignatureFromBytes(signatures[:64]).String()
+	meta := object{"preBalances": slices.Repeat([]int{len(m.history)}, 64)}
 	m.history = slices.Insert(m.history, 0, object{"signature": id, "err": failure, "blockTime": signedAt + len(m.history)})
-	m.transactions[id] = object{"transaction": []string{base64.StdEncoding.EncodeToString(encoding), "base64"}}
+	m.transactions[id] = object{"meta": meta, "transaction": []string{base64.StdEncoding.EncodeToString(encoding), "base64"}}
 }
 
 func (m *mockSolana) executeSimilarTransfers(options solanachain.BuildOptions) {
@@ -183,7 +204,7 @@ func TestSolanaOutcomes(t *testing.T) {
 				}
 				m.executeSimilarTransfers(options)
 				maps.Copy(m.methods, test.overrides)
-				result := expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "")), payment, solanaTransfer.Wallet, test.expected)
+				result := expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, solanaTransfer.Wallet, test.expected)
 				if id := solana.SignatureFromBytes(bytes.Repeat([]byte{idByte}, 64)).String(); test.expected == Settled && result.TransactionID != id {
 					t.Errorf("TransactionID = %q, expected %q", result.TransactionID, id)
 				}
@@ -211,10 +232,10 @@ func TestEveryAcceptedSolanaMessageIsFoundWithoutItsID(t *testing.T) {
 			m, payment := newMockSolana(vector.Wallet), newPayment(solanaTransfer, vector.Message, 0)
 			payment.Status = api.StatusFailed
 			m.executeMessage(vector.Message, 2, nil)
-			expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "")), payment, vector.Wallet, Settled)
+			expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, vector.Wallet, Settled)
 			withoutTransactions := maps.Clone(m.methods)
 			withoutTransactions["getTransaction"] = nil
-			expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, withoutTransactions), "")), payment, vector.Wallet, Unknown)
+			expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, withoutTransactions), "", nil)), payment, vector.Wallet, Unknown)
 		})
 	}
 	if acceptedCount == 0 {
@@ -239,14 +260,14 @@ func TestAuthorizationOutcomes(t *testing.T) {
 	payment := newPayment(baseTransfer, must(evm.New(manifest.Base).BuildAuthorization(baseTransfer, options)), 65)
 	wallet := formatWord(baseTransfer.Wallet.Bytes[:20])
 	newReceipt := func(amounts ...int) object {
-		var logs []object
-		for i, amount := range amounts {
+		logs := []object{newUseLog(baseTransfer.Wallet, 7)}
+		for _, amount := range amounts {
 			logs = append(logs, object{
-				"address": "0x833589fcd6edb6e08f4c7c32d4f71b54bda02913", "logIndex": hexutil.Uint64(5 + i), "data": formatWord(amount),
+				"address": "0x833589fcd6edb6e08f4c7c32d4f71b54bda02913", "data": formatWord(amount),
 				"topics": []string{"0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef", wallet, formatWord(baseTransfer.Payee.Bytes[:20])},
 			})
 		}
-		return object{"logs": logs}
+		return newSuccessReceipt(logs...)
 	}
 	used := methods{
 		"eth_call": func(p []any) any {
@@ -285,7 +306,7 @@ func TestAuthorizationOutcomes(t *testing.T) {
 			m := newMockBase(test.finalized)
 			maps.Copy(m, used)
 			maps.Copy(m, test.overrides)
-			expectOutcome(t, must(NewChecker(t.Context(), manifest, "", startServer(t, m))), payment, baseTransfer.Wallet, test.expected)
+			expectOutcome(t, must(NewChecker(t.Context(), manifest, "", startServer(t, m), nil)), payment, baseTransfer.Wallet, test.expected)
 		})
 	}
 }
@@ -300,23 +321,32 @@ func TestTransactionOutcomes(t *testing.T) {
 			t.Fatal(err)
 		}
 		if status != "" {
-			receipts[transaction.Hash().Hex()] = object{"status": status, "blockNumber": hexutil.Uint64(signedAt)}
+			receipts[transaction.Hash().Hex()] = object{"status": status, "blockNumber": hexutil.Uint64(signedAt), "logs": []object{newTransferLog(usdcToken, 5)}}
 		}
 		return payment
 	}
 	payments := []*api.Payment{createPayment(3, 1, ""), createPayment(2, 2, "0x1"), createPayment(2, 1, ""), createPayment(1, 1, "0x0"), createPayment(0, 1, "")}
 	m := newMockBase(finalizedAt)
 	m["eth_getTransactionCount"], m["eth_getTransactionReceipt"] = "0x3", func(p []any) any { return receipts[p[0]] }
-	checker := must(NewChecker(t.Context(), manifest, "", startServer(t, m)))
+	listPayments := func(string) iter.Seq2[api.Payment, error] {
+		return func(yield func(api.Payment, error) bool) {
+			for _, payment := range payments {
+				if !yield(*payment, nil) {
+					return
+				}
+			}
+		}
+	}
+	// A new checker for each payment shows that no outcome depends on the export's order or filters.
 	for i, expected := range []Outcome{Open, Settled, Replaced, Reverted, Unknown} {
-		expectOutcome(t, checker, payments[i], baseTransfer.Wallet, expected)
+		expectOutcome(t, must(NewChecker(t.Context(), manifest, "", startServer(t, m), listPayments)), payments[i], baseTransfer.Wallet, expected)
 	}
 }
 
 func TestServerOfAnotherNetworkIsRejected(t *testing.T) {
 	testnet := &cluster.Manifest{Solana: cluster.SolanaDevnet, Base: cluster.NewSepoliaBaseSettings()}
 	for _, urls := range [][2]string{{startServer(t, newMockSolana(solanaTransfer.Wallet).methods), ""}, {"", startServer(t, newMockBase(finalizedAt))}} {
-		if _, err := NewChecker(t.Context(), testnet, urls[0], urls[1]); err == nil || !strings.Contains(err.Error(), "another network") {
+		if _, err := NewChecker(t.Context(), testnet, urls[0], urls[1], nil); err == nil || !strings.Contains(err.Error(), "another network") {
 			t.Errorf("NewChecker(%q) = %v, expected an error that names the network", urls, err)
 		}
 	}

@@ -3,7 +3,6 @@ package settlement
 import (
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"sync"
 	"time"
 
@@ -19,9 +18,8 @@ import (
 // because Solana's block times are estimates that can fall behind.
 const historyMargin = time.Hour
 
-var genesisHashes = map[cluster.SolanaNetwork]string{
-	cluster.SolanaMainnet: "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d",
-	cluster.SolanaDevnet:  "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG",
+func getSearchStart(transfer *Transfer) int64 {
+	return transfer.Payment.CreatedAt.Add(-historyMargin).Unix()
 }
 
 type solanaOptions struct {
@@ -42,12 +40,9 @@ type solanaChecker struct {
 }
 
 func newSolanaChecker(ctx context.Context, rpc *chainrpc.Client, network cluster.SolanaNetwork) (*solanaChecker, error) {
-	genesisHash, err := chainrpc.Call[string](ctx, rpc, "getGenesisHash")
+	err := rpc.CheckGenesisHash(ctx, network)
 	if err != nil {
 		return nil, err
-	}
-	if genesisHash != genesisHashes[network] {
-		return nil, fmt.Errorf("it serves another network than the cluster's: genesis hash is %.50q, expected %q", genesisHash, genesisHashes[network])
 	}
 	c := &solanaChecker{rpc: rpc, chain: solanachain.NewForNetwork(network), histories: make(map[chain.Account]*accountHistory)}
 	if c.startSlot, err = chainrpc.Call[uint64](ctx, rpc, "getSlot", solanaOptions{Commitment: "finalized"}); err != nil {
@@ -97,19 +92,37 @@ func (c *solanaChecker) checkTransfer(ctx context.Context, transfer *Transfer) (
 	if result, err := history.findTransfer(ctx, transfer, finalizedSlot); err != nil || result != (Result{}) {
 		return result, err
 	}
-	return c.confirmAbsence(ctx, transfer, finalizedSlot)
+	return c.confirmAbsence(ctx, transfer, history, finalizedSlot)
 }
 
-// confirmAbsence returns Expired for a transfer that is not in its account's history, if the server
-// has the blocks that could hold it.
-func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, finalizedSlot uint64) (Result, error) {
+// confirmAbsence returns Expired for a transfer that history lacks, if the server does not know its ID
+// either and history has no missing part.
+func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, history *accountHistory, finalizedSlot uint64) (Result, error) {
+	if transfer.TransactionID != "" {
+		switch status, err := c.rpc.FetchSignatureStatus(ctx, transfer.TransactionID, finalizedSlot); {
+		case err != nil:
+			return Result{}, err
+		case status != nil && status.ConfirmationStatus == "finalized":
+			return newExecutionResult(transfer.TransactionID, status.Err == nil), nil
+		case status != nil:
+			return newResult(Open, "the transaction's block is not finalized"), nil
+		}
+	}
+	if isCovered, err := history.coversTransfer(ctx, transfer); err != nil || !isCovered {
+		return newResult(Unknown, "the server's history of account %s reaches neither %s before the payment nor the account's creation", history.account, historyMargin), err
+	}
+	return c.confirmBlocksAreAvailable(ctx, transfer, finalizedSlot)
+}
+
+// confirmBlocksAreAvailable returns Expired if the server has the blocks that could hold transfer.
+func (c *solanaChecker) confirmBlocksAreAvailable(ctx context.Context, transfer *Transfer, finalizedSlot uint64) (Result, error) {
 	firstSlot, err := chainrpc.Call[uint64](ctx, c.rpc, "getFirstAvailableBlock")
 	if err != nil {
 		return Result{}, err
 	}
 	// The oldest blocks of an archive may have no time, so any block before the payment is the evidence. This
 	// doubles the distance from the finalized slot until it finds one. Skipped slots have no result.
-	since := transfer.Payment.CreatedAt.Add(-historyMargin).Unix()
+	since := getSearchStart(transfer)
 	for slot, distance := finalizedSlot, uint64(1<<14); slot > firstSlot; distance *= 2 {
 		slot -= min(distance, slot-firstSlot)
 		if blockTime, err := chainrpc.Call[int64](ctx, c.rpc, "getBlockTime", slot); err == nil && blockTime > 0 && blockTime <= since {

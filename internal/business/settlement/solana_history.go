@@ -4,21 +4,24 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/gagliardetto/solana-go"
 
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/chain"
 )
 
 // historyEntry is an item of the result of getSignaturesForAddress.
 type historyEntry struct {
 	Signature string
 	Err       any
-	BlockTime *int64
+	// BlockTime is zero if the server does not know it.
+	BlockTime int64
 }
 
 func (e historyEntry) isBefore(unixTime int64) bool {
-	return e.BlockTime != nil && *e.BlockTime < unixTime
+	return e.BlockTime > 0 && e.BlockTime < unixTime
 }
 
 // accountHistory caches the finalized transactions of a wallet's account for one asset, which all of
@@ -30,7 +33,8 @@ type accountHistory struct {
 	resultByID map[string]Result
 	oldest     historyEntry
 	listedSlot uint64
-	isComplete bool
+	// creationID names a listed transaction before which the account did not exist.
+	creationID string
 	// A listed transaction is either in unread, newest first, or in resultByMessage.
 	unread          []historyEntry
 	resultByMessage map[[sha256.Size]byte]Result
@@ -42,8 +46,8 @@ func (h *accountHistory) findTransfer(ctx context.Context, transfer *Transfer, s
 	if err := h.listNewerEntries(ctx, slot); err != nil {
 		return Result{}, err
 	}
-	since, messageHash := transfer.Payment.CreatedAt.Add(-historyMargin).Unix(), sha256.Sum256(transfer.Payment.Transaction)
-	for {
+	since, messageHash := getSearchStart(transfer), sha256.Sum256(transfer.Payment.Transaction)
+	for hasOlderEntries := true; ; {
 		if result, ok := h.resultByID[transfer.TransactionID]; ok {
 			return result, nil
 		}
@@ -54,8 +58,8 @@ func (h *accountHistory) findTransfer(ctx context.Context, transfer *Transfer, s
 		switch {
 		case transfer.TransactionID == "" && len(h.unread) > 0 && !h.unread[0].isBefore(since):
 			err = h.readNextMessage(ctx)
-		case !h.isComplete && !h.oldest.isBefore(since):
-			err = h.listOlderEntries(ctx)
+		case hasOlderEntries && !h.oldest.isBefore(since):
+			hasOlderEntries, err = h.listOlderEntries(ctx)
 		default:
 			return Result{}, nil
 		}
@@ -65,12 +69,38 @@ func (h *accountHistory) findTransfer(ctx context.Context, transfer *Transfer, s
 	}
 }
 
+// coversTransfer reports whether the listed entries reach back far enough to hold transfer. An empty page does
+// not show that, because a server also returns one if its storage fails or lacks the cursor.
+func (h *accountHistory) coversTransfer(ctx context.Context, transfer *Transfer) (bool, error) {
+	// The wallet cannot close a token account. Its own account ends when all SOL is withdrawn, and a deposit creates it again.
+	isNative := chain.NewAsset(transfer.Payment.Withdrawal).IsNative()
+	switch {
+	case h.oldest.isBefore(getSearchStart(transfer)):
+		return true, nil
+	case isNative && !h.oldest.isBefore(transfer.Payment.CreatedAt.Unix()):
+		return false, nil
+	case h.oldest.Signature == "":
+		account, err := chainrpc.Call[struct {
+			Context struct{ Slot uint64 }
+			Value   any
+		}](ctx, h.rpc, "getAccountInfo", h.account, map[string]any{"commitment": "finalized", "encoding": "base64", "minContextSlot": h.listedSlot})
+		return err == nil && account.Value == nil && account.Context.Slot >= h.listedSlot, err
+	case h.creationID != h.oldest.Signature:
+		transaction, meta, err := h.fetchTransaction(ctx, h.oldest.Signature)
+		if err != nil || !meta.isAccountNew(transaction, h.account) {
+			return false, err
+		}
+		h.creationID = h.oldest.Signature
+	}
+	return true, nil
+}
+
 func (h *accountHistory) fetchPage(ctx context.Context, before string, slot uint64) ([]historyEntry, error) {
 	options := solanaOptions{Commitment: "finalized", MinContextSlot: slot, Before: before}
 	page, err := chainrpc.Call[[]historyEntry](ctx, h.rpc, "getSignaturesForAddress", h.account, options)
 	for _, entry := range page {
 		if entry.Signature == "" || entry.Signature == before {
-			return nil, fmt.Errorf("getSignaturesForAddress returned signature %q for before = %q", entry.Signature, before)
+			return nil, fmt.Errorf("getSignaturesForAddress returned signature %q for before = %q: %w", entry.Signature, before, chainrpc.ErrNoResult)
 		}
 	}
 	return page, err
@@ -82,16 +112,14 @@ func (h *accountHistory) addResults(entries []historyEntry) {
 	}
 }
 
-func (h *accountHistory) listOlderEntries(ctx context.Context) error {
+func (h *accountHistory) listOlderEntries(ctx context.Context) (hasAdded bool, _ error) {
 	page, err := h.fetchPage(ctx, h.oldest.Signature, h.listedSlot)
-	if err != nil {
-		return err
+	if len(page) == 0 {
+		return false, err
 	}
-	if h.isComplete = len(page) == 0; !h.isComplete {
-		h.addResults(page)
-		h.unread, h.oldest = append(h.unread, page...), page[len(page)-1]
-	}
-	return nil
+	h.addResults(page)
+	h.unread, h.oldest = append(h.unread, page...), page[len(page)-1]
+	return true, nil
 }
 
 // listNewerEntries extends the cache up to slot. After an error the cache is unchanged, so it has no gap.
@@ -100,7 +128,7 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 		return nil
 	}
 	if len(h.resultByID) == 0 {
-		h.listedSlot, h.isComplete = slot, false
+		h.listedSlot = slot
 		return nil
 	}
 	var added []historyEntry
@@ -123,16 +151,40 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 	}
 }
 
-func (h *accountHistory) readNextMessage(ctx context.Context) error {
-	id := h.unread[0].Signature
+// transactionMeta is part of the result of getTransaction. The balances are lamports, in the order of the
+// message's accounts followed by the loaded ones.
+type transactionMeta struct {
+	PreBalances     []uint64
+	LoadedAddresses struct{ Writable, Readonly solana.PublicKeySlice }
+}
+
+// isAccountNew reports whether account did not exist before transaction.
+func (m *transactionMeta) isAccountNew(transaction *solana.Transaction, account solana.PublicKey) bool {
+	i := slices.Index(slices.Concat(transaction.Message.AccountKeys, m.LoadedAddresses.Writable, m.LoadedAddresses.Readonly), account)
+	return i >= 0 && i < len(m.PreBalances) && m.PreBalances[i] == 0
+}
+
+func (h *accountHistory) fetchTransaction(ctx context.Context, id string) (*solana.Transaction, *transactionMeta, error) {
 	options := map[string]any{"commitment": "finalized", "encoding": "base64", "maxSupportedTransactionVersion": 1}
-	answer, err := chainrpc.Call[struct{ Transaction solana.Data }](ctx, h.rpc, "getTransaction", id, options)
+	answer, err := chainrpc.Call[struct {
+		Transaction solana.Data
+		Meta        transactionMeta
+	}](ctx, h.rpc, "getTransaction", id, options)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	transaction, err := solana.TransactionFromBytes(answer.Transaction.Content)
 	if err != nil {
-		return fmt.Errorf("decode transaction %s: %w", id, err)
+		return nil, nil, fmt.Errorf("%w: decode transaction %s: %w", chainrpc.ErrNoResult, id, err)
+	}
+	return transaction, &answer.Meta, nil
+}
+
+func (h *accountHistory) readNextMessage(ctx context.Context) error {
+	id := h.unread[0].Signature
+	transaction, _, err := h.fetchTransaction(ctx, id)
+	if err != nil {
+		return err
 	}
 	message, err := transaction.Message.MarshalBinary()
 	if err != nil {

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	bin "github.com/gagliardetto/binary"
@@ -41,10 +42,16 @@ func mayHaveSignature(payment *api.Payment) bool {
 	return payment.Status == api.StatusSigned || payment.Status == api.StatusFailed
 }
 
+// hasLostOutcome reports whether payment may have been signed, with any bytes, in a part of the log that a recovery lost.
+// Its stored bytes may be invalid.
+func hasLostOutcome(payment *api.Payment) bool {
+	return payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown
+}
+
 // DecodeTransfer describes a payment of wallet, which may be zero if the result is not for a Checker.
 func DecodeTransfer(payment *api.Payment, wallet api.Address) (*Transfer, error) {
 	transfer := &Transfer{Payment: payment, Wallet: wallet}
-	if !mayHaveSignature(payment) {
+	if !mayHaveSignature(payment) || hasLostOutcome(payment) {
 		return transfer, nil
 	}
 	decode := transfer.decodeSolana
@@ -55,6 +62,27 @@ func DecodeTransfer(payment *api.Payment, wallet api.Address) (*Transfer, error)
 		return nil, fmt.Errorf("decode the transaction of payment %q of wallet %q: %w", payment.RequestID, payment.Wallet, err)
 	}
 	return transfer, nil
+}
+
+// NonceIndex maps an account nonce to the IDs of the EIP-1559 transactions that have it.
+type NonceIndex map[uint64][]string
+
+// IndexByAccountNonce indexes the signed EIP-1559 transactions among one wallet's payments.
+func IndexByAccountNonce(payments iter.Seq2[api.Payment, error]) (NonceIndex, error) {
+	index := make(NonceIndex)
+	for payment, err := range payments {
+		if err != nil {
+			return nil, err
+		}
+		transfer, err := DecodeTransfer(&payment, api.Address{})
+		if err != nil {
+			return nil, err
+		}
+		if transfer.Base != nil && transfer.TransactionID != "" {
+			index[transfer.Base.AccountNonce] = append(index[transfer.Base.AccountNonce], transfer.TransactionID)
+		}
+	}
+	return index, nil
 }
 
 func (t *Transfer) decodeSolana() error {

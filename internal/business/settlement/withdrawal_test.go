@@ -26,6 +26,6 @@ func TestWithdrawalIsFoundInTheAccountOfItsAsset(t *testing.T) {
 			}
 			return []object{}
 		}
-		expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "")), payment, wallet, Settled)
+		expectOutcome(t, must(NewChecker(t.Context(), manifest, startServer(t, m.methods), "", nil)), payment, wallet, Settled)
 	}
 }
