@@ -12,18 +12,24 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
-func openStore(settings *config.Node, logger *slog.Logger) (*storage.Store, error) {
+func openStore(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger, onFailure func(error)) (*storage.Store, error) {
 	descriptors, err := connlimit.ReadBudget()
 	if err != nil {
 		return nil, err
 	}
-	return storage.Open(storage.Options{DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, MaxStateFiles: descriptors.StateFiles, Logger: logger})
+	return OpenClusterStore(manifest, storage.Options{
+		DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, MaxStateFiles: descriptors.StateFiles, Logger: logger, OnFailure: onFailure,
+	})
 }
 
 // VouchForDisk records the operator's statement that a stopped node's data was not restored from a
 // backup or an image. The anchor ties it to the current boot, so it cannot cover a later restore.
 func VouchForDisk(settings *config.Node, logger *slog.Logger) (err error) {
-	store, err := openStore(settings, logger)
+	manifest, _, err := settings.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	store, err := openStore(settings, manifest, logger, nil)
 	if err != nil {
 		return err
 	}
@@ -35,7 +41,7 @@ func VouchForDisk(settings *config.Node, logger *slog.Logger) (err error) {
 }
 
 // Bootstrap makes an operator's node number 1 a voter in every shard of a new cluster. Only cluster
-// creation may call it. It leaves shards that already have a log unchanged, so it can be repeated.
+// creation may call it. It leaves the shards of an interrupted call unchanged, so it can be repeated.
 func Bootstrap(settings *config.Node) (err error) {
 	if settings.NodeNumber != 1 {
 		return fmt.Errorf("node_number is %d, but a cluster is created on each operator's node 1", settings.NodeNumber)
@@ -44,7 +50,7 @@ func Bootstrap(settings *config.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	store, err := openStore(settings, nil)
+	store, err := openStore(settings, manifest, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -60,6 +66,8 @@ func Bootstrap(settings *config.Node) (err error) {
 		switch {
 		case err != nil:
 			return err
+		case stored.LastIndex > 1:
+			return fmt.Errorf("data_dir = %q holds %d log entries of shard %d: a new cluster needs an empty directory", settings.DataDir, stored.LastIndex, id)
 		case stored.Metadata != nil:
 			results <- nil
 		default:

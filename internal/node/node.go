@@ -61,8 +61,9 @@ type Node struct {
 	keys        *keyfile.Keys
 	logger      *slog.Logger
 	descriptors connlimit.Budget
-	// failures holds the first error that the node cannot continue after.
-	failures chan error
+	// failure ends with the first error that the node cannot continue after, which is passed to fail.
+	failure context.Context
+	fail    func(error)
 
 	clock clock
 	bans  *peers.Bans
@@ -98,8 +99,16 @@ func (c clock) GetWallTime() int64              { return c.now().UnixMilli() }
 
 // Run runs a node until ctx ends, and then hands over its leadership and stops. If the disk fails,
 // it stops at once and returns the error: everything that the node has acknowledged is durable.
-func Run(ctx context.Context, settings *config.Node, options Options) (err error) {
-	n := &Node{settings: settings, failures: make(chan error, 1), hasTransport: make(chan struct{})}
+// The process must then exit, because goroutines that wait for the disk may remain.
+func Run(ctx context.Context, settings *config.Node, options Options) error {
+	return superviseRun(func(failure context.Context, fail func(error)) error {
+		n := &Node{settings: settings, failure: failure, fail: fail, hasTransport: make(chan struct{})}
+		return n.run(ctx, options)
+	})
+}
+
+func (n *Node) run(ctx context.Context, options Options) (err error) {
+	settings := n.settings
 	if n.manifest, n.keys, err = settings.LoadCredentials(); err != nil {
 		return err
 	}
@@ -129,7 +138,7 @@ func Run(ctx context.Context, settings *config.Node, options Options) (err error
 	}
 
 	prepareHeap()
-	if n.store, err = openStore(settings, n.logger); err != nil {
+	if n.store, err = openStore(settings, n.manifest, n.logger, n.fail); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
@@ -137,13 +146,6 @@ func Run(ctx context.Context, settings *config.Node, options Options) (err error
 		return err
 	}
 	return n.serve(ctx)
-}
-
-func (n *Node) fail(err error) {
-	select {
-	case n.failures <- err:
-	default:
-	}
 }
 
 func (n *Node) buildCore(options Options) error {
@@ -247,8 +249,8 @@ func (n *Node) waitForStop(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-n.failures:
-			return err
+		case <-n.failure.Done():
+			return context.Cause(n.failure)
 		case now := <-ticker.C:
 			if reason := n.set.CheckCaughtUp(); reason != nil {
 				if now.After(nextLog) {

@@ -66,11 +66,18 @@ func isLater(head, other *wire.SignedHead) bool {
 }
 
 func (r *Releaser) compareHead(head *wire.SignedHead) relation {
-	switch index, _ := r.config.Log.GetComparableHead(); {
-	case head.Index > index:
+	isAhead := func() bool {
+		index, _ := r.config.Log.GetComparableHead()
+		return head.Index > index
+	}
+	switch {
+	case isAhead():
 		return relationAhead
 	case head.Index == 0 || r.config.Log.HasHead(head.Index, head.Hash):
 		return relationOnLog
+	//guard:reject I10 TestFailedReadIsNoConflict
+	case isAhead(): // A read that failed in HasHead leaves the log without a comparable head.
+		return relationAhead
 	}
 	return relationConflict
 }

@@ -39,13 +39,15 @@ func TestDamagedBlobFileCausesRebuild(t *testing.T) {
 				store := mustOpen(t, fileSystem, "boot")
 				mustSucceed(t, errors.Join(writeLargeValues(t, store, 50), store.Close()))
 			})
-			if path := listMatches(t, fileSystem, testStateDirectory, ".blob")[0]; edit != nil {
+			path := listMatches(t, fileSystem, testStateDirectory, ".blob")[0]
+			if edit != nil {
 				editFile(t, fileSystem, path, edit)
-			} else {
-				mustSucceed(t, fileSystem.Remove(path))
 			}
 
 			store := mustOpen(t, fileSystem, "boot")
+			if edit == nil { // Open would have found the file missing.
+				mustSucceed(t, fileSystem.Remove(path))
+			}
 			errRewritten := errors.New("the file was rewritten")
 			database := store.states.database
 			err := errors.Join(writeLargeValues(t, store, 40), store.failure.run(func() error {

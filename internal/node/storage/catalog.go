@@ -9,14 +9,15 @@ import (
 )
 
 // formatVersion covers the catalog, the segments, the index files, the runs and the layout of state keys.
-// Version 1 had no runs.
-const formatVersion = 2
+// Version 1 had no runs, and version 2 no cluster ID.
+const formatVersion = 3
 
 // A catalog describes all logs after the records before EndPosition. A position is an offset into
 // the concatenation of all segments that the store has ever had. The exported fields are stored.
 type catalog struct {
 	Version        int
 	StoreID        storeID
+	ClusterID      cluster.ID `json:",omitzero"`
 	EndPosition    uint64
 	LastGeneration generation
 	Logs           map[generation]*catalogLog

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
 var (
@@ -16,6 +18,8 @@ var (
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrClosed reports the use of a closed store, or of a shard that was deleted or replaced.
 	ErrClosed = errors.New("store or shard is closed")
+	// ErrOtherCluster reports a data directory that another cluster has written.
+	ErrOtherCluster = errors.New("the data belongs to another cluster")
 )
 
 func newCorruptionError(format string, arguments ...any) error {
@@ -63,12 +67,12 @@ func (l *failureLatch) set(err error) error {
 	return err
 }
 
-// setIfCorrupt is set for the error of a read, which fails the store only if it shows corruption.
-func (l *failureLatch) setIfCorrupt(err error) error {
-	if errors.Is(err, ErrCorrupt) {
-		return l.set(err)
+// setReadError is set for the error of a read, unless the read only asked for data that the store has given up.
+func (l *failureLatch) setReadError(err error) error {
+	if errors.Is(err, ErrClosed) || errors.Is(err, disk.ErrOutOfRange) {
+		return err
 	}
-	return err
+	return l.set(err)
 }
 
 // get returns the recorded error, or nil.

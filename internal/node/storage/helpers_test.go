@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor"}
+	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor", ReadAppliedIndex: readAppliedIndex}
 	testSizes   = sizes{segment: 8 << 10, memtable: 64 << 10, blockCache: 1 << 20, filters: 1 << 20, keyBuffer: 8 * hashedRecordSize, padding: 4 << 10}
 )
 

@@ -53,7 +53,7 @@ func (l *shardLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error)
 	if rangeErr := state.CheckRange(low, high); rangeErr != nil {
 		return nil, rangeErr
 	}
-	return nil, l.logs.failure.setIfCorrupt(err)
+	return nil, l.logs.failure.setReadError(err)
 }
 
 func (l *shardLog) readRange(low, high uint64, maxBytes int) (entries []disk.Entry, err error) {

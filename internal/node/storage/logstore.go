@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // The files of the log directory.
@@ -65,9 +67,9 @@ func (l *logStore) listFiles(suffix string) ([]uint64, error) {
 }
 
 // create writes the catalog of an empty store.
-func (l *logStore) create() error {
+func (l *logStore) create(clusterID cluster.ID) error {
 	l.segmentStarts = nil
-	l.catalog = &catalog{Version: formatVersion, Logs: map[generation]*catalogLog{}}
+	l.catalog = &catalog{Version: formatVersion, ClusterID: clusterID, Logs: map[generation]*catalogLog{}}
 	_, _ = rand.Read(l.catalog.StoreID[:]) // it never fails
 	if err := createDirectory(l.fileSystem, l.directory); err != nil {
 		return err

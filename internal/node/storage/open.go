@@ -42,6 +42,15 @@ type Options struct {
 	MaxStateFiles int
 	// Logger may be nil.
 	Logger *slog.Logger
+	// OnFailure, if set, receives the error that fails the store. It must not block.
+	OnFailure func(error)
+
+	// ClusterID, if set, is recorded in the store, and Open returns ErrOtherCluster for a store with another.
+	ClusterID cluster.ID
+	// FindOrigin is required with ClusterID. It examines a shard of a store that records no cluster ID.
+	FindOrigin func(cluster.Shard, disk.Log, disk.Reader) (disk.Origin, error)
+	// ReadAppliedIndex, if set, lets Open detect a log that ends before its state.
+	ReadAppliedIndex func(disk.Reader) (uint64, error)
 }
 
 // An environment is what tests replace: the file system, the boot ID and the sizes.
@@ -53,7 +62,7 @@ type environment struct {
 
 // Open opens the store in options.DataDir. Data that is corrupt or behind the anchor is renamed to
 // a "set-aside" directory in DataDir, and an empty store opens. Any other error, such as a full
-// disk, is returned and leaves the data in place.
+// disk or ErrOtherCluster, is returned and leaves the data in place.
 func Open(options Options) (*Store, error) {
 	var err error
 	if options.DataDir == "" || options.AnchorFile == "" {
@@ -151,7 +160,7 @@ func (s *Store) create() error {
 	if err := s.openStates(false); err != nil {
 		return err
 	}
-	return s.logs.create()
+	return s.logs.create(s.options.ClusterID)
 }
 
 // loadShards opens the existing data, upgrades it to formatVersion, and returns the state of each shard.
@@ -179,9 +188,9 @@ func (s *Store) loadShards(found *anchor) (map[cluster.Shard]*shardState, error)
 // upgradeFormat stores the new version first, because an earlier release would not find the migrated keys
 // and could sign a request ID twice. It therefore cannot tell from the version that a migration is complete.
 func (s *Store) upgradeFormat(states map[cluster.Shard]*shardState) error {
-	if version := s.logs.catalog.Version; version < formatVersion {
-		s.options.Logger.Info("upgrading the store's format", "from", version, "to", formatVersion)
-		s.logs.catalog.Version = formatVersion
+	if stored := s.logs.catalog; stored.Version < formatVersion || s.lacksClusterID() {
+		s.options.Logger.Info("upgrading the store's format", "from", stored.Version, "to", formatVersion)
+		stored.Version, stored.ClusterID = formatVersion, s.options.ClusterID
 		if err := s.logs.saveCatalog(); err != nil {
 			return err
 		}
@@ -196,6 +205,10 @@ func (s *Store) upgradeFormat(states map[cluster.Shard]*shardState) error {
 
 // load opens the existing data and compares it with found, which may be nil.
 func (s *Store) load(found *anchor) error {
+	loadErr := s.logs.load()
+	if err := s.checkClusterID(); err != nil {
+		return err
+	}
 	isMarked, err := checkExists(s.fileSystem, filepath.Join(s.directory, corruptionMarkerName))
 	if err != nil {
 		return err
@@ -203,8 +216,13 @@ func (s *Store) load(found *anchor) error {
 	if isMarked {
 		return newCorruptionError("an earlier run found the damage described in the file %s", corruptionMarkerName)
 	}
-	if err := s.logs.load(); err != nil {
-		return err
+	if loadErr != nil {
+		return loadErr
+	}
+	if s.lacksClusterID() {
+		if err := s.inspectStates(s.checkOrigin); err != nil {
+			return err
+		}
 	}
 	loaded, isRestored := s.logs.catalog, found == nil && len(s.logs.catalog.Logs) > 0
 	if found == nil || *found == (anchor{}) {
@@ -232,13 +250,11 @@ func (s *Store) load(found *anchor) error {
 }
 
 func (s *Store) loadStates() error {
-	if err := s.openStates(true); err != nil {
+	if err := s.inspectStates(s.checkStates); err != nil {
 		return err
 	}
-	for generation, log := range s.logs.catalog.Logs {
-		if err := s.states.checkBaseIndex(generation, log); err != nil {
-			return err
-		}
+	if err := s.openStates(true); err != nil {
+		return err
 	}
 	if err := s.states.deleteOrphans(s.logs.catalog.Logs); err != nil {
 		return err
@@ -247,7 +263,7 @@ func (s *Store) loadStates() error {
 }
 
 func (s *Store) openStates(mustExist bool) (err error) {
-	options := s.newPebbleOptions()
+	options := s.newPebbleOptions(s.failure)
 	options.ErrorIfNotExists = mustExist
 	s.states, err = openStateStore(s.directory, options, s.failure, s.environment)
 	return err
@@ -310,4 +326,7 @@ func (s *Store) reportFailure(cause error) {
 			}))
 	}
 	s.options.Logger.Error("storage failed and accepts no further write", "directory", s.directory, "error", cause)
+	if s.options.OnFailure != nil {
+		s.options.OnFailure(cause)
+	}
 }

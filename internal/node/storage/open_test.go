@@ -136,6 +136,18 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 				return data[:len(bytes.TrimRight(data, "\x00"))-1]
 			})
 		},
+		"log that ends before the state, without an anchor": func(t *testing.T, fileSystem vfs.FS) {
+			restore := backUp(t, fileSystem, testLogDirectory)
+			writeEntries(t, fileSystem, 6, 6)
+			restore()
+			mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
+		},
+		"missing format marker": func(t *testing.T, fileSystem vfs.FS) {
+			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, "marker.format-version")))
+		},
+		"missing blob file": func(t *testing.T, fileSystem vfs.FS) {
+			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, blobSuffix)))
+		},
 		"missing segment": func(t *testing.T, fileSystem vfs.FS) {
 			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testLogDirectory, segmentSuffix)))
 		},

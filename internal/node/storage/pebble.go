@@ -25,11 +25,11 @@ var productionSizes = sizes{segment: 64 << 20, memtable: 64 << 20, blockCache: 1
 
 // newPebbleOptions returns the options of the state database. journal/storage.md has the
 // measurements behind them.
-func (s *Store) newPebbleOptions() *pebble.Options {
+func (s *Store) newPebbleOptions(failure *failureLatch) *pebble.Options {
 	const maxMemtables = 4
-	blobs := &blobChecker{fileSystem: s.fileSystem, directory: filepath.Join(s.directory, stateDirectoryName), failure: s.failure}
+	blobs := &blobChecker{fileSystem: s.fileSystem, directory: filepath.Join(s.directory, stateDirectoryName), failure: failure}
 	options := &pebble.Options{
-		FS:                 pebbleFileSystem{s.fileSystem, s.failure, &s.isClosed, blobs},
+		FS:                 pebbleFileSystem{s.fileSystem, failure, &s.isClosed, blobs},
 		MaxOpenFiles:       s.options.MaxStateFiles,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
@@ -43,14 +43,14 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              int64(16 * s.sizes.memtable),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		Logger:                     pebbleLogger{s.options.Logger, s.failure},
+		Logger:                     pebbleLogger{s.options.Logger, failure},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush indefinitely, with all writes stalled.
-			BackgroundError:      func(err error) { s.failure.halt(classifyError(err)) },
+			BackgroundError:      func(err error) { failure.halt(classifyError(err)) },
 			BlobFileRewriteBegin: blobs.handleRewriteBegin,
 			BlobFileRewriteEnd:   blobs.handleRewriteEnd,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.failure.set(newCorruptionError("%s: %w", info.Path, info.Details))
+				_ = failure.set(newCorruptionError("%s: %w", info.Path, info.Details))
 			},
 		},
 	}

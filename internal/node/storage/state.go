@@ -94,7 +94,7 @@ func (s *shardState) checkIndexRead(value []byte, found bool, err error) ([]byte
 	if s.isClosing.Load() {
 		return nil, false, ErrClosed
 	}
-	return value, found, s.store.failure.setIfCorrupt(err)
+	return value, found, s.store.failure.setReadError(err)
 }
 
 func (s *shardState) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
@@ -136,10 +136,17 @@ func (s *shardState) getStored(reader pebble.Reader, key []byte, selectPart func
 		return nil, false, nil
 	}
 	if err != nil {
-		return nil, false, s.store.failure.setIfCorrupt(classifyError(err))
+		return nil, false, s.store.failure.setReadError(classifyError(err))
 	}
-	defer closer.Close()
-	return bytes.Clone(selectPart(value)), true, nil
+	// If Pebble cannot read a value from its blob file, Get returns an empty one, and only Close returns the error.
+	if len(value) > 0 {
+		value = selectPart(value)
+	}
+	value = bytes.Clone(value)
+	if err := closer.Close(); err != nil {
+		return nil, false, s.store.failure.setReadError(classifyError(err))
+	}
+	return value, true, nil
 }
 
 // iterate calls use with an iterator over [lower, upper), and returns the iterator's error.
@@ -160,7 +167,7 @@ func (s *shardState) iterate(reader pebble.Reader, lower, upper []byte, use func
 		return err
 	}
 	use(iterator)
-	return s.store.failure.setIfCorrupt(classifyError(iterator.Close()))
+	return s.store.failure.setReadError(classifyError(iterator.Close()))
 }
 
 // scanStored visits keys and pages as the database holds them.

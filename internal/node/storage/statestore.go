@@ -60,16 +60,22 @@ func openStateStore(directory string, options *pebble.Options, failure *failureL
 	if err := createDirectory(environment.fileSystem, s.runs.path); err != nil {
 		return nil, err
 	}
-	err := failure.run(func() (err error) {
-		s.database, err = pebble.Open(filepath.Join(directory, stateDirectoryName), options)
-		return err
-	})
-	if err != nil {
-		return nil, classifyOpenError(err)
+	if err := s.openDatabase(directory, options); err != nil {
+		return nil, err
 	}
 	s.tableOptions = options.MakeWriterOptions(len(options.Levels)-1, s.database.TableFormat())
 	s.flusher.Go(s.runFlusher)
 	return s, nil
+}
+
+func (s *stateStore) openDatabase(directory string, options *pebble.Options) error {
+	if err := s.failure.run(func() (err error) {
+		s.database, err = pebble.Open(filepath.Join(directory, stateDirectoryName), options)
+		return err
+	}); err != nil {
+		return classifyOpenError(err)
+	}
+	return nil
 }
 
 func (s *stateStore) runFlusher() {
@@ -90,9 +96,10 @@ func (s *stateStore) runFlusher() {
 }
 
 // classifyOpenError adds ErrCorrupt to the kinds of damage that pebble.Open does not mark as such.
-// A table of the wrong size has no error value to compare with.
+// ErrDBNotPristine reports a missing format marker. A table of the wrong size has no error value to compare with.
 func classifyOpenError(err error) error {
-	if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+	if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, fs.ErrNotExist) ||
+		strings.Contains(err.Error(), "object size mismatch") {
 		return newCorruptionError("%w", err)
 	}
 	return err
@@ -140,22 +147,6 @@ func (s *stateStore) pinBaseIndex(g generation, baseIndex uint64) error {
 		return err
 	}
 	return s.flush()
-}
-
-// checkBaseIndex reports corruption if the state is older than the entries that the log still holds.
-func (s *stateStore) checkBaseIndex(g generation, log *catalogLog) error {
-	var pinnedIndex uint64
-	value, closer, err := s.database.Get(encodePinKey(g))
-	if err == nil {
-		defer closer.Close()
-		pinnedIndex, _ = binary.Uvarint(value)
-	} else if !errors.Is(err, pebble.ErrNotFound) {
-		return classifyError(err)
-	}
-	if pinnedIndex < log.BaseIndex {
-		return newCorruptionError("state of shard %d covers index %d, but its log starts after %d", log.Shard, pinnedIndex, log.BaseIndex)
-	}
-	return nil
 }
 
 func (s *stateStore) deleteGeneration(g generation) error {

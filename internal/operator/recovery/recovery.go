@@ -28,6 +28,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -106,7 +107,7 @@ func (p *Participant) useStore(use func(Store) error) error {
 }
 
 func (p *Participant) useStoreAt(dataDirectory, anchorFile string, use func(Store) error) error {
-	store, err := storage.Open(storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Logger: p.logger})
+	store, err := node.OpenClusterStore(p.manifest, storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Logger: p.logger})
 	if err != nil {
 		return err
 	}

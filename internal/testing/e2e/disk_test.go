@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 )
 
@@ -60,5 +61,16 @@ func TestOldPaymentsSurviveArchivingAndRebuilds(t *testing.T) {
 	}
 	stopLoad()
 	f.runCommand(0, "is healthy", "status", "--dev", f.getPath("dev.json"))
+	f.checkWithOnly(1, 2, 3)
+}
+
+// Only the periodic flush of the state meets the damage.
+func TestIdleNodeExitsAfterABackgroundFailure(t *testing.T) {
+	exits := make(chan error, cluster.OperatorCount)
+	f := startFixture(t, devcluster.Options{HandleExit: func(_ cluster.NodeID, err error) { exits <- err }})
+	f.check(os.RemoveAll(filepath.Join(f.nodes[0].DataDir, "store", "state")))
+	f.payMany(shardCount)
+	f.waitUntil("node 1.1 exits", func() bool { return len(exits) > 0 })
+	f.startNodes(1)
 	f.checkWithOnly(1, 2, 3)
 }

@@ -109,14 +109,7 @@ func restoreCluster(t *testing.T, path string) *fixture {
 		donors[node.GetID()] = must(config.Load(node.ConfigFile))
 		f.check(errors.Join(os.RemoveAll(node.DataDir), os.RemoveAll(node.AnchorFile)))
 	}
-	archive := must(zip.OpenReader(path))
-	defer archive.Close()
-	f.check(fs.WalkDir(archive, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return errors.Join(err, os.MkdirAll(f.getPath(name), 0o700))
-		}
-		return os.WriteFile(f.getPath(name), must(fs.ReadFile(archive, name)), 0o600)
-	}))
+	f.extractFiles(path)
 	f.startCluster(devcluster.Options{EditConfig: func(id cluster.NodeID, settings *config.Node) {
 		donor := donors[id]
 		settings.APIListen, settings.APIURL, settings.MetricsListen = donor.APIListen, donor.APIURL, donor.MetricsListen
@@ -126,6 +119,17 @@ func restoreCluster(t *testing.T, path string) *fixture {
 	}})
 	f.loadKeys()
 	return f
+}
+
+func (f *fixture) extractFiles(zipPath string) {
+	archive := must(zip.OpenReader(zipPath))
+	defer archive.Close()
+	f.check(fs.WalkDir(archive, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return errors.Join(err, os.MkdirAll(f.getPath(name), 0o700))
+		}
+		return os.WriteFile(f.getPath(name), must(fs.ReadFile(archive, name)), 0o600)
+	}))
 }
 
 func (f *fixture) loadKeys() {

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node/storage"
+)
+
+// OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
+func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
+	options.ClusterID, options.ReadAppliedIndex = manifest.ID(), ledger.ReadAppliedIndex
+	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
+		return findOrigin(manifest, shard, log, state)
+	}
+	return storage.Open(options)
+}
+
+// findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if
+// the state has no business, so that the log is short.
+func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
+	if int(shard) >= manifest.ShardCount {
+		return disk.OriginOtherCluster, nil
+	}
+	clusterID := manifest.ID()
+	origin, storedHead, err := ledger.FindStateOrigin(clusterID, state)
+	if origin != disk.OriginUnknown || err != nil {
+		return origin, err
+	}
+	stored, err := log.Load()
+	if err != nil {
+		return origin, err
+	}
+	replayed, err := ledger.Open(ledger.Config{
+		Manifest: manifest, Shard: shard, State: emptyState{}, Chains: NewChains(manifest),
+		Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+	})
+	if err != nil {
+		return origin, err
+	}
+	for index := stored.BaseIndex + 1; index <= stored.LastIndex && origin != disk.OriginThisCluster; index++ {
+		entries, err := log.Entries(index, index+1, replica.MaxEntryBytes)
+		if err != nil {
+			return origin, err
+		}
+		payload := replica.GetPayload(entries[0])
+		origin = max(origin, ledger.FindEntryOrigin(clusterID, payload))
+		if stored.BaseIndex > 0 || index > storedHead.Index {
+			continue
+		}
+		if err := replayed.Apply(index, payload); err != nil {
+			return origin, err
+		}
+	}
+	// The hash chain starts with the cluster ID.
+	switch head := replayed.GetHead(); {
+	case head.Index == 0 || head.Index != storedHead.Index:
+		return origin, nil
+	case head.Hash == storedHead.Hash:
+		return disk.OriginThisCluster, nil
+	}
+	return max(origin, disk.OriginOtherCluster), nil
+}
+
+// emptyState is the state of a ledger that is never flushed.
+type emptyState struct{ disk.State }
+
+func (emptyState) Get([]byte) ([]byte, bool, error)                         { return nil, false, nil }
+func (emptyState) Scan(_, _ []byte, _ bool, _ func(_, _ []byte) bool) error { return nil }
+func (emptyState) Prefetch([]byte)                                          {}
+func (emptyState) MayContain([]byte) bool                                   { return false }

@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// readTree returns the content of each file under path.
+func readTree(t *testing.T, fileSystem vfs.FS, path string) map[string]string {
+	info, err := fileSystem.Stat(path)
+	if mustSucceed(t, err); !info.IsDir() {
+		data, err := readFile(fileSystem, path)
+		mustSucceed(t, err)
+		return map[string]string{path: string(data)}
+	}
+	files := map[string]string{}
+	for _, child := range listMatches(t, fileSystem, path, "") {
+		maps.Copy(files, readTree(t, fileSystem, child))
+	}
+	return files
+}
+
+// useAsCluster opens the store as the cluster with the given number, creates two shards and closes it.
+// origins holds the result of FindOrigin for each shard.
+func useAsCluster(t *testing.T, fileSystem vfs.FS, clusterNumber byte, origins ...disk.Origin) error {
+	options := testOptions
+	options.ClusterID = cluster.ID{clusterNumber}
+	options.FindOrigin = func(shard cluster.Shard, _ disk.Log, _ disk.Reader) (disk.Origin, error) { return origins[shard], nil }
+	store, err := openStore(options, environment{fileSystem, "boot", testSizes})
+	if err != nil {
+		return err
+	}
+	mustSucceed(t, errors.Join(installState(store, 0, 5), installState(store, 1, 5)))
+	return store.Close()
+}
+
+func TestDataOfAnotherClusterIsRefusedUnchanged(t *testing.T) {
+	for name, c := range map[string]struct {
+		writer      byte
+		createdFile string
+		content     []byte
+	}{
+		"cluster ID":                      {1, testOptions.AnchorFile, nil},
+		"cluster ID, corruption marker":   {1, filepath.Join(testOptions.DataDir, storeDirectoryName, corruptionMarkerName), nil},
+		"cluster ID, different anchor":    {1, testOptions.AnchorFile, (&anchor{storeID: storeID{1}}).encode(nil)},
+		"no cluster ID":                   {0, testOptions.AnchorFile, nil},
+		"no cluster ID, different anchor": {0, testOptions.AnchorFile, (&anchor{storeID: storeID{1}}).encode(nil)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := vfs.NewMem()
+			mustSucceed(t, useAsCluster(t, fileSystem, c.writer))
+			file, err := fileSystem.Create(c.createdFile, vfs.WriteCategoryUnspecified)
+			mustSucceed(t, err)
+			_, err = file.Write(c.content)
+			mustSucceed(t, errors.Join(err, file.Close()))
+
+			expected := readTree(t, fileSystem, "/node")
+			if err := useAsCluster(t, fileSystem, 2, disk.OriginUnknown, disk.OriginOtherCluster); !errors.Is(err, ErrOtherCluster) {
+				t.Errorf("error = %v, expected ErrOtherCluster", err)
+			}
+			if !maps.Equal(readTree(t, fileSystem, "/node"), expected) {
+				t.Error("a file has changed")
+			}
+		})
+	}
+}
+
+func TestStoreWithoutClusterIDRecordsIt(t *testing.T) {
+	for _, origins := range [][]disk.Origin{{disk.OriginUnknown, disk.OriginUnknown}, {disk.OriginOtherCluster, disk.OriginThisCluster}} {
+		fileSystem := vfs.NewMem()
+		mustSucceed(t, errors.Join(useAsCluster(t, fileSystem, 0), useAsCluster(t, fileSystem, 1, origins...), useAsCluster(t, fileSystem, 1)))
+		if err := useAsCluster(t, fileSystem, 2, origins...); !errors.Is(err, ErrOtherCluster) {
+			t.Errorf("origins %v: error = %v, expected ErrOtherCluster", origins, err)
+		}
+	}
+}
