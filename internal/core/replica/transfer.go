@@ -107,6 +107,15 @@ func (r *Replica) sendEarlyTimeoutNow(f *follower) {
 	})
 }
 
+// AbandonLeadership makes a leader a follower without a successor, even if it has committed nothing.
+func (r *Replica) AbandonLeadership() {
+	defer r.recoverPanic()
+	if r.isActive() && r.role == raft.StateLeader {
+		r.stepDown()
+		r.resetElectionTimer()
+	}
+}
+
 // stepDown makes a leader a follower. It keeps the term, because a higher one would fail the next
 // pre-vote. The library has no call for this, but the second of two quorum checks in a row finds none.
 func (r *Replica) stepDown() {

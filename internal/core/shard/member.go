@@ -27,6 +27,8 @@ const (
 	loadInterval = 250 * time.Millisecond
 	// clockTimeout is how long a leader stays one while its clock is not known to be correct.
 	clockTimeout = 200 * time.Millisecond
+	// haltedLeaderTimeout is how long a halted leader tries a transfer, which needs a follower on its own log.
+	haltedLeaderTimeout = 400 * time.Millisecond
 	// checkpointInterval is the least time between two checkpoints that a leader proposes.
 	checkpointInterval = 500 * time.Millisecond
 )
@@ -72,8 +74,8 @@ type member struct {
 	// writeTimes holds getIdleTime at the start of each log write that is not durable yet, oldest first.
 	writeTimes []time.Duration
 
-	nextFlush, nextLoad, clockDeadline time.Duration
-	flushedIndex                       uint64
+	nextFlush, nextLoad, clockDeadline, haltedLeaderDeadline time.Duration
+	flushedIndex                                             uint64
 	// requestCount is the coordinator's count at the last load measurement.
 	requestCount uint64
 }
@@ -190,8 +192,14 @@ func (m *member) tick() {
 	m.replica.SetExpectedSilence(m.set.Peers.GetView().ExpectedSilence)
 	m.replica.Tick(m.now)
 	m.sampleStalledWrite()
-	if m.isUnfit() {
+	isHaltedAlone := m.status.IsHalted && m.hasTrustedAlternative()
+	if m.isUnfit() || isHaltedAlone {
 		m.replica.MarkUnstable()
+	}
+	if m.status.Leader != m.set.config.Self || !isHaltedAlone {
+		m.haltedLeaderDeadline = m.now + haltedLeaderTimeout
+	} else if m.now >= m.haltedLeaderDeadline {
+		m.replica.AbandonLeadership()
 	}
 	m.releaser.Tick()
 	m.ledger.TrimCaches()
