@@ -19,7 +19,8 @@
 //     are not on its log. A head that is ahead counts until the replica reaches it, but only against
 //     the items that became due after it arrived. Two operators' heads that differ at applied indexes
 //     block the replica until an offline recovery, which raises the epoch and so voids all heads.
-//  4. Memory. The block and the certificate are stored. The peers' heads are not, so after a start
+//  4. Memory. No item is released before a commit index that covers its entry is durable.
+//     The block and the certificate are stored. The peers' heads are not, so after a start
 //     nothing is due until every operator has sent its heads or Timeout has passed. A new voter takes
 //     over the head, the certificate and the block of its operator's previous one. If that is gone, it
 //     waits until three other operators' heads are on its log.

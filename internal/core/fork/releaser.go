@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -51,6 +52,8 @@ type Store interface {
 	GetHostState() []byte
 	SaveHostState(state []byte)
 	IsHostStateDurable() bool
+	SaveCommit(index uint64)
+	GetDurableCommit() uint64
 }
 
 // Config holds all that a Releaser uses.
@@ -83,14 +86,16 @@ type Releaser struct {
 
 	// hasStarted says that the wait after the start has ended.
 	hasStarted bool
-	// notDue holds the items that wait for the start or for clearing, and due those that wait for heads.
+	// notDue holds the items that wait for the start or for clearing, and due those that wait for heads or for the disk.
 	notDue, due []item
 }
 
 // item is a mask share or a receipt that has not been released.
 type item struct {
 	// index must be cleared first. It is zero at the applied level.
-	index     uint64
+	index uint64
+	// commit is the commit index that must be durable first, or else a crash could make the replica forget the item's entry.
+	commit    uint64
 	release   func()
 	expiresAt uint64
 	// unmatched holds the heads that were not on the log when the item became due.
@@ -120,6 +125,16 @@ func (r *Releaser) IsBlocked() bool { return r.isBlocked }
 
 // CanReleaseNow reports whether ReleaseApplied would call its argument at once.
 func (r *Releaser) CanReleaseNow() bool {
+	applied, _ := r.config.Log.GetComparableHead()
+	return r.canRelease(applied)
+}
+
+// canRelease reports whether an item that is due may be released, given its commit index.
+func (r *Releaser) canRelease(commit uint64) bool {
+	//guard:reject I10 sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
+	if commit > r.config.Store.GetDurableCommit() {
+		return false
+	}
 	//guard:require I10 TestRestartRecoversOwnAndPeersCertificates TestEmptyReplicaNeedsThreeOperatorsOnItsLog TestBlockLastsUntilARecovery TestItemWaitsForTheHeadsKnownWhenItBecameDue
 	return r.hasStarted && r.IsAdmitted() && !r.isBlocked && !r.hasTwoDissenters(r.unmatched)
 }
@@ -130,13 +145,16 @@ func (r *Releaser) ReleaseApplied(release func()) { r.ReleaseCleared(0, release)
 
 // ReleaseCleared is ReleaseApplied for an item of the cleared level, which was derived at index.
 func (r *Releaser) ReleaseCleared(index uint64, release func()) {
+	applied, _ := r.config.Log.GetComparableHead()
+	commit := cmp.Or(index, applied)
+	r.config.Store.SaveCommit(commit)
 	switch {
 	//guard:require I10 only=clearedIndex sim.TestEquivocatingLeaderOpensOneLog
-	case index <= r.clearedIndex && r.CanReleaseNow():
+	case index <= r.clearedIndex && r.canRelease(commit):
 		release()
 	case !r.isBlocked && len(r.notDue)+len(r.due) < maxItems:
 		r.awaitedIndex = max(r.awaitedIndex, index)
-		r.notDue = append(r.notDue, item{index: index, release: release, expiresAt: r.tickCount + itemLifetimeTicks})
+		r.notDue = append(r.notDue, item{index: index, commit: commit, release: release, expiresAt: r.tickCount + itemLifetimeTicks})
 	}
 }
 
@@ -193,8 +211,8 @@ func (r *Releaser) releaseItems() {
 	})
 	// A release may add an item, but only to notDue.
 	r.due = slices.DeleteFunc(r.due, func(waiting item) bool {
-		//guard:reject I10 TestItemWaitsForTheHeadsKnownWhenItBecameDue
-		if r.hasTwoDissenters(waiting.unmatched) {
+		//guard:reject I10 TestItemWaitsForTheHeadsKnownWhenItBecameDue sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt
+		if waiting.commit > r.config.Store.GetDurableCommit() || r.hasTwoDissenters(waiting.unmatched) {
 			return false
 		}
 		waiting.release()

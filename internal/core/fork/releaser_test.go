@@ -88,6 +88,8 @@ func (n *testNode) HasSiblingReplica() bool                 { return n.hasSiblin
 func (n *testNode) GetSilentOperators() cluster.OperatorSet { return n.silent }
 func (n *testNode) GetHostState() []byte                    { return n.saved }
 func (n *testNode) SaveHostState(state []byte)              { n.saved = state }
+func (n *testNode) SaveCommit(uint64)                       {}
+func (n *testNode) GetDurableCommit() uint64                { return uint64(len(n.log)) }
 func (n *testNode) IsHostStateDurable() bool                { return slices.Equal(n.saved, n.durable) }
 
 func (n *testNode) ListPeerNodes() (ids []cluster.NodeID) {

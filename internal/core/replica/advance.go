@@ -30,6 +30,8 @@ type pendingWrite struct {
 	lastIndex    uint64
 	cost         int
 	hasMetadata  bool
+	// previousCommit is the commit index of the write before this one.
+	previousCommit uint64
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
 	// change is set if the write records a membership change.
@@ -148,8 +150,10 @@ func toDiskEntries(entries []*raftpb.Entry) []disk.Entry {
 // persist queues write together with the current hard state.
 func (r *Replica) persist(write disk.LogWrite) {
 	write.HardState = r.log.hardState
+	r.writes = append(r.writes, pendingWrite{
+		queuedAtTick: r.tickCount, lastIndex: r.log.lastIndex, hasMetadata: write.Metadata != nil, previousCommit: r.savedCommit,
+	})
 	r.savedCommit, r.commitSavedAtTick = write.HardState.Commit, r.tickCount
-	r.writes = append(r.writes, pendingWrite{queuedAtTick: r.tickCount, lastIndex: r.log.lastIndex, hasMetadata: write.Metadata != nil})
 	for i := range write.Entries {
 		r.chargeLastWrite(len(write.Entries[i].Data) + objectOverheadBytes)
 	}
@@ -259,6 +263,11 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 		}
 	case kindVote:
 		m.token = r.getVoteToken()
+	case kindHeartbeatResponse:
+		// The leader would answer it by sending the refused entries again.
+		if refused := &r.refusedAppend; refused.term == m.term && refused.from == m.to && !r.host.CheckEntry(refused.entry) {
+			return
+		}
 	case kindReadIndex:
 		m.term = r.term
 	default:

@@ -24,6 +24,21 @@ func (r *Replica) HasUnsavedMetadata() bool {
 	return r.isMetadataDirty && r.stagedChange == nil && !r.needsNewID
 }
 
+// SaveCommit starts a write of the commit index, unless an earlier write has one of at least index.
+func (r *Replica) SaveCommit(index uint64) {
+	if r.savedCommit < index {
+		r.persist(disk.LogWrite{})
+	}
+}
+
+// GetDurableCommit returns the commit index on the disk. A restarted replica applies its log that far.
+func (r *Replica) GetDurableCommit() uint64 {
+	if len(r.writes) > 0 {
+		return r.writes[0].previousCommit
+	}
+	return r.savedCommit
+}
+
 // persistMetadata writes changed metadata, and a commit index that no write has carried for commitSaveTicks.
 // A replica that lost its commit index would forget which entries it has applied (I8).
 func (r *Replica) persistMetadata() {

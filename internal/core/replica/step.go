@@ -25,6 +25,14 @@ type followerState struct {
 	// upper bound of their indexes.
 	peerAcks       [cluster.OperatorCount]peerAck
 	highestPeerAck uint64
+	refusedAppend  refusedAppend
+}
+
+// refusedAppend is the latest append with an entry for which Host.CheckEntry returned false.
+type refusedAppend struct {
+	from  ID
+	term  uint64
+	entry []byte
 }
 
 // commitNotice is a leader's statement that any log that contains entry is committed up to the index commit.
@@ -142,6 +150,7 @@ func (r *Replica) handleAppend(m *message) error {
 		if entry.GetType() != raftpb.EntryNormal {
 			hasChange = true
 		} else if len(entry.Data) != 0 && !r.host.CheckEntry(entry.Data) {
+			r.refusedAppend = refusedAppend{m.from, m.term, entry.Data}
 			return nil
 		}
 		r.queuedBytes += getEntryCost(entry)

@@ -141,3 +141,27 @@ func TestShardServesAfterAStartWithClocksAhead(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+func TestSlowClockDrawsNoRepeatedEntries(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		slow, sentBytes := s.nodes[4], 0
+		s.nodes[0].rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, message *wire.ReplicaMessage) {
+			if to == slow.id {
+				sentBytes += len(message.Data)
+			}
+		})
+		measureIdleTraffic := func() int {
+			s.runFor(time.Second)
+			sentBytes = 0
+			s.runFor(time.Second)
+			return sentBytes
+		}
+		expected := measureIdleTraffic()
+		slow.clockOffset = -time.Hour
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		actual := measureIdleTraffic()
+		s.require(actual < 2*expected, "the leader sends %d bytes a second, expected about %d", actual, expected)
+		slow.clockOffset = 0
+		s.waitUntil(time.Second, "all replicas have converged", s.hasConverged)
+	})
+}

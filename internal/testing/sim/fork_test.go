@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // cloneNodes starts a second node with the same identity and disk for each of originals. An operator
@@ -212,4 +213,29 @@ func TestCrashForgetsNoEntryAfter100Milliseconds(t *testing.T) {
 		stored := must(n.storage.disks[0].Log().Load()).HardState.Commit
 		s.require(stored >= applied, "the stored commit index is %d, expected at least %d", stored, applied)
 	})
+}
+
+func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
+	t.Parallel()
+	for name, amount := range map[string]api.Amount{"mask share": paymentAmount, "receipt": paymentAmount + 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				n, committed := s.nodes[1], s.monitor.references[0]
+				var releasedIndex uint64
+				n.process.onCrash = func() {
+					releasedIndex = uint64(len(committed.entries))
+					n.cutPower()
+				}
+				n.process.crashPoint = func(message wire.Message) bool {
+					_, isShare := message.(*wire.MaskShare)
+					_, isReceipt := message.(*wire.ReceiptReply)
+					return isShare || isReceipt
+				}
+				s.putPayment(s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: amount}), nil)
+				s.waitUntil(time.Second, "the node has crashed", func() bool { return n.process == nil })
+				stored := must(n.storage.disks[0].Log().Load()).HardState.Commit
+				s.require(stored >= releasedIndex, "the stored commit index is %d, expected at least %d", stored, releasedIndex)
+			})
+		})
+	}
 }
