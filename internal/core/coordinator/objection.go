@@ -20,7 +20,8 @@ func (c *Coordinator) abortIfObjected(p *payment) {
 	case objection.Digest == p.evaluation.Digest:
 		c.proposeAbort(p, objection.Abort)
 	default: // A new evaluation changes nothing that a deny rule matches.
-		c.proposeOwnAbort(p, fmt.Sprintf("operator %d objected before the policy changed: %s", objection.Objector, objection.Message))
+		//guard:effect I1 sim.TestObjectionBindsALaterEvaluation
+		c.proposeOwnAbort(p, fmt.Sprintf("operator %d objected to an earlier evaluation: %s", objection.Objector, objection.Message))
 	}
 }
 

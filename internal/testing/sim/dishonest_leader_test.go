@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -122,8 +123,11 @@ func TestLeaderCannotAdvanceLogTime(t *testing.T) {
 		}
 		entryCount := len(r.committed.entries)
 		r.appendEntry(offset, nil)
-		r.runFor(time.Second)
-		r.require(r.committed.ledger.GetHead().Time <= r.getUnixMilli() && len(r.committed.entries) == entryCount, "an honest replica applied a future stamp")
+		for _, n := range r.listNodes(cluster.AllOperators &^ r.dishonest) {
+			r.require(n.getStatus(0).LastIndex == uint64(entryCount), "node %v appended a future stamp", n.id)
+		}
+		r.runFor(time.Second) // The followers elect another leader, which appends entries of its own.
+		r.require(r.committed.ledger.GetHead().Time <= r.getUnixMilli(), "an honest replica applied a future stamp")
 	})
 }
 

@@ -207,7 +207,10 @@ func TestCaughtUpReplicaStaysProvenAcrossCheckpoint(t *testing.T) {
 func TestCrashForgetsNoEntryAfter100Milliseconds(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		n := s.nodes[1]
-		applied := n.getStatus(0).Applied
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		// The entry with the record releases nothing, which would store the commit index at once.
+		applied := s.nodes[0].getStatus(0).Applied + 1
+		s.waitUntil(time.Second, "the record is applied", func() bool { return n.getStatus(0).Applied == applied })
 		s.runFor(100*time.Millisecond + s.syncLatency)
 		n.cutPower()
 		stored := must(n.storage.disks[0].Log().Load()).HardState.Commit

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -205,6 +206,27 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 			})
 		})
 	}
+}
+
+// The objection arrives while the leader waits for the commit of a seal under an old policy.
+func TestObjectionBindsALaterEvaluation(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		leader, p, policy := s.nodes[0], s.newValidPayment(), *s.wallet.policy
+		release := holdMessages[*wire.SignReply](s)
+		s.putPayment(p, nil)
+		s.waitUntil(time.Second, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
+		open := s.monitor.references[0].ledger.ListOpenPayments()[0]
+		objection := &wire.Objection{Abort: wire.Abort{Payment: open.ID, Digest: open.Evaluation.Digest, Objector: 5}}
+		objection.Signature = wire.SignObjection(s.credentials.secrets[4].Identity, objection.Digest, "")
+		policy.Version++
+		s.submitTo(leader, s.signRequest(s.credentials.admin, "PUT", s.wallet.getPath()+"/policy", &policy))
+		editIndex := leader.getStatus(0).LastIndex
+		release()
+		s.waitUntil(time.Second, "the seal is proposed", func() bool { return leader.getStatus(0).LastIndex > editIndex })
+		leader.process.set.HandleMessage(peers.Link{Peer: s.nodes[4].id}, 0, objection)
+		s.waitForCalls(setupTimeout)
+		s.require(p.answer.Status == api.StatusRefused, "the status is %s, expected refused", p.answer.Status)
+	})
 }
 
 func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
