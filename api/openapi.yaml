@@ -733,7 +733,7 @@ components:
             cover_seconds: {type: integer, format: int64, description: "How long the stock would last at the recent peak rate with any two operators down, at most 1,200."}
             stalled: {type: boolean, description: The stock is not being replenished.}
             low: {type: boolean, description: The stock for a peer is below half of its target.}
-            exhausted: {type: boolean, description: "The stock for a peer has ended, so signing with it is slow."}
+            exhausted: {type: boolean, description: "One of the node's shards has no three signers with stock, so signing is slow."}
         hedged_rounds: {type: integer, format: int64}
         abstentions: {type: integer, format: int64}
         peers: {type: array, items: {$ref: "#/components/schemas/PeerStatus"}, description: "The connected nodes, including this one."}
