@@ -70,9 +70,12 @@ test("the request's signal survives a garbage collection, and ends the read of t
     return [response.text(), new WeakRef(signal)];
   };
   const [text, reference] = await startDownload();
-  await yieldToEventLoop();
   setFlagsFromString("--expose-gc");
-  (runInNewContext("gc") as () => void)();
+  // A Request's finalizer holds the signal until a later collection.
+  for (let count = 0; count < 10; count++) {
+    await yieldToEventLoop();
+    (runInNewContext("gc") as () => void)();
+  }
   const signal = reference.deref();
   assert(signal !== undefined, "the signal was collected");
   controllers.get(signal)?.abort();
