@@ -35,8 +35,7 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 	if request.target += fmt.Sprintf("?count=%d&hash=%s", head.Count, head.Hash); request.err != nil {
 		return nil, request.err
 	}
-	description, err := c.GetCluster(ctx)
-	if err != nil {
+	if _, err := c.GetCluster(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -45,20 +44,27 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 		signature api.OperatorSignature
 		err       error
 	}
-	results, statement := make(chan result, len(description.Nodes)), api.AppendAuditStatement(nil, c.clusterID, business, head)
-	for _, node := range description.Nodes {
-		go func() {
-			signature, err := c.requestAttestation(ctx, node.URL, request, statement)
-			if err != nil {
-				err = fmt.Errorf("node %d.%d: %w", node.Operator, node.Number, err)
-			}
-			results <- result{signature, err}
-		}()
-	}
+	results, statement := make(chan result, maxNodeCount), api.AppendAuditStatement(nil, c.clusterID, business, head)
 	var signatures []api.OperatorSignature
 	var failures []error
-	for range description.Nodes {
-		next := <-results
+	for askedCount := 0; len(failures) < c.router.countNodes(); {
+		// One node's list may be incomplete, so the call also asks the nodes that the router learns meanwhile.
+		for _, node := range c.router.listNodes()[askedCount:] {
+			askedCount++
+			go func() {
+				signature, err := c.requestAttestation(ctx, node.url, request, statement)
+				if err != nil {
+					err = fmt.Errorf("node %s: %w", node.url, err)
+				}
+				results <- result{signature, err}
+			}()
+		}
+		var next result
+		select {
+		case next = <-results:
+		case <-time.After(attestationRetryInterval):
+			continue
+		}
 		if failures = append(failures, next.err); next.err != nil {
 			continue
 		}

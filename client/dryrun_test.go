@@ -59,6 +59,8 @@ func TestRevokedAgentRetriesDespiteDryRun(t *testing.T) {
 	if !bytes.Equal(retried.Signature, signed.Signature) {
 		t.Errorf("the retry returned signature %x, expected %x", retried.Signature, signed.Signature)
 	}
+	_, err := f.wallet.Pay(ctx, "order", signed.Intent, transfer)
+	expectProblem(t, err, api.ProblemForbidden)
 }
 
 func TestCancellationDuringBuildSubmitsNothing(t *testing.T) {

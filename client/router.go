@@ -125,6 +125,12 @@ func (r *router) knowsAllOperators() bool {
 	return r.operators.Len() == cluster.OperatorCount
 }
 
+func (r *router) listNodes() []*node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.nodes)
+}
+
 func (r *router) countNodes() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -197,3 +197,16 @@ func TestOutageDoesNotResendExpiredBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAttestationAsksEveryKnownNode(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if request.URL.Path != "/v1/cluster" {
+			return forward()
+		}
+		return editReply(forward(), func(description *api.Cluster) { description.Nodes = description.Nodes[:1] })
+	})
+	if _, err := f.admin.AttestHistory(ctx, "acme", must(f.admin.GetAuditRecords(ctx, "acme", 0, 1)).Head); err != nil {
+		t.Error(err)
+	}
+}

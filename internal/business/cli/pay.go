@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -108,7 +109,11 @@ func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *
 		return nil, err
 	}
 	if transaction != nil {
-		return wallet.SubmitPayment(s.ctx, requestID, api.PaymentRequest{Intent: options.intent, Transaction: transaction})
+		payment, err := wallet.StartPayment(s.ctx, requestID, options.intent, client.PrebuiltTransaction(transaction))
+		if err == nil && !bytes.Equal(payment.Transaction, transaction) { // A script may attach the signature to its own bytes.
+			return nil, api.NewProblem(api.ProblemRequestIDConflict, "request ID %q has another transaction, and its status is %s", requestID, payment.Status)
+		}
+		return payment, err
 	}
 	builder, err := s.selectBuilder(wallet.Address().Chain, options.solana)
 	if err != nil {

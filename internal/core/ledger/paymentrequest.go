@@ -135,6 +135,10 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 	}
 	b, w, now := s.business, s.wallet, l.head.Time
 	v := l.evaluate(s.makeCandidate(request), now)
+	if v.refusal != nil && v.refusal.Code == api.ReasonTransactionInvalid && l.hasExpiredInTransit(w, request) {
+		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
+			"the transaction has expired since the request's %s %d; send fresh bytes with the same request ID", api.HeaderTimestamp, request.Timestamp)}
+	}
 	if problem := l.checkQuotas(b, w, &v, now); problem != nil {
 		return answer{problem: problem}
 	}
@@ -162,6 +166,13 @@ func (l *Ledger) checkNotExpired(w *wallet, request *wire.Request) *api.Reason {
 		return nil
 	}
 	return reason
+}
+
+// hasExpiredInTransit reports whether the transaction of request was valid at the request's timestamp, and
+// has only expired since. An outage can cause that, so it does not use up a new request ID.
+func (l *Ledger) hasExpiredInTransit(w *wallet, request *wire.Request) bool {
+	_, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), w.policy.GetChainLimits(request.Timestamp))
+	return reason == nil && l.checkNotExpired(w, request) != nil
 }
 
 func (l *Ledger) setRequest(p *Payment, request *wire.Request, compactTransaction []byte) {

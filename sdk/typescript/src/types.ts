@@ -263,6 +263,8 @@ export type ProblemCode =
   | "version_conflict"
   | "reconciliation_required"
   | "too_large"
+  | "incomplete_request"
+  | "headers_too_large"
   | "overloaded"
   | "quota_exceeded"
   | "unavailable";

@@ -141,7 +141,10 @@ test("an error while a payment waits for approvers is an unknown outcome, and pa
   const intent = { ...INTENT, amount: "250" };
   fixture.proxies.intercept = ({ method, forward }) => (method === "GET" ? createProblem(403, "forbidden") : forward());
   await assert.rejects(fixture.wallet.pay("order-1", intent, builder), OutcomeUnknownError);
-  await assert.rejects(fixture.wallet.pay("order-1", intent, builder), OutcomeUnknownError);
+  await assert.rejects(fixture.wallet.pay("order-1", intent, builder), {
+    code: "forbidden",
+    detail: /exists and may be signed/,
+  });
   fixture.proxies.intercept = ({ forward }) => forward();
   await Promise.all([fixture.wallet.pay("order-1", intent, builder), decideNextPayment(fixture, "approve")]);
   assert.equal(await getSignedTotal(fixture), "250.000000");
