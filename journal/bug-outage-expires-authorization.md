@@ -1,0 +1,20 @@
+# An outage turned an allowed Base payment into a final refusal
+
+**Found by** a model that tested the clients.
+
+**How it showed.** Three nodes paused for 12 s while an approved payment's authorization was valid for 10 s. The payment was refused with
+`transaction_invalid`, and lost its approvals.
+
+**Cause.** The SDKs resent the same bytes for 30 s, and the ledger refused expired bytes for good. The SDKs also skipped the dry run for a
+validity that an allowed clock error exceeds.
+
+**Fix.** The SDKs build fresh bytes 2 s before the expiry, and skip the dry run only with 5 minutes of margin. That is not enough, because a
+copy waits in a paused node's socket: 33 of 40 new payments were still refused. So the ledger leaves an approved payment approved, and
+answers a new one with 400 and no record if its bytes were valid at its timestamp. Still open: a payment without approvers that is already
+reserved when its authorization ends is refused as `expired`, as 6 of those 40 were.
+
+**Cost.** Entry version 3, and one more round trip for an authorization of at most 5 minutes, or within 5 minutes of the policy's limit.
+
+**Tests.** `client.TestOutageDoesNotResendExpiredBytes`, `ledger.TestExpiredBytesLeaveAPaymentApproved`,
+`ledger.TestOutageWhileSigningKeepsTheApprovals`, `ledger.TestBytesThatExpireInTransitKeepANewRequestID`, and TypeScript's `retry.test.ts`.
+`ledger.TestOutageAfterTheReservationRefusesNoPayment` shows the open case.
