@@ -66,7 +66,11 @@ func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawa
 	if s.Transaction, err = w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, s.Intent, builder); err != nil {
 		return nil, err
 	}
-	if reason := w.checkWithdrawalTransaction(withdrawal, s.Transaction); reason != nil {
+	reason, err := w.checkWithdrawalTransaction(ctx, requestID, withdrawal, s.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	if reason != nil {
 		return nil, &InvalidTransactionError{Reason: *reason, RequestID: requestID}
 	}
 	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, requestID).
@@ -75,11 +79,24 @@ func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawa
 }
 
 // checkWithdrawalTransaction makes the cluster's check first, because a refusal uses up the authorization.
-func (w *Wallet) checkWithdrawalTransaction(withdrawal *api.Withdrawal, transaction []byte) *api.Reason {
+// Only the cluster's dry run can find a duplicate.
+func (w *Wallet) checkWithdrawalTransaction(ctx context.Context, requestID string, withdrawal *api.Withdrawal, transaction []byte) (*api.Reason, error) {
 	var checker chain.Chain = solana.NewForNetwork(w.client.manifest.Solana)
 	if w.address.Chain == api.ChainBase {
 		checker = evm.New(w.client.manifest.Base)
 	}
 	_, reason := checker.Check(transaction, chain.NewWithdrawalTransfer(w.address, withdrawal), policy.GetWithdrawalLimits(withdrawal, time.Now().UnixMilli()))
-	return reason
+	if reason != nil {
+		return reason, nil
+	}
+	request := w.client.newCall(http.MethodPost, withdrawalPath+"/check", w.business, w.id, requestID).
+		withBody(api.WithdrawalTransaction{Transaction: transaction}, api.MaxPaymentBodySize)
+	request.isMutation = false
+	result, err := fetch[api.CheckResult](ctx, w.client, request, nil)
+	if getProblemCode(err) == api.ProblemRequestIDConflict {
+		return nil, nil // Another call has sent other bytes, and the submission resumes their payment.
+	} else if err != nil {
+		return nil, err
+	}
+	return result.Reason, nil
 }

@@ -27,8 +27,7 @@ func (c *Client) FetchBalance(ctx context.Context, manifest *cluster.Manifest, w
 	case asset == nil:
 		return c.fetchBaseTokenBalance(ctx, wallet, evm.New(manifest.Base).GetUSDCAddress())
 	case asset.IsNative():
-		balance, err := Call[hexutil.U256](ctx, c, "eth_getBalance", wallet.String(), "latest")
-		return api.Units(balance), err
+		return c.fetchETHBalance(ctx, wallet)
 	}
 	return c.fetchBaseTokenBalance(ctx, wallet, asset.Token)
 }
@@ -44,8 +43,13 @@ func (c *Client) fetchSolanaBalance(ctx context.Context, account api.Address, is
 	return result.Value.Amount, err
 }
 
+func (c *Client) fetchETHBalance(ctx context.Context, wallet api.Address) (api.Units, error) {
+	balance, err := Call[hexutil.U256](ctx, c, "eth_getBalance", wallet.String(), "latest")
+	return api.Units(balance), err
+}
+
 func (c *Client) fetchBaseTokenBalance(ctx context.Context, wallet, token api.Address) (balance api.Units, _ error) {
-	data := hexutil.Bytes(slices.Concat(balanceOfSelector, common.LeftPadBytes(wallet.Bytes[:common.AddressLength], common.HashLength)))
+	data := hexutil.Bytes(slices.Concat(balanceOfSelector, encodeAddress(wallet)))
 	result, err := Call[hexutil.Bytes](ctx, c, "eth_call", map[string]any{"to": token.String(), "data": data}, "latest")
 	if err != nil {
 		return balance, err

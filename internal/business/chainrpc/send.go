@@ -2,34 +2,20 @@ package chainrpc
 
 import (
 	"context"
-	"crypto/ed25519"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	bin "github.com/gagliardetto/binary"
+	"github.com/gagliardetto/solana-go"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 )
 
-// FetchBaseOptions returns wallet's next nonce, and a fee cap that leaves room for the gas price to double.
-func (c *Client) FetchBaseOptions(ctx context.Context, wallet api.Address) (options client.BaseTransactionOptions, err error) {
-	fetch := func(method string, parameters ...any) uint64 {
-		var value hexutil.Uint64
-		if err == nil {
-			value, err = Call[hexutil.Uint64](ctx, c, method, parameters...)
-		}
-		return uint64(value)
-	}
-	options.Nonce = fetch("eth_getTransactionCount", wallet.String(), "pending")
-	options.MaxFeePerGas, options.MaxPriorityFeePerGas = 2*fetch("eth_gasPrice"), fetch("eth_maxPriorityFeePerGas")
-	return options, err
-}
-
-// ErrSimulationFailed matches the error of a message that the server ran and that did not succeed.
-var ErrSimulationFailed = errors.New("its simulation failed")
+// ErrCannotExecute matches the error of a transaction that, by the server's answers, would not execute now.
+var ErrCannotExecute = errors.New("the transaction cannot execute now")
 
 // SimulateSolanaMessage returns an error if a message with one signer would fail now.
 func (c *Client) SimulateSolanaMessage(ctx context.Context, message []byte) error {
@@ -37,29 +23,76 @@ func (c *Client) SimulateSolanaMessage(ctx context.Context, message []byte) erro
 		Err  any
 		Logs []string
 	}
-	result, err := Call[struct{ Value simulation }](ctx, c, "simulateTransaction",
-		encodeSolanaTransaction(message, make([]byte, ed25519.SignatureSize)), map[string]any{"encoding": "base64", "commitment": "confirmed"})
+	encoded, err := encodeSolanaTransaction(message, solana.Signature{})
+	if err != nil {
+		return err
+	}
+	result, err := Call[struct{ Value simulation }](ctx, c, "simulateTransaction", encoded, map[string]any{"encoding": "base64", "commitment": "confirmed"})
 	if err == nil && result.Value.Err != nil {
-		return fmt.Errorf("%w with %.200s and the log %.1000s", ErrSimulationFailed, fmt.Sprint(result.Value.Err), fmt.Sprint(result.Value.Logs))
+		return fmt.Errorf("%w: its simulation failed with %.200s and the log %.1000s", ErrCannotExecute, fmt.Sprint(result.Value.Err), fmt.Sprint(result.Value.Logs))
 	}
 	return err
 }
 
 // SendPayment broadcasts a signed transaction whose fee the wallet pays. It does not wait for a block.
+// Servers reject a transaction that they already have, which is an error only if it has failed.
 func (c *Client) SendPayment(ctx context.Context, payment *api.Payment) error {
 	if payment.Intent.Payee.Chain == api.ChainSolana {
-		_, err := Call[string](ctx, c, "sendTransaction",
-			encodeSolanaTransaction(payment.Transaction, payment.Signature), map[string]any{"encoding": "base64", "preflightCommitment": "confirmed"})
+		return c.sendSolanaPayment(ctx, payment)
+	}
+	return c.sendBasePayment(ctx, payment)
+}
+
+func (c *Client) sendSolanaPayment(ctx context.Context, payment *api.Payment) error {
+	signature := solana.SignatureFromBytes(payment.Signature)
+	encoded, err := encodeSolanaTransaction(payment.Transaction, signature)
+	if err == nil {
+		_, err = Call[string](ctx, c, "sendTransaction", encoded, map[string]any{"encoding": "base64", "preflightCommitment": "confirmed"})
+	}
+	if !errors.Is(err, ErrNoResult) {
 		return err
 	}
+	switch status, statusError := c.FetchSignatureStatus(ctx, signature.String(), 0); {
+	case statusError != nil || status == nil:
+		return err
+	case status.Err != nil:
+		return fmt.Errorf("transaction %s failed on the chain with %.200s", signature, fmt.Sprint(status.Err))
+	}
+	return nil
+}
+
+func (c *Client) sendBasePayment(ctx context.Context, payment *api.Payment) error {
 	signed, err := client.EncodeBaseTransaction(payment)
 	if err == nil {
 		_, err = Call[string](ctx, c, "eth_sendRawTransaction", hexutil.Bytes(signed))
 	}
+	if !errors.Is(err, ErrNoResult) {
+		return err
+	}
+	id := crypto.Keccak256Hash(signed).Hex()
+	if isKnown, _ := c.HasBaseTransaction(ctx, id); !isKnown {
+		return err
+	}
+	receipt, err := CallOptional[struct{ Status hexutil.Uint64 }](ctx, c, "eth_getTransactionReceipt", id)
+	if receipt != nil && receipt.Status != 1 {
+		return fmt.Errorf("transaction %s failed on the chain", id)
+	}
 	return err
 }
 
-func encodeSolanaTransaction(message, signature []byte) string {
-	const signatureCount = 1
-	return base64.StdEncoding.EncodeToString(slices.Concat([]byte{signatureCount}, signature, message))
+// HasBaseTransaction reports whether the server has the transaction in a block or in its pool.
+func (c *Client) HasBaseTransaction(ctx context.Context, transactionID string) (bool, error) {
+	transaction, err := CallOptional[struct{}](ctx, c, "eth_getTransactionByHash", transactionID)
+	return transaction != nil, err
+}
+
+func encodeSolanaTransaction(message []byte, signature solana.Signature) (string, error) {
+	transaction := solana.Transaction{Signatures: []solana.Signature{signature}}
+	if err := transaction.Message.UnmarshalWithDecoder(bin.NewBinDecoder(message)); err != nil {
+		return "", err
+	}
+	if signerCount := transaction.Message.Header.NumRequiredSignatures; signerCount != 1 {
+		return "", fmt.Errorf("the message has %d signers, expected only the wallet", signerCount)
+	}
+	return transaction.ToBase64()
 }

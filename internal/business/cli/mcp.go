@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
-	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
@@ -48,13 +46,7 @@ and get_budget for one wallet.`,
 // selectSubmitter sends a Solana payment to the server from which selectBuilder takes its blockhash.
 func (s *session) selectSubmitter(chain api.Chain) (func(context.Context, *api.Payment) error, error) {
 	if chain == api.ChainSolana && s.profile.SolanaRPCURL != "" {
-		rpc := chainrpc.New(s.profile.SolanaRPCURL)
-		return func(ctx context.Context, payment *api.Payment) error {
-			const signatureCount = 1
-			signed := base64.StdEncoding.EncodeToString(slices.Concat([]byte{signatureCount}, payment.Signature, payment.Transaction))
-			_, err := chainrpc.Call[string](ctx, rpc, "sendTransaction", signed, map[string]string{"encoding": "base64", "preflightCommitment": "confirmed"})
-			return err
-		}, nil
+		return chainrpc.New(s.profile.SolanaRPCURL).SendPayment, nil
 	}
 	verifier, err := s.getVerifier()
 	return func(ctx context.Context, payment *api.Payment) error {

@@ -41,9 +41,7 @@ func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL str
 	if err != nil {
 		return err
 	}
-	checker, err := settlement.NewChecker(s.ctx, manifest, solanaURL, baseURL, func(walletID string) iter.Seq2[api.Payment, error] {
-		return s.listPayments(api.PaymentFilter{Status: api.StatusSigned}, []string{walletID})
-	})
+	checker, err := settlement.NewChecker(s.ctx, manifest, solanaURL, baseURL, s.listSignedPayments)
 	if err != nil {
 		return err
 	}
@@ -62,6 +60,10 @@ func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL str
 		return &exitError{exitOutcomeUnknown, fmt.Errorf("the settlement of %d payments is unknown; see their settlement_detail", unknownCount.Load())}
 	}
 	return err
+}
+
+func (s *session) listSignedPayments(walletID string) iter.Seq2[api.Payment, error] {
+	return s.listPayments(api.PaymentFilter{Status: api.StatusSigned}, []string{walletID})
 }
 
 func (s *session) fetchManifest() (*cluster.Manifest, error) {

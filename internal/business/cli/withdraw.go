@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/business/settlement"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
 )
 
 type withdrawOptions struct {
@@ -77,7 +75,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
-	builder, send, err := s.connectToChain(options)
+	builder, send, err := s.connectToChain(walletID, options)
 	if err != nil {
 		return err
 	}
@@ -104,6 +102,11 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	payment, err := unwrapVerdict(wallet.Withdraw(s.ctx, requestID, options.withdrawal, builder))
+	if invalid, ok := errors.AsType[*client.InvalidTransactionError](err); ok {
+		return fmt.Errorf("withdrawal %s is authorized, and this command submitted no transaction for it: %s. Repeat the command once that is resolved. "+
+			"The admins have signed --to, --asset, --max-fee and the quantity, so other values need a new request ID: "+
+			"first check with `cuvane show %s %[1]s` that this one is not signed", requestID, formatReason(&invalid.Reason), walletID)
+	}
 	if err != nil {
 		return s.printOutcome(err, nil, "")
 	}
@@ -128,51 +131,6 @@ func (s *session) getRPCURL(chain api.Chain) string {
 		return os.Getenv("CUVANE_BASE_RPC_URL")
 	}
 	return cmp.Or(os.Getenv("CUVANE_SOLANA_RPC_URL"), s.profile.SolanaRPCURL)
-}
-
-type paymentSender func(context.Context, *api.Payment) error
-
-// connectToChain uses an RPC server, or else the verifier of a development cluster.
-func (s *session) connectToChain(options *withdrawOptions) (client.TransactionBuilder, paymentSender, error) {
-	chain, rpcURL := options.withdrawal.Payee.Chain, options.rpcURL
-	switch server := chainrpc.New(rpcURL); {
-	case rpcURL != "" && chain == api.ChainBase:
-		manifest, err := s.fetchManifest()
-		if err == nil { // Another network's nonce would give a signed transaction that executes at some later time.
-			err = server.CheckChainID(s.ctx, manifest.Base.ChainID)
-		}
-		return s.client.NewBaseTransferBuilder(server.FetchBaseOptions), server.SendPayment, err
-	case rpcURL != "":
-		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, rpcURL) }
-		return simulatingBuilder{options.solana, server}, server.SendPayment, nil
-	case s.profile.VerifierURL == "":
-		return nil, nil, fmt.Errorf("no RPC server is selected for %s: pass --rpc-url", chain)
-	case options.withdrawal.Asset != api.AssetUSDC && (!options.signsOnly || chain == api.ChainBase):
-		return nil, nil, errors.New("a development cluster's verifier executes only USDC: pass --rpc-url or, on solana, --sign-only")
-	}
-	builder, err := s.selectBuilder(chain, options.solana)
-	return builder, func(ctx context.Context, payment *api.Payment) error {
-		_, err := submitPayment(ctx, mockchain.NewClient(s.profile.VerifierURL), payment)
-		return err
-	}, err
-}
-
-// simulatingBuilder returns only a message that would succeed. A signed one that fails would expire, and
-// the quorum would have to sign another withdrawal.
-type simulatingBuilder struct {
-	transfer client.SolanaTransfer
-	server   *chainrpc.Client
-}
-
-func (b simulatingBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
-	message, err := b.transfer.BuildTransaction(ctx, wallet, requestID, intent)
-	if err != nil {
-		return nil, err
-	}
-	if err = b.server.SimulateSolanaMessage(ctx, message); errors.Is(err, chainrpc.ErrSimulationFailed) {
-		return nil, &client.InvalidTransactionError{Reason: api.Reason{Code: api.ReasonTransactionInvalid, Message: err.Error()}, RequestID: requestID}
-	}
-	return message, err
 }
 
 func newWalletCloseCommand() *cobra.Command {

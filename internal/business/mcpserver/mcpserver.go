@@ -105,7 +105,7 @@ func (w *Wallet) pay(ctx context.Context, input payInput) (any, error) {
 	default:
 		if err := w.Submit(ctx, payment); err != nil {
 			return nil, fmt.Errorf("payment %q is signed, and this submission failed: %w. It may have executed or may still execute: "+
-				"repeat pay with the same arguments, never with a new request_id", input.RequestID, err)
+				"repeat pay with the same arguments, never with a new request_id. After three failures, ask a person to run `cuvane settlement`", input.RequestID, err)
 		}
 		output.NextStep += " It was submitted to the chain."
 	}
@@ -133,7 +133,11 @@ func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, er
 	if err != nil {
 		return nil, err
 	}
-	return paymentOutput{payment, nextSteps[payment.Status]}, nil
+	output := paymentOutput{payment, nextSteps[payment.Status]}
+	if payment.Status == api.StatusSigned && w.Submit != nil {
+		output.NextStep += " Unless pay has said that it was submitted, repeat pay with the same arguments."
+	}
+	return output, nil
 }
 
 func (w *Wallet) getBudget(ctx context.Context, _ struct{}) (any, error) {

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/business/settlement"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/dev/mockchain"
+)
+
+// recentPaymentCount bounds the search for nonces that a lagging server's transaction count omits.
+const recentPaymentCount = 100
+
+type paymentSender func(context.Context, *api.Payment) error
+
+// connectToChain uses an RPC server, or else the verifier of a development cluster.
+func (s *session) connectToChain(walletID string, options *withdrawOptions) (client.TransactionBuilder, paymentSender, error) {
+	payeeChain := options.withdrawal.Payee.Chain
+	switch {
+	case options.rpcURL != "":
+		server := chainrpc.New(options.rpcURL)
+		builder, err := s.newServerBuilder(server, walletID, options)
+		return builder, server.SendPayment, err
+	case s.profile.VerifierURL == "":
+		return nil, nil, fmt.Errorf("no RPC server is selected for %s: pass --rpc-url", payeeChain)
+	case options.withdrawal.Asset != api.AssetUSDC && (!options.signsOnly || payeeChain == api.ChainBase):
+		return nil, nil, errors.New("a development cluster's verifier executes only USDC: pass --rpc-url or, on solana, --sign-only")
+	}
+	builder, err := s.selectBuilder(payeeChain, options.solana)
+	return builder, func(ctx context.Context, payment *api.Payment) error {
+		_, err := submitPayment(ctx, mockchain.NewClient(s.profile.VerifierURL), payment)
+		return err
+	}, err
+}
+
+// newServerBuilder rejects a server of another network, whose balances, blockhashes and nonces do not apply.
+func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, options *withdrawOptions) (simulatingBuilder, error) {
+	manifest, err := s.fetchManifest()
+	if err != nil {
+		return simulatingBuilder{}, err
+	}
+	withdrawal := &options.withdrawal
+	if withdrawal.Payee.Chain == api.ChainSolana {
+		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, options.rpcURL) }
+		return simulatingBuilder{options.solana, server}, server.CheckGenesisHash(s.ctx, manifest.Solana)
+	}
+	builder := s.client.NewBaseTransferBuilder(func(ctx context.Context, wallet api.Address) (client.BaseTransactionOptions, error) {
+		terms, err := server.PrepareBaseTransfer(ctx, manifest.Base, chain.NewWithdrawalTransfer(wallet, withdrawal), policy.GetWithdrawalLimits(withdrawal, 0).MaxFeeWei)
+		if err == nil {
+			terms.Nonce, err = s.skipUsedNonces(ctx, server, walletID, terms.Nonce)
+		}
+		return terms, err
+	})
+	return simulatingBuilder{builder, server}, server.CheckChainID(s.ctx, manifest.Base.ChainID)
+}
+
+// skipUsedNonces advances nonce past the wallet's transactions that server has. It keeps the nonce of a signed
+// transaction that server lacks, because a higher one would wait for a transaction that may never be sent.
+func (s *session) skipUsedNonces(ctx context.Context, server *chainrpc.Client, walletID string, nonce uint64) (uint64, error) {
+	index, err := settlement.IndexByAccountNonce(func(yield func(api.Payment, error) bool) {
+		paymentCount := 0
+		for payment, err := range s.listSignedPayments(walletID) {
+			if paymentCount++; !yield(payment, err) || paymentCount == recentPaymentCount {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	for ids := index[nonce]; len(ids) > 0; {
+		isUsed, err := server.HasBaseTransaction(ctx, ids[0])
+		if err != nil {
+			return 0, err
+		}
+		if ids = ids[1:]; isUsed {
+			nonce++
+			ids = index[nonce]
+		}
+	}
+	if ids := index[nonce]; len(ids) > 0 {
+		s.printMessage("Transaction %s is also signed with account nonce %d, and the server lacks it. The chain executes only one of the two.", ids[0], nonce)
+	}
+	return nonce, nil
+}
+
+// simulatingBuilder returns only a transaction that would succeed. After a signed one that fails,
+// the quorum would have to sign another withdrawal.
+type simulatingBuilder struct {
+	builder client.TransactionBuilder
+	server  *chainrpc.Client
+}
+
+func (b simulatingBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	transaction, err := b.builder.BuildTransaction(ctx, wallet, requestID, intent)
+	if err == nil && wallet.Chain == api.ChainSolana { // The builder for Base has simulated its transfer.
+		err = b.server.SimulateSolanaMessage(ctx, transaction)
+	}
+	if errors.Is(err, chainrpc.ErrCannotExecute) {
+		return nil, &client.InvalidTransactionError{Reason: api.Reason{Code: api.ReasonTransactionInvalid, Message: err.Error()}, RequestID: requestID}
+	}
+	return transaction, err
+}
