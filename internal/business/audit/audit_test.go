@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -237,7 +236,6 @@ const (
 func TestVerifyDoesNotTrustOperators(t *testing.T) {
 	f := newFixture(t)
 	f.expectEditsRejected(t, map[string]func(events []*ledger.Event){
-		"is not one by wallet":             func(e []*ledger.Event) { e[smallPayment].Payment.Signature[ed25519.SignatureSize-2]++ },
 		"refuses it with payee_not":        func(e []*ledger.Event) { e[smallPayment].Payment.Intent.Payee.Bytes[0]++ },
 		"exceeds per_payment_limit":        func(e []*ledger.Event) { e[smallPayment].Payment.Intent.Amount = 501 * api.Dollar },
 		"was not an agent":                 func(e []*ledger.Event) { e[smallPayment].Payment.Submitter[0]++ },

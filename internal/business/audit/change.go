@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -53,12 +54,14 @@ type policyHistory struct {
 }
 
 type walletHistory struct {
-	chain    api.Chain
-	versions versions[policy.Wallet]
-	spending daySpending
-	isClosed bool
+	chain         api.Chain
+	versions      versions[policy.Wallet]
+	spendingByDay map[string]daySpending
+	isClosed      bool
 	// grants holds the authorized withdrawals that have no payment yet, by request ID.
 	grants map[string]withdrawalGrant
+	// finalRequestIDs holds the final payments that admins or approvers decided.
+	finalRequestIDs map[string]bool
 }
 
 // checkCall returns the request of a call that its key signed for this business.
@@ -84,7 +87,7 @@ func (v *verifier) checkChange(record *ledger.ChangeRecord, logTime int64) (*api
 	if record.FreezeAll != nil {
 		err = v.checkRecoveryFreeze(record.FreezeAll, change)
 	} else {
-		err = v.checkSenders(record.Calls, change)
+		err = cmp.Or(v.checkSenders(record.Calls, change), v.consumeVotes(record.Calls, logTime))
 	}
 	if err != nil {
 		return nil, err
@@ -132,6 +135,23 @@ func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) err
 	}
 	if len(senders) < required {
 		return fmt.Errorf("%d authorized keys signed the change, expected %d", len(senders), required)
+	}
+	return nil
+}
+
+// consumeVotes requires that calls could be pending at logTime and have not counted before. A withdrawal,
+// a rotation and a freeze name no version, so nothing else keeps their requests from counting again.
+func (v *verifier) consumeVotes(calls []wire.SignedCall, logTime int64) error {
+	for _, call := range calls {
+		age, skew := logTime-call.Timestamp, api.MaxClockSkew.Milliseconds()
+		if age < -skew || age > ledger.ProposalLifetime+skew {
+			return fmt.Errorf("the request of key %s has timestamp %d, and cannot count for a change at %d", call.Key, call.Timestamp, logTime)
+		}
+		//guard:reject I1 TestVerifyRejectsReusedVotesAndApprovals
+		if v.countedVotes[call.Signature] {
+			return fmt.Errorf("the request of key %s has counted for an earlier change", call.Key)
+		}
+		v.countedVotes[call.Signature] = true
 	}
 	return nil
 }
@@ -204,7 +224,10 @@ func (h *policyHistory) apply(change *api.Change, logTime int64) error {
 	}
 	for i := range change.Wallets {
 		if created := &change.Wallets[i]; h.wallets[created.ID] == nil {
-			h.wallets[created.ID] = &walletHistory{chain: created.Chain, grants: make(map[string]withdrawalGrant)}
+			h.wallets[created.ID] = &walletHistory{
+				chain: created.Chain, spendingByDay: make(map[string]daySpending),
+				grants: make(map[string]withdrawalGrant), finalRequestIDs: make(map[string]bool),
+			}
 			if err := h.wallets[created.ID].addPolicy(&created.Policy, logTime); err != nil {
 				return fmt.Errorf("wallet %q: %w", created.ID, err)
 			}

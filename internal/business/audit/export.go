@@ -9,6 +9,7 @@ package audit
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"io"
 
@@ -17,7 +18,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
-const exportFormat = "cuvane-audit-v1"
+const (
+	exportFormat = "cuvane-audit-v2"
+	// exportFormatV1 has no checksums.
+	exportFormatV1 = "cuvane-audit-v1"
+)
 
 // Header is the first line of an export.
 type Header struct {
@@ -33,6 +38,8 @@ type line struct {
 	Wallet   *walletLine `json:"wallet,omitzero"`
 	Sequence uint64      `json:"sequence,omitzero"`
 	Record   []byte      `json:"record,omitzero"`
+	// Checksum is optional and unsigned. It only locates a difference that the signed head would reveal.
+	Checksum string `json:"checksum,omitzero"`
 }
 
 type walletLine struct {
@@ -96,7 +103,7 @@ func exportRecords(ctx context.Context, c *client.Client, header *Header, output
 		}
 		for _, record := range page.Records {
 			head = extendChain(head, record)
-			if err := writeLine(output, line{Sequence: head.Count, Record: record}); err != nil {
+			if err := writeLine(output, line{Sequence: head.Count, Record: record, Checksum: formatChecksum(head)}); err != nil {
 				return err
 			}
 		}
@@ -112,6 +119,8 @@ func startChain(header *Header) api.AuditHead {
 func extendChain(head api.AuditHead, record []byte) api.AuditHead {
 	return api.AuditHead{Count: head.Count + 1, Hash: ledger.ExtendEventChain(head.Hash, record)}
 }
+
+func formatChecksum(head api.AuditHead) string { return hex.EncodeToString(head.Hash[:4]) }
 
 func checkChain(head api.AuditHead, header *Header) error {
 	if head != header.Head {

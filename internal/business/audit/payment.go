@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -26,22 +25,11 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 	if err == nil && (record.Status == api.StatusSigned || record.Status == api.StatusFailed) {
 		err = v.checkSealedPayment(record, payment, wallet, address)
 	}
+	if err == nil {
+		err = wallet.consumeRequestID(record)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("payment %.160q of wallet %q: %w", record.RequestID, record.Wallet, err)
-	}
-	switch record.Status {
-	case api.StatusSigned:
-		if v.summary.SignedCount++; record.Withdrawal != nil {
-			v.summary.WithdrawalCount++
-		}
-		v.summary.SignedAmount += min(record.Intent.Amount, math.MaxUint64-v.summary.SignedAmount)
-		if v.unverified = append(v.unverified, signedPayment{v.head.Count, address, payment}); len(v.unverified) == signatureBatchSize {
-			v.startSignatureChecks()
-		}
-	case api.StatusRefused:
-		v.summary.RefusedCount++
-	case api.StatusFailed:
-		v.summary.FailedCount++
 	}
 	if record.Status.IsFinal() {
 		v.summary.ApprovalCount += uint64(len(record.Approvals))
@@ -49,26 +37,16 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 	return payment, nil
 }
 
-// signatureBatchSize makes a task long enough to repay waking a thread.
-const signatureBatchSize = 256
-
-type signedPayment struct {
-	sequence uint64
-	address  api.Address
-	*api.Payment
-}
-
-func (v *verifier) startSignatureChecks() {
-	batch := v.unverified
-	v.unverified = nil
-	v.signatureChecks.Go(func() error {
-		for _, payment := range batch {
-			if !v.chains[payment.address.Chain].VerifySignature(payment.address, payment.Transaction, payment.Signature) {
-				return fmt.Errorf("record %d: the signature of payment %.160q is not one by wallet %s", payment.sequence, payment.RequestID, payment.address)
-			}
-		}
-		return nil
-	})
+// consumeRequestID rejects a second payment from one set of votes or approvals, which name only the request ID.
+func (w *walletHistory) consumeRequestID(record *ledger.PaymentRecord) error {
+	//guard:reject I3 TestVerifyRejectsReusedVotesAndApprovals
+	if w.finalRequestIDs[record.RequestID] {
+		return errors.New("its request ID is already final")
+	}
+	if record.Status.IsFinal() && (record.Withdrawal != nil || len(record.Approvals) > 0 || len(record.Veto) > 0) {
+		w.finalRequestIDs[record.RequestID] = true
+	}
+	return nil
 }
 
 // checkDecisions checks that each approval, retraction, rejection and cancellation was signed for this payment.
@@ -140,7 +118,7 @@ func (v *verifier) checkSealedPayment(record *ledger.PaymentRecord, payment *api
 	case len(approvers) < required:
 		return fmt.Errorf("%d approvers approved it, expected %d", len(approvers), required)
 	}
-	return history.spending.add(payment.Day, intent.Amount, wallet.DailyCap)
+	return history.addSpending(payment.Day, intent.Amount, wallet.DailyCap)
 }
 
 func (v *verifier) checkTransaction(transaction []byte, transfer chain.Transfer, limits chain.Limits) error {
@@ -150,24 +128,19 @@ func (v *verifier) checkTransaction(transaction []byte, transfer chain.Transfer,
 	return nil
 }
 
-// daySpending sums a wallet's sealed payments of its latest day.
+// daySpending sums a wallet's sealed payments of one day.
 type daySpending struct {
-	day           string
 	total, maxCap api.Amount
 }
 
-// add compares the total with the highest cap of the day's payments. That bound holds whatever the
+// addSpending compares the total with the highest cap of the day's payments. That bound holds whatever the
 // order of the events, because the payment that was evaluated last counted all the others.
-func (s *daySpending) add(day string, amount, dailyCap api.Amount) error {
-	if day < s.day { // It was sealed before midnight and opened after a payment of the next day.
-		return nil
-	}
-	if day > s.day {
-		*s = daySpending{day: day}
-	}
+func (w *walletHistory) addSpending(day string, amount, dailyCap api.Amount) error {
+	s := w.spendingByDay[day]
 	if s.maxCap = max(s.maxCap, dailyCap); amount > s.maxCap-s.total {
 		return fmt.Errorf("amount %s and the %s signed before on %s exceed daily_cap %s", amount, s.total, day, s.maxCap)
 	}
 	s.total += amount
+	w.spendingByDay[day] = s
 	return nil
 }

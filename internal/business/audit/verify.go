@@ -3,17 +3,14 @@ package audit
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -43,6 +40,8 @@ type Summary struct {
 	ApprovalCount uint64     `json:"approvals"`
 	// WithdrawalCount is the number of signed payments that are withdrawals.
 	WithdrawalCount uint64 `json:"withdrawals"`
+	// InvalidSignatureCount is the number of failed payments whose record has an invalid signature.
+	InvalidSignatureCount uint64 `json:"invalid_signatures"`
 	// RecoveryCount is the number of freezes after a recovery, before each of which events may be missing.
 	RecoveryCount uint64 `json:"recoveries"`
 }
@@ -65,26 +64,28 @@ type verifier struct {
 	// addresses holds the wallets whose proofs are valid, and roots the Merkle roots that three operators signed.
 	addresses map[string]api.Address
 	roots     map[api.Hash]bool
-	// signatureChecks verifies the payments' signatures on all cores, and unverified holds its next batch.
-	signatureChecks errgroup.Group
-	unverified      []signedPayment
+	// countedVotes holds the signatures of the requests of all changes so far.
+	countedVotes map[[ed25519.SignatureSize]byte]bool
+	// unreported holds the events whose payments' signatures are not verified yet.
+	unreported []checkedEvent
 }
 
 func newChains(manifest *cluster.Manifest) map[api.Chain]chain.Chain {
 	return map[api.Chain]chain.Chain{api.ChainSolana: solana.NewForNetwork(manifest.Solana), api.ChainBase: evm.New(manifest.Base)}
 }
 
-// Verify checks an export in one pass. Its memory grows with the wallets and the policy changes, and
-// not with the payments. visit may be nil.
+// Verify checks an export in one pass. Its memory grows with the changes, the payments that a person decided
+// and each wallet's days with payments. visit may be nil.
 func Verify(manifest *cluster.Manifest, export io.Reader, visit Visitor) (*Summary, error) {
 	v := &verifier{
 		manifest: manifest, chains: newChains(manifest), visit: visit, policies: policyHistory{wallets: make(map[string]*walletHistory)},
-		addresses: make(map[string]api.Address), roots: make(map[api.Hash]bool),
+		addresses: make(map[string]api.Address), roots: make(map[api.Hash]bool), countedVotes: make(map[[ed25519.SignatureSize]byte]bool),
 	}
-	v.signatureChecks.SetLimit(runtime.GOMAXPROCS(0))
 	err := v.readLines(export)
-	v.startSignatureChecks()
-	if err := cmp.Or(v.signatureChecks.Wait(), err); err != nil {
+	if err == nil {
+		err = v.reportEvents()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &v.summary, nil
@@ -127,7 +128,10 @@ func (v *verifier) readLines(export io.Reader) error {
 	if number == 1 {
 		return errors.New("the export is empty")
 	}
-	return checkChain(v.head, &v.header)
+	if err := checkChain(v.head, &v.header); err != nil {
+		return fmt.Errorf("line %d: the export ends: %w", number, err)
+	}
+	return nil
 }
 
 func (v *verifier) readHeader(data []byte) error {
@@ -135,7 +139,7 @@ func (v *verifier) readHeader(data []byte) error {
 	if err := json.Unmarshal(data, header, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	if header.Format != exportFormat || header.ClusterID != clusterID {
+	if header.Format != exportFormat && header.Format != exportFormatV1 || header.ClusterID != clusterID {
 		return fmt.Errorf("format is %.80q and cluster_id is %s: expected %q and the manifest's %s", header.Format, header.ClusterID, exportFormat, clusterID)
 	}
 	operators, err := v.checkQuorum(api.AppendAuditStatement(nil, clusterID, header.Business, header.Head), header.Attestations)
@@ -176,6 +180,9 @@ func (v *verifier) readLine(data []byte) error {
 		return fmt.Errorf("sequence is %d: expected a wallet or record %d", next.Sequence, v.head.Count+1)
 	}
 	v.head = extendChain(v.head, next.Record)
+	if checksum := formatChecksum(v.head); next.Checksum != "" && next.Checksum != checksum {
+		return fmt.Errorf("record %d was changed or moved: the chain has checksum %s, expected %.20q", next.Sequence, checksum, next.Checksum)
+	}
 	if err := v.readRecord(next.Record); err != nil {
 		return fmt.Errorf("record %d: %w", next.Sequence, err)
 	}
@@ -209,8 +216,18 @@ func (v *verifier) readRecord(record []byte) error {
 	default:
 		event.Payment, err = v.checkPayment(stored.Payment)
 	}
-	if v.summary.LastTime = event.Time; err != nil || v.visit == nil {
+	if err != nil {
 		return err
 	}
-	return v.visit(event, v.head)
+	if event.Time.Before(v.summary.LastTime) {
+		return fmt.Errorf("its time %v is before that of the previous record, %v", event.Time, v.summary.LastTime)
+	}
+	checked := checkedEvent{Event: event, head: v.head}
+	if v.summary.LastTime = event.Time; event.Payment != nil {
+		checked.address = v.addresses[event.Payment.Wallet]
+	}
+	if v.unreported = append(v.unreported, checked); len(v.unreported) < maxUnreportedEvents {
+		return nil
+	}
+	return v.reportEvents()
 }

@@ -31,7 +31,7 @@ func TestVerifyChecksWithdrawalsAndDerivedPolicies(t *testing.T) {
 	f.expectEditsRejected(t, map[string]func([]*ledger.Event){
 		"did not authorize":       func(e []*ledger.Event) { e[granted] = e[granted-1] },
 		"or it was signed before": func(e []*ledger.Event) { e[withdrawn].Payment.Withdrawal.MaxFee++ },
-		"had ended":               func(e []*ledger.Event) { e[granted], e[closed+1] = e[closed+1], e[granted] },
+		"had ended":               func(e []*ledger.Event) { e[granted].Change, e[closed+1].Change = e[closed+1].Change, e[granted].Change },
 		"was not an admin":        func(e []*ledger.Event) { e[withdrawn].Payment.Agent[0]++ },
 		"transaction_mismatch": func(e []*ledger.Event) {
 			e[withdrawn].Payment.CompactTransaction = e[smallPayment].Payment.CompactTransaction

@@ -78,6 +78,9 @@ func newAuditVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if summary.InvalidSignatureCount > 0 {
+			s.printMessage("%d payments count as failed because their recorded signatures are invalid. An operator may hold valid ones.", summary.InvalidSignatureCount)
+		}
 		return s.printOutcome(nil, summary, `The export is valid. Operators %v of cluster %s signed for it.
 Business   %s
 Events     %d, until %s

@@ -101,3 +101,8 @@ func (r *RecordReader) DescribePayment(record *PaymentRecord, address api.Addres
 	}
 	return payment.Describe(), nil
 }
+
+// VerifyPayment is [RecordVerifier.Verify] for the wallet with the given address. It is safe for concurrent use.
+func (r *RecordReader) VerifyPayment(payment *api.Payment, address api.Address) (_ *api.Payment, isValid bool) {
+	return (&RecordVerifier{r.environment.chains[address.Chain], address}).Verify(payment)
+}

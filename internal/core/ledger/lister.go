@@ -21,6 +21,7 @@ const (
 	pageBudget     = 25_000
 	scanCost       = 1
 	pointReadCost  = 8
+	signatureCost  = 50
 	bytesPerCost   = 80
 	listCursorBase = 36
 )

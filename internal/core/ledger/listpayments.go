@@ -63,9 +63,8 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	return q.page, r.err
 }
 
-func (q *paymentQuery) selectsUnsigned() bool {
-	return q.filter.Status == api.StatusRefused || q.filter.Status == api.StatusFailed
-}
+// selectsUnsigned is false for failed payments, which include those recorded as signed with an invalid signature.
+func (q *paymentQuery) selectsUnsigned() bool { return q.filter.Status == api.StatusRefused }
 
 func (q *paymentQuery) isTooOld(logTime int64) bool {
 	return !q.filter.Since.IsZero() && convertTime(logTime).Before(q.filter.Since)
@@ -77,10 +76,17 @@ func (q *paymentQuery) isTooNew(logTime int64) bool {
 
 func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
 	f := &q.filter
-	if (f.Wallet == "" || f.Wallet == record.Wallet) && (f.Status == "" || f.Status == record.Status) &&
+	needsVerification := f.Status == api.StatusFailed && record.Status == api.StatusSigned
+	if (f.Wallet == "" || f.Wallet == record.Wallet) && (f.Status == "" || f.Status == record.Status || needsVerification) &&
 		(f.RequestID == "" || f.RequestID == record.RequestID) &&
 		(f.Payee == api.Address{} || f.Payee == record.Intent.Payee) && !q.isTooOld(logTime) && !q.isTooNew(logTime) {
-		if payment := q.describePayment(q.business, record); payment != nil {
+		payment := q.describePayment(q.business, record)
+		if payment != nil && needsVerification {
+			q.spend(signatureCost, 0)
+			w := q.walletRecords[record.Wallet]
+			payment, _ = (&RecordVerifier{w.chain, w.address}).Verify(payment)
+		}
+		if payment != nil && (!needsVerification || payment.Status == api.StatusFailed) {
 			q.page.Items = append(q.page.Items, *payment)
 		}
 	}

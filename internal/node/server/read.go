@@ -22,6 +22,8 @@ type reader struct {
 	list func(*ledger.Lister) (any, error)
 	// listedWallet is the wallet whose agents may call list, if any.
 	listedWallet string
+	// listedStatus is the filter of a list of payments.
+	listedStatus api.Status
 	// If attested is set, the answer after a successful read is the operator's signature on it.
 	attested *api.AuditHead
 	// A long poll is held for up to wait while shouldWait reports true for its result.
@@ -136,6 +138,10 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 		if err != nil {
 			return s.newErrorResponse(c, err)
 		}
+		if payments, ok := page.(api.Page[api.Payment]); ok && r.listedStatus == api.StatusSigned {
+			payments.Items = slices.DeleteFunc(payments.Items, func(payment api.Payment) bool { return payment.Status != api.StatusSigned })
+			page = payments
+		}
 		return s.describeResult(c, r, page)
 	})
 }
@@ -221,7 +227,10 @@ func prepareListPayments(c *call, q *query) (reader, error) {
 		filter.Wallet = q.takeID("wallet")
 	}
 	cursor, limit := q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) }, listedWallet: filter.Wallet}, nil
+	return reader{
+		list:         func(l *ledger.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) },
+		listedWallet: filter.Wallet, listedStatus: filter.Status,
+	}, nil
 }
 
 func prepareListChanges(_ *call, q *query) (reader, error) {

@@ -20,9 +20,16 @@ func TestInvalidRecordedSignatureIsNeverReturned(t *testing.T) {
 			t.Errorf("body = %s, expected a failed payment without a signature", result.body)
 		}
 	}
-	for _, list := range []string{walletPath + "/payments", businessPath + "/payments?status=signed", businessPath + "/events"} {
+	for _, list := range []string{walletPath + "/payments", businessPath + "/events"} {
 		if body := f.expect(200, approver, "GET", list, nil, `"status":"failed"`, `"status":"signed"`).body; strings.Count(body, `"signature"`) != 1 {
 			t.Errorf("%s: body = %s, expected only the valid signature", list, body)
+		}
+	}
+	for status, requestID := range map[string]string{"signed": `"valid"`, "failed": `"invalid"`, "failed&request_id=invalid": `"invalid"`} {
+		for _, prefix := range []string{businessPath, walletPath} {
+			if body := f.expect(200, approver, "GET", prefix+"/payments?status="+status, nil, requestID).body; strings.Count(body, `"request_id"`) != 1 {
+				t.Errorf("status %s: body = %s, expected only %s", status, body, requestID)
+			}
 		}
 	}
 	f.expect(200, agent, "GET", walletPath+"/payments/valid", nil, `"status":"signed"`)

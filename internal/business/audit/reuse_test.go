@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
+func TestVerifyRejectsReusedVotesAndApprovals(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	withdrawal := api.Withdrawal{Asset: api.AssetSOL, Payee: payee, Units: api.NewUnits(1e9)}
+	_ = f.admin.AuthorizeWithdrawal(ctx, business, walletID, "exit", withdrawal)
+	must(0, f.secondAdmin.AuthorizeWithdrawal(ctx, business, walletID, "exit", withdrawal))
+	must(f.admin.FreezeWallet(ctx, business, walletID))
+	_ = f.admin.AuthorizeWithdrawal(ctx, business, walletID, "exit", withdrawal)
+	must(must(f.secondAdmin.OpenWallet(ctx, business, walletID)).Withdraw(ctx, "exit", withdrawal, builder))
+	f.export(ctx)
+	must(f.verify(f.lines))
+
+	const firstGrant, freeze, secondGrant, withdrawn = walletEdit + 2, walletEdit + 3, walletEdit + 5, walletEdit + 6
+	f.expectEditsRejected(t, map[string]func([]*ledger.Event){
+		"has counted for an earlier change": func(e []*ledger.Event) { e[secondGrant].Change = e[firstGrant].Change },
+		"cannot count for a change at":      func(e []*ledger.Event) { e[secondGrant].Time += ledger.ProposalLifetime + time.Hour.Milliseconds() },
+		"before that of the previous":       func(e []*ledger.Event) { e[secondGrant].Time = e[secondGrant-1].Time - 1 },
+		`"exit" of wallet "travel": its request ID is already final`: func(e []*ledger.Event) {
+			first := *e[withdrawn].Payment
+			first.PolicyVersion.Wallet--
+			e[freeze].Time, e[secondGrant].Time = e[withdrawn].Time, e[withdrawn].Time
+			e[freeze], e[freeze+1] = &ledger.Event{Time: e[withdrawn].Time, Payment: &first}, e[freeze]
+		},
+		`"approved" of wallet "travel": its request ID is already final`: func(e []*ledger.Event) {
+			e[approvedPayment-1] = moveToPreviousDay(e[approvedPayment])
+		},
+		"exceed daily_cap": func(e []*ledger.Event) {
+			e[approvedPayment-1], e[approvedPayment] = moveToPreviousDay(e[approvedPayment]), moveToPreviousDay(e[approvedPayment])
+		},
+	})
+}
+
+func moveToPreviousDay(event *ledger.Event) *ledger.Event {
+	payment := *event.Payment
+	payment.DecidedAt -= (24 * time.Hour).Milliseconds()
+	return &ledger.Event{Time: event.Time, Payment: &payment}
+}
+
+func TestVerifyReportsAnInvalidSignatureAsFailed(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.cluster.CorruptRecords()
+	_, _ = f.wallet.Pay(ctx, "invalid", newIntent(1), builder)
+	f.export(ctx)
+	var last *api.Payment
+	summary, err := Verify(f.manifest, bytes.NewReader(bytes.Join(f.lines, nil)), func(event *api.Event, _ api.AuditHead) error {
+		last = event.Payment
+		return nil
+	})
+	if err != nil || summary.SignedAmount != 201*api.Dollar || summary.FailedCount != 1 || summary.InvalidSignatureCount != 1 {
+		t.Fatalf("Verify = %+v, %v, expected 201 dollars signed and 1 payment failed with an invalid signature", summary, err)
+	}
+	if last.Status != api.StatusFailed || last.Signature != nil {
+		t.Errorf("the last event has %+v, expected a failed payment without a signature", last)
+	}
+}
+
+func TestVerifyNamesTheChangedOrMissingLine(t *testing.T) {
+	f := newFixture(t)
+	for i := firstRecordLine; i < len(f.lines); i++ {
+		var changed line
+		must(0, json.Unmarshal(f.lines[i], &changed))
+		event := must(ledger.DecodeEvent(changed.Record))
+		event.Time++
+		changed.Record = event.Encode()
+		for _, replacement := range [][]byte{nil, encodeLine(changed)} {
+			if _, err := f.verify(slices.Replace(slices.Clone(f.lines), i, i+1, replacement)); !strings.HasPrefix(fmt.Sprint(err), fmt.Sprintf("line %d:", i+1)) {
+				t.Errorf("Verify = %v, expected an error for line %d", err, i+1)
+			}
+		}
+	}
+}
