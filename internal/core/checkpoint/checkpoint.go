@@ -2,7 +2,7 @@
 //
 // A plain Raft snapshot would let one leader hand a follower a forged policy (I1). Here the leader
 // only appends a checkpoint command. Each replica that applies it takes a snapshot of its own state,
-// hashes it and signs the digest; that is a [Source]. A [Fetcher] streams the state from any one of
+// hashes it and signs the digest; that is a [Source]. A [Fetcher] streams the state from one or two of
 // them, and installs it only if it matches a digest that three operators signed. Three
 // operators may be on another fork, so a replica that has data also requires a ledger.ExtensionCheck.
 //
@@ -21,9 +21,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-// maxFieldSize bounds a key or a value in a stream. The ledger's largest value is half of it.
-const maxFieldSize = 64 << 20
-
 // Environment is what sources and fetchers use.
 type Environment struct {
 	Manifest  *cluster.Manifest
@@ -38,29 +35,45 @@ type Environment struct {
 	Post func(func())
 }
 
+// A chunkReader reads the stream of a state.
+type chunkReader struct {
+	// maxFieldSize is the length of the longest key or value so far.
+	maxFieldSize int
+	// record is the last record read and key is its key. A record that spans many chunks is not read for each.
+	key, record []byte
+}
+
 // readChunk returns up to size bytes of state's stream from cursor, and the position after them. It
-// returns fewer only at the end of the stream.
-func readChunk(state disk.Reader, cursor wire.StreamCursor, size int) (chunk []byte, next wire.StreamCursor, err error) {
-	chunk = make([]byte, 0, size+size/8)
+// returns fewer only at the end of the stream. All calls must pass the same state.
+func (r *chunkReader) readChunk(state disk.Reader, cursor wire.StreamCursor, size int) (chunk []byte, next wire.StreamCursor, err error) {
+	chunk = make([]byte, 0, size)
 	skip := cursor.Skip
-	err = state.Scan(cursor.Key, nil, false, func(key, value []byte) bool {
-		start := len(chunk)
-		chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
-		skipped := min(skip, uint64(len(chunk)-start))
-		chunk, skip = append(chunk[:start], chunk[start+int(skipped):]...), 0
-		if len(chunk) < size {
+	appendRecord := func() (hasRoom bool) {
+		start := int(min(skip, uint64(len(r.record))))
+		end := min(len(r.record), start+size-len(chunk))
+		if chunk, skip = append(chunk, r.record[start:end]...), 0; len(chunk) < size {
 			return true
 		}
-		chunk, next = chunk[:size], wire.StreamCursor{Key: bytes.Clone(key), Skip: skipped + uint64(size-start)}
+		next = wire.StreamCursor{Key: bytes.Clone(r.key), Skip: uint64(end)}
 		return false
+	}
+	if bytes.Equal(cursor.Key, r.key) && len(r.record) >= size && skip <= uint64(len(r.record)-size) {
+		appendRecord()
+		return chunk, next, nil
+	}
+	r.record = nil // It may be large.
+	err = state.Scan(cursor.Key, nil, false, func(key, value []byte) bool {
+		r.key, r.record = append(r.key[:0], key...), wire.AppendBytes(wire.AppendBytes(r.record[:0], key), value)
+		r.maxFieldSize = max(r.maxFieldSize, len(key), len(value))
+		return appendRecord()
 	})
 	return chunk, next, err
 }
 
-var errBadStream = errors.New("the stream is malformed")
+var errBadStream = errors.New("the stream is malformed or does not match the signed digest")
 
 // cutField splits off one length-prefixed field. isComplete is false if data ends before it does.
-func cutField(data []byte) (field, rest []byte, isComplete bool, err error) {
+func cutField(data []byte, maxFieldSize uint64) (field, rest []byte, isComplete bool, err error) {
 	size, prefixSize := binary.Uvarint(data)
 	if prefixSize < 0 || size > maxFieldSize {
 		return nil, nil, false, errBadStream

@@ -66,6 +66,8 @@ type transfer struct {
 	background *work.Queue[func()]
 	// rewrite may change a message from a source, or drop it by returning false.
 	rewrite func(from cluster.NodeID, message wire.Message) bool
+	// beforeTick, if set, runs before each tick of run.
+	beforeTick func()
 }
 
 type endpoint struct {
@@ -120,10 +122,12 @@ func (x *transfer) drainTasks() {
 	}
 }
 
-// run returns the fetcher's final state, or Fetching if it has none after ten minutes.
+// run returns the fetcher's final state, or Fetching if it has none after half an hour.
 func (x *transfer) run() (state State) {
-	for ; state == Fetching && x.now < 10*time.Minute; x.now += pollInterval {
-		x.drainTasks()
+	for ; state == Fetching && x.now < 30*time.Minute; x.now += pollInterval {
+		if x.drainTasks(); x.beforeTick != nil {
+			x.beforeTick()
+		}
 		for _, source := range x.sources {
 			mustSucceed(source.Tick(x.now))
 		}
@@ -137,7 +141,7 @@ func (x *transfer) run() (state State) {
 func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	for _, keyCount := range []int{0, 1, 6} {
 		state := drawState(byte(keyCount), keyCount)
-		stream, _, err := readChunk(state, wire.StreamCursor{}, 1<<16)
+		stream, _, err := new(chunkReader).readChunk(state, wire.StreamCursor{}, 1<<16)
 		mustSucceed(err)
 		for chunkSize := 1; chunkSize <= len(stream)+1; chunkSize++ {
 			x := newTransfer(chunkSize, state, state, state)
@@ -211,7 +215,7 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 		t.Errorf("got state %d and records %v, expected %v", result, x.installed.records, expected)
 	}
 	for node, source := range x.sources {
-		if err := source.Tick(x.now + leaseDuration); err != nil || !source.IsIdle() {
+		if err := source.Tick(x.now + leaseDuration + resumeDuration); err != nil || len(source.snapshots) > 0 {
 			t.Errorf("node %v keeps its snapshot after the lease, with error %v", node, err)
 		}
 	}
@@ -219,7 +223,7 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 
 func TestLyingSourceIsNeverVerified(t *testing.T) {
 	state := drawState(2, 10)
-	stream, _, err := readChunk(state, wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(state, wire.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	lies := map[string]func(*wire.Chunk){
 		"a short chunk":  func(chunk *wire.Chunk) { chunk.Data = chunk.Data[1:] },
@@ -273,12 +277,12 @@ func TestOfferNeedsThreeOperatorsSignatures(t *testing.T) {
 }
 
 func FuzzReceiver(f *testing.F) {
-	stream, _, err := readChunk(drawState(5, 4), wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(drawState(5, 4), wire.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	f.Add(stream, uint(7))
 	f.Fuzz(func(t *testing.T, stream []byte, split uint) {
 		var whole, parts recordList
-		offer := &wire.CheckpointOffer{Size: math.MaxUint64}
+		offer := &wire.CheckpointOffer{Size: math.MaxUint64, MaxFieldSize: 1 << 20}
 		split %= uint(len(stream) + 1)
 		_, wholeErr := newReceiver(offer, &whole).write(stream)
 		r := newReceiver(offer, &parts)

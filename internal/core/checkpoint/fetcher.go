@@ -2,7 +2,8 @@ package checkpoint
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -16,9 +17,6 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// offerTimeout is how long a fetcher waits without three operators working on one checkpoint.
 	offerTimeout = 2 * time.Second
-	// chunkTimeout is the time after which a chunk is requested again, up to maxChunkAttempts times.
-	chunkTimeout     = time.Second
-	maxChunkAttempts = 4
 )
 
 // State is the progress of a Fetcher.
@@ -48,19 +46,14 @@ type Fetcher struct {
 	choice       uint64
 	installation disk.Installation
 	state        State
-	err          error
+	// failure says why state is Failed. err is set too if that is an error of the disk.
+	failure, err error
 
 	offers   [cluster.OperatorCount]receivedOffer
 	deadline time.Duration
 	nextPoll time.Duration
 
-	// These are set once three signed offers agree.
-	source       cluster.NodeID
-	receiver     *receiver
-	request      wire.ChunkRequest
-	attemptCount int
-	// isWriting says that a background task owns receiver and installation.
-	isWriting bool
+	download
 }
 
 // NewFetcher returns a Fetcher that writes a checkpoint with an index above after into installation.
@@ -69,19 +62,19 @@ func NewFetcher(now time.Duration, environment Environment, after, choice uint64
 	return &Fetcher{environment: environment, after: after, choice: choice, installation: installation, deadline: now + offerTimeout}
 }
 
-// Tick sends the requests that are due to nodes, the shard's other replicas. An error is one of the disk.
+// Tick sends the requests that are due to nodes, the shard's other responsive replicas. An error is one of the disk.
 func (f *Fetcher) Tick(now time.Duration, nodes []cluster.NodeID) (State, error) {
 	switch {
-	case f.state != Fetching || f.isWriting:
-	case f.receiver == nil && now >= f.deadline, f.attemptCount >= maxChunkAttempts && now >= f.deadline:
-		f.state = Failed
-	case f.receiver == nil && now >= f.nextPoll:
+	case f.state != Fetching:
+	case f.receiver != nil:
+		f.tickDownload(now, nodes)
+	case now >= f.deadline:
+		f.fail(f.describeOffers())
+	case now >= f.nextPoll:
 		f.nextPoll = now + pollInterval
 		for _, node := range nodes {
 			f.environment.Network.Send(node, f.environment.Shard, &wire.CheckpointRequest{After: f.after})
 		}
-	case f.receiver != nil && now >= f.deadline:
-		f.requestChunk(now)
 	}
 	return f.state, f.err
 }
@@ -113,50 +106,27 @@ func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *wir
 	}
 	//guard:require I1 TestOfferNeedsThreeOperatorsSignatures
 	if len(signers) >= cluster.Threshold {
-		f.source, f.receiver = signers[f.choice%uint64(len(signers))], newReceiver(offer, f.installation)
-		f.request = wire.ChunkRequest{Index: offer.Index}
-		f.requestChunk(now)
+		f.startDownload(now, offer, signers)
 	} else if workerCount >= cluster.Threshold && signedCount < workerCount {
 		f.deadline = now + offerTimeout // hashing a large state takes a while
 	}
 }
 
-func (f *Fetcher) requestChunk(now time.Duration) {
-	f.attemptCount++
-	f.deadline = now + chunkTimeout
-	request := f.request
-	f.environment.Network.Send(f.source, f.environment.Shard, &request)
+// describeOffers explains why no three offers agree.
+func (f *Fetcher) describeOffers() error {
+	var descriptions []string
+	for _, received := range f.offers {
+		if offer := received.offer; offer != nil && offer.IsSigned {
+			descriptions = append(descriptions, fmt.Sprintf("node %v has digest %x at index %d", received.from, offer.Digest[:8], offer.Index))
+		}
+	}
+	return fmt.Errorf("fewer than three operators signed the same state: [%s]", strings.Join(descriptions, ", "))
 }
 
-// HandleChunk takes the next part of the stream.
-func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wire.Chunk) {
-	if f.state != Fetching || f.isWriting || from != f.source || chunk.Index != f.request.Index || chunk.Offset != f.request.Offset {
-		return
-	}
-	// A source must send whole chunks, so it cannot prolong the fetch with small ones.
-	if remaining := f.receiver.offer.Size - chunk.Offset; uint64(len(chunk.Data)) != min(remaining, uint64(f.environment.ChunkSize)) {
-		f.state = Failed
-		return
-	}
-	f.isWriting = true
-	f.environment.StartTask(func() {
-		isComplete, err := f.receiver.write(chunk.Data)
-		f.environment.Post(func() {
-			f.isWriting = false
-			switch {
-			case errors.Is(err, errBadStream):
-				f.state = Failed
-			case err != nil:
-				f.state, f.err = Failed, err
-			case isComplete:
-				f.state = Verified
-			default:
-				f.request.Offset, f.request.Cursor, f.attemptCount = chunk.Offset+uint64(len(chunk.Data)), chunk.Next, 0
-				f.deadline = now // Tick sends the request, so that its timeout excludes this write.
-			}
-		})
-	})
-}
+func (f *Fetcher) fail(reason error) { f.state, f.failure = Failed, reason }
+
+// GetFailure returns why the state is Failed.
+func (f *Fetcher) GetFailure() error { return f.failure }
 
 // Install replaces the shard's disk with the checkpoint. The state must be Verified.
 func (f *Fetcher) Install(predecessor replica.Predecessor) error {

@@ -34,8 +34,8 @@ func (r *receiver) write(data []byte) (isComplete bool, err error) {
 	r.partial = append(r.partial, data...)
 	records := r.partial
 	for {
-		key, rest, hasKey, keyErr := cutField(records)
-		value, rest, hasValue, valueErr := cutField(rest)
+		key, rest, hasKey, keyErr := cutField(records, r.offer.MaxFieldSize)
+		value, rest, hasValue, valueErr := cutField(rest, r.offer.MaxFieldSize)
 		if keyErr != nil || valueErr != nil || hasKey && bytes.Compare(key, r.lastKey) <= 0 {
 			return false, errBadStream
 		}

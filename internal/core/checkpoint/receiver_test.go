@@ -26,9 +26,16 @@ func TestRecordThatNoStateCanStoreIsABadStream(t *testing.T) {
 		{sequenceKey, "1234567", nil},
 		{sequenceKey + "\x00", "", errBadStream},
 	} {
-		r := newReceiver(&wire.CheckpointOffer{Size: 1000}, acceptingInstallation{})
+		r := newReceiver(&wire.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
 		if _, err := r.write(wire.AppendBytes(wire.AppendBytes(nil, c.key), c.value)); !errors.Is(err, c.expected) {
 			t.Errorf("%+v: error is %v", c, err)
 		}
+	}
+}
+
+func TestFieldAboveTheSignedBoundIsNotBuffered(t *testing.T) {
+	r := newReceiver(&wire.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
+	if _, err := r.write(append(wire.AppendBytes(nil, "key"), 101)); !errors.Is(err, errBadStream) {
+		t.Errorf("error is %v, expected errBadStream", err)
 	}
 }

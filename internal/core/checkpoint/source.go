@@ -18,6 +18,8 @@ const (
 	maxSnapshots = cluster.OperatorCount - 1
 	// leaseDuration is how long a snapshot is kept after the last request that it could serve.
 	leaseDuration = 5 * time.Second
+	// resumeDuration extends the lease of a snapshot whose transfer has begun, so that it survives a broken link.
+	resumeDuration = time.Minute
 )
 
 // snapshot is one checkpoint of this replica.
@@ -25,13 +27,17 @@ type snapshot struct {
 	state    disk.Snapshot
 	offer    wire.CheckpointOffer
 	deadline time.Duration
+	// isRequested says that a fetcher has chosen this replica as a source.
+	isRequested bool
 
-	// A hashing task owns hash and cursor while isHashing is set.
-	hash      hash.Hash
-	cursor    wire.StreamCursor
-	isHashing bool
-	// readers holds the operators for which a task is reading a chunk.
-	readers cluster.OperatorSet
+	// A hashing task owns hash, hashReader and cursor while isHashing is set.
+	hash       hash.Hash
+	hashReader chunkReader
+	cursor     wire.StreamCursor
+	isHashing  bool
+	// readers holds the operators for which a task is reading a chunk. That task owns the operator's chunkReader.
+	readers      cluster.OperatorSet
+	chunkReaders [cluster.OperatorCount]chunkReader
 }
 
 // Source makes, signs and serves one replica's checkpoints.
@@ -75,7 +81,7 @@ func (s *Source) evictSnapshot(now time.Duration) bool {
 func (s *Source) continueHashing(hashed *snapshot) {
 	hashed.isHashing = true
 	s.environment.StartTask(func() {
-		chunk, next, err := readChunk(hashed.state, hashed.cursor, s.environment.ChunkSize)
+		chunk, next, err := hashed.hashReader.readChunk(hashed.state, hashed.cursor, s.environment.ChunkSize)
 		hashed.hash.Write(chunk)
 		hashed.cursor = next
 		s.environment.Post(func() {
@@ -86,6 +92,7 @@ func (s *Source) continueHashing(hashed *snapshot) {
 			case len(chunk) == s.environment.ChunkSize:
 				s.continueHashing(hashed)
 			default:
+				hashed.offer.MaxFieldSize = uint64(hashed.hashReader.maxFieldSize)
 				hashed.hash.Sum(hashed.offer.Digest[:0])
 				statement := hashed.offer.AppendStatement(nil, s.environment.ClusterID, s.environment.Shard)
 				hashed.offer.Signature, hashed.offer.IsSigned = [64]byte(ed25519.Sign(s.identity, statement)), true
@@ -107,17 +114,21 @@ func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *
 	return false
 }
 
-// HandleChunkRequest sends a chunk, unless one is already being read for that operator.
+// HandleChunkRequest renews the lease and sends a chunk, unless one is already being read for that operator.
 func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, request *wire.ChunkRequest) {
 	index := slices.IndexFunc(s.snapshots, func(s *snapshot) bool { return s.offer.Index == request.Index && s.deadline != 0 })
-	if index < 0 || s.snapshots[index].readers.Contains(from.Operator()) {
+	if index < 0 {
+		s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{Index: request.Index, IsMissing: true})
 		return
 	}
 	served := s.snapshots[index]
-	served.deadline = now + leaseDuration
+	served.deadline, served.isRequested = now+leaseDuration, true
+	if request.IsRenewal || served.readers.Contains(from.Operator()) {
+		return
+	}
 	served.readers = served.readers.With(from.Operator())
 	s.environment.StartTask(func() {
-		chunk, next, err := readChunk(served.state, request.Cursor, s.environment.ChunkSize)
+		chunk, next, err := served.chunkReaders[from.Operator()-1].readChunk(served.state, request.Cursor, s.environment.ChunkSize)
 		s.environment.Post(func() {
 			served.readers, s.err = served.readers.Without(from.Operator()), cmp.Or(s.err, err)
 			if err == nil {
@@ -131,7 +142,7 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 func (s *Source) Tick(now time.Duration) error {
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *snapshot) bool {
 		switch {
-		case now < held.deadline:
+		case now < held.deadline, held.isRequested && held.deadline != 0 && now < held.deadline+resumeDuration:
 			return false
 		case held.isHashing || held.readers != 0:
 			held.deadline = 0 // no further task starts
@@ -143,8 +154,14 @@ func (s *Source) Tick(now time.Duration) error {
 	return s.err
 }
 
-// IsIdle reports whether the source holds no snapshot.
-func (s *Source) IsIdle() bool { return len(s.snapshots) == 0 }
+// ReleaseUnused stops keeping snapshots for transfers that might resume, and reports whether none is left.
+func (s *Source) ReleaseUnused(now time.Duration) (isIdle bool) {
+	for _, held := range s.snapshots {
+		held.isRequested = false
+	}
+	_ = s.Tick(now) // The next Tick returns the error again.
+	return len(s.snapshots) == 0
+}
 
 // Close releases all snapshots. None of the source's background tasks may run during or after the call.
 func (s *Source) Close() error {

@@ -6,7 +6,7 @@ package disk
 //
 //   - Every key that starts with one of those prefixes has HashedKeySize bytes.
 //   - Its value has at most MaxHashedValueSize bytes and never changes, and the key is never deleted.
-//   - A Scan of a range that can hold any hashed key may take as long as a Scan of all of them.
+//   - A Scan of a range that can hold any hashed key may read those above the range too, and a descending one all of them.
 const (
 	FirstHashedPrefix  = 'r'
 	LastHashedPrefix   = 's'

@@ -25,6 +25,8 @@ const (
 	rejoinDelay = 2 * time.Second
 	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
 	refetchDelay = time.Minute
+	// fetchWarningInterval is the least time between two log lines about a shard's failed fetches.
+	fetchWarningInterval = 10 * time.Second
 	// handoverTimeout is how long a removed replica is kept for a successor that does not take over.
 	handoverTimeout = time.Minute
 )
@@ -36,9 +38,9 @@ type lifecycle struct {
 	fetcher              *checkpoint.Fetcher
 	// extension compares the fetcher's checkpoint with the replica's state at extensionIndex. It is
 	// nil if there is no replica.
-	extension      *ledger.ExtensionCheck
-	extensionIndex uint64
-	refetchAt      time.Duration
+	extension                   *ledger.ExtensionCheck
+	extensionIndex              uint64
+	refetchAt, nextFetchWarning time.Duration
 	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
 	hasCaughtUp bool
 	// isBusy says that a background task is replacing or deleting the disk.
@@ -84,6 +86,11 @@ func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, messa
 		if s.fetcher != nil && s.acceptsOfferFrom(link.Peer) {
 			s.fetcher.HandleOffer(now, link.Peer, message)
 		}
+	case *wire.ChunkRequest:
+		if s.member != nil {
+			return false
+		}
+		s.set.network.Send(link.Peer, s.id, &wire.Chunk{Index: message.Index, IsMissing: true})
 	case *wire.Chunk:
 		if s.fetcher != nil {
 			s.fetcher.HandleChunk(now, link.Peer, message)
@@ -115,7 +122,7 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	case m != nil && m.status.IsHalted: // The data is the evidence of a fork, and a recovery needs it.
 	case m == nil || m.status.NeedsRebuild:
 		return s.startFetch(now)
-	case m.status.IsRemoved && m.checkpoints.IsIdle() && m.isHandoverFinished():
+	case m.status.IsRemoved && m.checkpoints.ReleaseUnused(now) && m.isHandoverFinished():
 		if err := m.ledger.Flush(); err != nil {
 			return err
 		}
@@ -195,11 +202,15 @@ func (s *Shard) startFetch(now time.Duration) error {
 func (s *Shard) advanceFetch(now time.Duration) error {
 	fetcher, extension, m := s.fetcher, s.extension, s.member
 	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
-	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.IsIdle() {
+	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.ReleaseUnused(now) {
 		return err
 	}
 	s.fetcher, s.extension = nil, nil
 	s.set.fetchCount.Add(-1)
+	if state == checkpoint.Failed && now >= s.nextFetchWarning {
+		s.nextFetchWarning = now + fetchWarningInterval
+		s.set.config.Logger.Warn("could not fetch a checkpoint", "shard", s.id, "reason", fetcher.GetFailure())
+	}
 	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk. One
 	// that has applied more entries must compare a checkpoint with those too, so it fetches again.
 	//guard:reject I1 sim.TestForgedCheckpointIsNotInstalled only=Failed

@@ -30,13 +30,15 @@ type CheckpointOffer struct {
 	// value, in order, with their lengths as prefixes. The state includes the ledger's hash chain head.
 	Size   uint64
 	Digest [32]byte
+	// MaxFieldSize is the length of the stream's longest key or value, and so bounds what a receiver buffers.
+	MaxFieldSize uint64
 	// IsSigned is false while the sender is still hashing the state.
 	IsSigned  bool
 	Signature [64]byte
 }
 
 func (m *CheckpointOffer) appendContent(data []byte) []byte {
-	for _, value := range [...]uint64{m.Index, m.Term, m.Size} {
+	for _, value := range [...]uint64{m.Index, m.Term, m.Size, m.MaxFieldSize} {
 		data = binary.AppendUvarint(data, value)
 	}
 	return append(AppendBytes(data, m.Membership), m.Digest[:]...)
@@ -44,7 +46,7 @@ func (m *CheckpointOffer) appendContent(data []byte) []byte {
 
 // AppendStatement appends the bytes that m.Signature signs.
 func (m *CheckpointOffer) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
-	statement = append(append(statement, "cuvane-checkpoint-v1\n"...), clusterID[:]...)
+	statement = append(append(statement, "cuvane-checkpoint-v2\n"...), clusterID[:]...)
 	return m.appendContent(binary.BigEndian.AppendUint16(statement, uint16(shard)))
 }
 
@@ -56,7 +58,7 @@ func (m *CheckpointOffer) appendTo(data []byte) []byte {
 
 func (m *CheckpointOffer) readFrom(decoder *Decoder) {
 	m.Index, m.Term, m.Size = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	m.Membership = decoder.ReadBytes()
+	m.MaxFieldSize, m.Membership = decoder.ReadUvarint(), decoder.ReadBytes()
 	decoder.ReadFixed(m.Digest[:])
 	m.IsSigned = decoder.ReadBool()
 	decoder.ReadFixed(m.Signature[:])
@@ -81,17 +83,20 @@ func (c *StreamCursor) readFrom(decoder *Decoder) {
 type ChunkRequest struct {
 	Index, Offset uint64
 	Cursor        StreamCursor
+	// IsRenewal asks only to keep the checkpoint. It gets a reply only if that is missing.
+	IsRenewal bool
 }
 
 func (*ChunkRequest) getKind() messageKind { return kindChunkRequest }
 
 func (m *ChunkRequest) appendTo(data []byte) []byte {
-	return m.Cursor.appendTo(binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset))
+	return AppendBool(m.Cursor.appendTo(binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)), m.IsRenewal)
 }
 
 func (m *ChunkRequest) readFrom(decoder *Decoder) {
 	m.Index, m.Offset = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Cursor.readFrom(decoder)
+	m.IsRenewal = decoder.ReadBool()
 }
 
 // Chunk is a part of a checkpoint's stream.
@@ -99,16 +104,19 @@ type Chunk struct {
 	Index, Offset uint64
 	Data          []byte
 	Next          StreamCursor
+	// IsMissing says that the sender does not have the checkpoint at Index.
+	IsMissing bool
 }
 
 func (*Chunk) getKind() messageKind { return kindChunk }
 
 func (m *Chunk) appendTo(data []byte) []byte {
 	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)
-	return m.Next.appendTo(AppendBytes(data, m.Data))
+	return AppendBool(m.Next.appendTo(AppendBytes(data, m.Data)), m.IsMissing)
 }
 
 func (m *Chunk) readFrom(decoder *Decoder) {
 	m.Index, m.Offset, m.Data = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBytes()
 	m.Next.readFrom(decoder)
+	m.IsMissing = decoder.ReadBool()
 }

@@ -47,9 +47,9 @@ func listSampleMessages() []Message {
 		&ReceiptRequest{Index: 1, Level: "applied", Keys: []VerdictKey{{Business: "b", Wallet: "w", RequestID: "r"}, {Acknowledgement: [32]byte{2}}}},
 		&ReceiptReply{Root: [32]byte{1}, Level: "cleared", Signature: [64]byte{2}},
 		&CheckpointRequest{After: 1},
-		&CheckpointOffer{Index: 1, Term: 2, Membership: data, Size: 3, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
-		&ChunkRequest{Index: 1, Offset: 2, Cursor: cursor},
-		&Chunk{Index: 1, Offset: 2, Data: data, Next: cursor},
+		&CheckpointOffer{Index: 1, Term: 2, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
+		&ChunkRequest{Index: 1, Offset: 2, Cursor: cursor, IsRenewal: true},
+		&Chunk{Index: 1, Offset: 2, Data: data, Next: cursor, IsMissing: true},
 	}
 }
 
@@ -77,7 +77,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "d981f388ca953367"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "ee75c480c96c2b5a"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -153,13 +153,14 @@ func (v *indexView) getValue(encodedKey []byte) (value []byte, found bool, err e
 func (v *indexView) scanRange(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
 	var buffer [hashedRecordSize]byte
 	visit = limitToRange(lower, upper, visit)
-	return mergeRecords(v.buffers, v.runs, descending, func(record hashedRecord) bool {
+	return mergeRecords(v.buffers, v.runs, lower, descending, func(record hashedRecord) bool {
 		return visit(record.splitFields(&buffer))
 	})
 }
 
-// mergeRecords visits the records of buffers and runs in order, until visit returns false.
-func mergeRecords(buffers []keyBuffer, runs []filteredRun, descending bool, visit func(hashedRecord) bool) error {
+// mergeRecords visits the records of buffers and runs in order, until visit returns false. It skips the
+// pages whose keys are all below lower.
+func mergeRecords(buffers []keyBuffer, runs []filteredRun, lower []byte, descending bool, visit func(hashedRecord) bool) error {
 	var sources []recordSource
 	for i := range buffers {
 		sources = append(sources, buffers[i].newSource(descending))
@@ -170,7 +171,11 @@ func mergeRecords(buffers []keyBuffer, runs []filteredRun, descending bool, visi
 			return err
 		}
 		defer file.Close()
-		sources = append(sources, r.newSource(file, descending))
+		firstPage, err := r.findFirstPage(file, lower)
+		if err != nil {
+			return err
+		}
+		sources = append(sources, r.newSource(file, firstPage, descending))
 	}
 	return mergeSources(sources, descending, visit)
 }

@@ -108,7 +108,7 @@ func (s *shardState) writeMergedRun(buffers []keyBuffer, runs []filteredRun) (fi
 	}
 	writer.file = &pacedFile{File: writer.file, sliceStart: time.Now(), isClosing: &s.isClosing}
 	var writeErr error
-	readErr := mergeRecords(buffers, runs, false, func(record hashedRecord) bool {
+	readErr := mergeRecords(buffers, runs, nil, false, func(record hashedRecord) bool {
 		if writeErr = writer.addRecord(record); writeErr == nil && s.isClosing.Load() {
 			writeErr = ErrClosed
 		}

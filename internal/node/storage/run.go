@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -67,9 +69,9 @@ func (r *run) readPages(records []hashedRecord, file vfs.File, buffer []byte, pa
 	return records, nil
 }
 
-// newSource returns the records of the run, whose file the caller keeps open.
-func (r *run) newSource(file vfs.File, descending bool) recordSource {
-	unreadCount := r.getPageCount()
+// newSource returns the records of the pages from firstPage on. The caller keeps file open.
+func (r *run) newSource(file vfs.File, firstPage int64, descending bool) recordSource {
+	unreadCount := r.getPageCount() - firstPage
 	pageCount := min(unreadCount, pagesPerTransfer)
 	buffer, records := make([]byte, pageCount*runPageSize), make([]hashedRecord, 0, pageCount*recordsPerPage)
 	return func() ([]hashedRecord, error) {
@@ -78,7 +80,7 @@ func (r *run) newSource(file vfs.File, descending bool) recordSource {
 		}
 		pageIndex := r.getPageCount() - unreadCount
 		if unreadCount -= pageCount; descending {
-			pageIndex = unreadCount
+			pageIndex = firstPage + unreadCount
 		}
 		records, err := r.readPages(records, file, buffer[:pageCount*runPageSize], pageIndex)
 		if descending {
@@ -86,6 +88,26 @@ func (r *run) newSource(file vfs.File, descending bool) recordSource {
 		}
 		return records, err
 	}
+}
+
+// findFirstPage returns the index of the first page whose last key is not below lower, or the page count.
+func (r *run) findFirstPage(file vfs.File, lower []byte) (int64, error) {
+	if bytes.Compare(lower, hashedStart) <= 0 {
+		return 0, nil
+	}
+	buffer := pageBuffers.Get().(*pageBuffer)
+	defer pageBuffers.Put(buffer)
+	var readErr error
+	pageIndex := sort.Search(int(r.getPageCount()), func(pageIndex int) bool {
+		records, err := r.readPages(buffer.records[:0], file, buffer.data[:], int64(pageIndex))
+		if err != nil {
+			readErr = err
+			return true
+		}
+		lastKey, _ := records[len(records)-1].splitFields(new([hashedRecordSize]byte))
+		return bytes.Compare(lastKey, lower) >= 0
+	})
+	return int64(pageIndex), readErr
 }
 
 type pageBuffer struct {

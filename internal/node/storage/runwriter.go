@@ -82,7 +82,7 @@ func (w *runWriter) writeFilter(filter bloomFilter) error {
 		return err
 	}
 	defer file.Close()
-	source := w.run.newSource(file, false)
+	source := w.run.newSource(file, 0, false)
 	records, err := source()
 	for ; len(records) > 0; records, err = source() {
 		for _, record := range records {

@@ -1,0 +1,158 @@
+package checkpoint
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// scanCounter counts the scans of a snapshot.
+type scanCounter struct {
+	disk.Snapshot
+	count int
+}
+
+func (c *scanCounter) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
+	c.count++
+	return c.Snapshot.Scan(lower, upper, descending, visit)
+}
+
+func TestOversizedRecordIsTransferredWithFewReads(t *testing.T) {
+	state := memorydisk.New().State()
+	batch := state.NewBatch()
+	batch.SetShared([]byte("key"), make([]byte, 65<<20))
+	mustSucceed(batch.Commit())
+	x := newTransfer(1<<20, state, state, state)
+	x.fetcher.installation = acceptingInstallation{}
+	served := x.sources[x.nodes[0]].snapshots[0]
+	counter := &scanCounter{Snapshot: served.state}
+	served.state = counter
+	if result := x.run(); result != Verified || counter.count > 4 {
+		t.Errorf("state is %d with failure %v after %d scans, expected Verified after at most 4", result, x.fetcher.GetFailure(), counter.count)
+	}
+}
+
+// newLongState returns a state whose stream has about 3,000 bytes.
+func newLongState() disk.State {
+	state := memorydisk.New().State()
+	batch := state.NewBatch()
+	for i := range 70 {
+		batch.Set([]byte{'k', byte(i)}, make([]byte, i))
+	}
+	mustSucceed(batch.Commit())
+	return state
+}
+
+// runWithDelays is run on a link that delivers each chunk at the time that getArrival returns. It
+// returns the number of chunks that were sent.
+func (x *transfer) runWithDelays(getArrival func(from cluster.NodeID) time.Duration) (state State, sentCount int) {
+	var deliveries []func() (isDelivered bool)
+	x.rewrite = func(from cluster.NodeID, message wire.Message) bool {
+		chunk, isChunk := message.(*wire.Chunk)
+		if isChunk {
+			sentCount++
+			arrival := getArrival(from)
+			deliveries = append(deliveries, func() bool {
+				if x.now >= arrival {
+					x.fetcher.HandleChunk(x.now, from, chunk)
+				}
+				return x.now >= arrival
+			})
+		}
+		return !isChunk
+	}
+	x.beforeTick = func() {
+		deliveries = slices.DeleteFunc(deliveries, func(deliver func() bool) bool { return deliver() })
+	}
+	state = x.run()
+	return state, sentCount
+}
+
+func TestSlowLinkCarriesFewDuplicates(t *testing.T) {
+	state := newLongState()
+	// Eight fetches of 1 MiB chunks at 10 Mbit/s take 7 s for each chunk.
+	for _, chunkDuration := range []time.Duration{900 * time.Millisecond, 2 * time.Second, 7 * time.Second, 15 * time.Second} {
+		x, linkFreeAt := newTransfer(64, state, state, state), time.Duration(0)
+		result, sentCount := x.runWithDelays(func(cluster.NodeID) time.Duration {
+			linkFreeAt = max(linkFreeAt, x.now) + chunkDuration
+			return linkFreeAt
+		})
+		if limit := int(x.fetcher.receiver.offer.Size/64) + 10; result != Verified || sentCount > limit {
+			t.Errorf("at %v for each chunk: state is %d with failure %v after %d chunks, expected Verified after at most %d",
+				chunkDuration, result, x.fetcher.GetFailure(), sentCount, limit)
+		}
+	}
+}
+
+func TestSlowSourceIsReplaced(t *testing.T) {
+	state := newLongState()
+	for _, delay := range []time.Duration{sourceTimeout, time.Hour} {
+		x := newTransfer(64, state, state, state)
+		result, _ := x.runWithDelays(func(from cluster.NodeID) time.Duration {
+			if from == x.nodes[0] {
+				return x.now + delay
+			}
+			return x.now
+		})
+		if result != Verified || x.now > 15*time.Second {
+			t.Errorf("with a delay of %v: state is %d after %v", delay, result, x.now)
+		}
+	}
+}
+
+func TestDownloadResumesAtItsOffsetOrFailsSoon(t *testing.T) {
+	state := newLongState()
+	restartSources := func(count int) func(*transfer) {
+		return func(x *transfer) {
+			for _, node := range x.nodes[:count] {
+				mustSucceed(x.sources[node].Close())
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		interrupt func(*transfer)
+		expected  State
+	}{
+		"an outage":              {func(x *transfer) { x.now += resumeDuration }, Verified},
+		"the loss of one source": {func(x *transfer) { x.nodes = x.nodes[1:] }, Verified},
+		"a restart of one source and the loss of the other": {func(x *transfer) {
+			restartSources(1)(x)
+			x.nodes = slices.Delete(x.nodes, 1, 2)
+		}, Failed},
+		"a restart of one source":   {restartSources(1), Verified},
+		"a restart of both sources": {restartSources(2), Failed},
+	} {
+		x, resumedAt := newTransfer(64, state, state, state, state), time.Duration(0)
+		x.beforeTick = func() {
+			if x.fetcher.request.Offset > 500 && resumedAt == 0 {
+				c.interrupt(x)
+				resumedAt = x.now
+			}
+		}
+		result := x.run()
+		if result != c.expected || x.now-resumedAt > 10*time.Second || result == Verified && !slices.Equal(x.installed.records, listRecords(state)) {
+			t.Errorf("%v after %s, state is %d with failure %v, expected %d", x.now-resumedAt, name, result, x.fetcher.GetFailure(), c.expected)
+		}
+	}
+}
+
+func TestLeavingSourceWaitsOnlyForTheLease(t *testing.T) {
+	state := drawState(1, 6)
+	x := newTransfer(64, state, state, state)
+	if source := x.sources[x.nodes[0]]; x.run() != Verified || source.ReleaseUnused(x.now) || !source.ReleaseUnused(x.now+leaseDuration) {
+		t.Error("the snapshot was not kept for exactly its lease")
+	}
+}
+
+func TestFailureNamesTheNodesOfDifferingDigests(t *testing.T) {
+	x := newTransfer(64, drawState(3, 4), drawState(3, 4), drawState(4, 4))
+	if x.run() != Failed || strings.Count(x.fetcher.GetFailure().Error(), "has digest") != 3 {
+		t.Errorf("failure is %v, expected three digests", x.fetcher.GetFailure())
+	}
+}
