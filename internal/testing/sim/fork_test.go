@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // cloneNodes starts a second node with the same identity and disk for each of originals. An operator
@@ -92,6 +94,37 @@ func TestForkedLogMultipliesCapByAtMostForkCount(t *testing.T) {
 		}
 		s.connectSides(honest)
 		s.require(s.hasAlarm(alarm.HeadConflict, honest...), "no honest node noticed the fork")
+	})
+}
+
+// Two honest operators forget the fork on which they signed, so one dishonest operator exceeds twice the cap.
+func TestRestoredBackupsKeepTheBoundOnForks(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.monitor.references, s.nodes[0].isDishonest = nil, true
+		originals := slices.Clone(s.nodes)
+		spendOnFork := func(honest []*node) api.Amount {
+			side := slices.Concat(s.cloneNodes(originals[:1]), honest)
+			s.connectSides(side)
+			return s.spend(side)
+		}
+		restored := originals[1:3]
+		backups := []diskImage{restored[0].storage.disks.clone(), restored[1].storage.disks.clone()}
+		total := spendOnFork(restored)
+		s.require(total == dailyCap, "the first fork signed %s, expected the cap", total)
+		for i, n := range restored {
+			n.kill()
+			n.storage.restore(backups[i])
+		}
+		s.connectSides(originals)
+		for _, n := range restored {
+			n.start()
+		}
+		s.runFor(3 * time.Second)
+		var violation error
+		if total += spendOnFork(restored) + spendOnFork(originals[3:]); total > 2*dailyCap {
+			violation = fmt.Errorf("the forks signed %s, expected at most twice the cap", total)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 
