@@ -22,12 +22,13 @@ No candidacy is extended beyond 2 s. On a fast disk, a stall still takes 260 ms 
 
 **Not used.** A vote lifetime of 3 s would make every start after a reboot wait as long. A timeout that doubles after each failed term needs several terms for each election,
 and stays long after unrelated faults. Neither was built. The first attempt let the peak of recent writes decay with each write: the short writes at the end of
-one sync erased it, and leaders changed every 4 s.
+one sync erased it, and leaders changed every 4 s. It also built the repeated request from the replica's copy of the log, which trails the library's within one pass. A voter
+then refused one request and granted the next, and one of 1,200 simulated runs had no leader for 2 s. The candidate now repeats the library's own request.
 
 **Cost.** One more kind of peer message, in protocol 9. A candidate that cannot win delays its successor by up to 260 ms more. For about 20 syncs after a stall,
 the next one takes longer to detect.
 
-**Tests.** Those of `internal/core/replica/latency_test.go`, among them `TestVoteExpiresWhileAnotherIsPending`, and `sim.TestSlowClusterKeepsItsLeaderAndSigns`.
+**Tests.** Those of `internal/core/replica/latency_test.go`, among them `TestVoteExpiresWhileAnotherIsPending` and `TestEveryVoteRequestNamesTheCandidatesLastEntry`, and `sim.TestSlowClusterKeepsItsLeaderAndSigns`.
 Two new random simulations draw round trips up to 300 ms and syncs up to 500 ms: `replica.TestRandomFaultsKeepCommittedEntriesInSlowEnvironments` passed 600 seeds, and
 `sim.TestRandomFaultsInSlowClusters` 100. Of 800 new seeds of `sim.TestRandomFaults`, one missed the 2 s before the change and none after it. One ended while a
 move was still fetching its checkpoint in chunks of 4 KiB.

@@ -263,6 +263,7 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 		}
 	case kindVote:
 		m.token = r.getVoteToken()
+		r.voteRequest = m
 	case kindHeartbeatResponse:
 		// The leader would answer it by sending the refused entries again.
 		if refused := &r.refusedAppend; refused.term == m.term && refused.from == m.to && !r.host.CheckEntry(refused.entry) {

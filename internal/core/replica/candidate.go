@@ -29,7 +29,7 @@ func (r *Replica) isVoteExpired(vote message) bool {
 }
 
 func (r *Replica) tickCandidate() {
-	if !r.canCampaign() {
+	if r.voteRequest.term != r.term || !r.canCampaign() {
 		return
 	}
 	if !r.hasGrant(r.id) {
@@ -39,10 +39,11 @@ func (r *Replica) tickCandidate() {
 	if r.tickCount%heartbeatTicks != 0 || r.idleTicks > electionTicks/2+r.getExcessRoundTripTicks() {
 		return
 	}
-	last := r.log.getLastPosition()
+	request := r.voteRequest
+	request.token = r.getVoteToken()
 	for _, voter := range append(r.membership.voters[:], r.membership.incoming) {
-		if voter != 0 {
-			r.send(&message{kind: kindVote, to: voter, term: r.term, index: last.index, logTerm: last.term, token: r.getVoteToken()}, false)
+		if request.to = voter; voter != 0 {
+			r.send(&request, false)
 		}
 	}
 }

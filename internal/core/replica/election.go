@@ -30,6 +30,8 @@ type electionState struct {
 	unstableTicks int
 	grants        []message
 	askedAt       time.Duration
+	// voteRequest is the library's latest, which a candidate repeats. Replica.log may be stale until Advance.
+	voteRequest message
 	// voteToken is the token of the latest vote request that the replica has granted.
 	voteToken uint64
 	// expectedSilence is the argument of SetExpectedSilence, and timeoutClock the remainder of advanceTimeoutClock.
@@ -253,8 +255,8 @@ func (r *Replica) handleVoteResponse(m *message) {
 	r.grants = append(slices.DeleteFunc(r.grants, func(grant message) bool { return grant.from == m.from }), *m)
 	// The candidate's own vote proves that its term is durable, so it cannot lead that term twice.
 	if r.hasGrant(r.id) && r.hasQuorum(r.membership.voters) && r.hasQuorum(r.membership.getNextVoters()) && r.canCampaign() {
-		grants := r.grants
-		r.grants = nil
+		// A new role clears r.grants. They stay if the library ignores one because that voter has refused before.
+		grants := slices.Clone(r.grants)
 		for i := range grants {
 			r.stepLibrary(&grants[i])
 		}

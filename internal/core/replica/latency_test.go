@@ -164,3 +164,36 @@ func TestCandidateThatCannotWinReleasesItsVoters(t *testing.T) {
 		})
 	}
 }
+
+// Until Advance, Replica.log lacks the entry that arrived together with the request to campaign.
+func TestEveryVoteRequestNamesTheCandidatesLastEntry(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader, successor := c.nodes[0], c.nodes[1]
+	var withheld [][]byte
+	c.intercept = func(from, to cluster.NodeID, data []byte) []byte {
+		var m message
+		leader.checkError(m.decode(data, from, to))
+		if m.kind == kindVote && m.index != leader.status.LastIndex {
+			c.fail("a vote request names index %d, expected %d", m.index, leader.status.LastIndex)
+		}
+		if from == leader.id && to == successor.id {
+			withheld = append(withheld, data)
+			return nil
+		}
+		return data
+	}
+	c.propose(leader, 8)
+	leader.call(func(r *Replica) { r.TransferLeadership(2) })
+	successor.call(func(r *Replica) {
+		for _, data := range withheld {
+			successor.checkError(r.Step(c.now, leader.id, data))
+		}
+		for range heartbeatTicks {
+			r.nextTickAt = c.now
+			r.Tick(c.now)
+		}
+	})
+	if c.waitForOtherLeader(leader); c.findLeader() != successor {
+		c.fail("node 1 did not take over")
+	}
+}
