@@ -1,4 +1,5 @@
 /** @import { Decision, Payment, Session } from "./types.js" */
+import { createGuardedButton } from "./activation.js";
 import { decidePayment, ProblemError } from "./api.js";
 import {
   clearToast, createElement, createFields, createNotice, createShortCode, createTime, createUntrustedText, describeError, showToast,
@@ -25,20 +26,20 @@ export function createApproverList(payment, session) {
 }
 
 /**
- * Lists the whole payee address, because an abbreviation is easy to imitate.
+ * Has the whole payee address, because an abbreviation is easy to imitate. The note is last, because it can be long.
  * @param {Payment} payment
  * @param {Session} session
- * @returns {HTMLElement}
+ * @returns {{ Payee: HTMLElement } & Record<string, HTMLElement | string>}
  */
 export function createPaymentFields(payment, session) {
-  return createElement("dl", "fields", ...createFields({
+  return {
     "Payee": createElement("code", {}, payment.intent.payee),
     "Chain": formatChain(payment.intent.payee),
     "Request": `${payment.wallet} / ${payment.request_id}`,
-    "Agent's note": createUntrustedText(payment.intent.description ?? "–"),
     "Expires": payment.expires_at ? createTime(payment.expires_at) : "–",
     ...payment.approved_by && { "Approved by": createApproverList(payment, session) },
-  }));
+    "Agent's note": createUntrustedText(payment.intent.description ?? "–"),
+  };
 }
 
 /**
@@ -54,7 +55,7 @@ export function createDecisionButtons(payment, session, reloadList) {
   const decisions = ["reject"];
   if (payment.approved_by?.includes(session.key)) decisions.push("retract");
   else if (payment.status === "pending_approval") decisions.push("approve");
-  return decisions.map((decision) => createElement("button", {
+  return decisions.map((decision) => createGuardedButton({
     className: decision === "approve" ? "primary" : "",
     onclick: () => openDecisionDialog(payment, decision, session, reloadList),
   }, formatCode(decision)));
@@ -71,11 +72,14 @@ export function createDecisionButtons(payment, session, reloadList) {
 function openDecisionDialog(payment, decision, session, reloadList) {
   const { title, confirmation, hint } = DECISION_TEXTS[decision];
   const heading = `${title} ${formatDollars(payment.intent.amount)} ${payment.intent.asset}?`;
-  const message = createElement("div", {}, createElement("p", "muted", hint));
-  const closeButton = createElement("button", { autofocus: true, onclick: () => dialog.close() }, "Cancel");
-  const confirmButton = createElement("button", { className: decision === "reject" ? "primary bad" : "primary", onclick: sendDecision }, confirmation);
-  const dialog = createElement("dialog", { className: "card", ariaLabel: heading }, createElement("div", "stack",
-    createElement("h1", {}, heading), createPaymentFields(payment, session), message, createElement("div", "row end", closeButton, confirmButton)));
+  const message = createElement("div", "message", createElement("p", "muted", hint));
+  const closeButton = createGuardedButton({ autofocus: true, onclick: () => dialog.close() }, "Cancel");
+  const confirmButton = createGuardedButton({ className: decision === "reject" ? "primary bad" : "primary", onclick: sendDecision }, confirmation);
+  const { Payee: payee, ...details } = createPaymentFields(payment, session);
+  // Only the details and the message scroll, so the amount and the payee are in view whenever the buttons are.
+  const dialog = createElement("dialog", { className: "card", ariaLabel: heading },
+    createElement("header", {}, createElement("h1", {}, heading), createElement("p", {}, "To ", payee)),
+    createElement("dl", "fields", ...createFields(details)), message, createElement("div", "row end", closeButton, confirmButton));
   dialog.onclose = () => {
     if (closeButton.disabled) return dialog.showModal(); // Browsers let Escape close any dialog.
     dialog.remove();

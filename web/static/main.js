@@ -1,4 +1,5 @@
 /** @import { Session } from "./types.js" */
+import { installActivationDelay } from "./activation.js";
 import { fetchResource, hasToken, storeToken } from "./api.js";
 import { createBrand, createElement, createErrorNotice, createFields, createNotice, createShortCode, openView } from "./components.js";
 import { replaceKeepingFocus } from "./focus.js";
@@ -78,5 +79,6 @@ async function openSession() {
   }
 }
 
+installActivationDelay();
 if (hasToken()) await openSession();
 else renderUnlockForm();

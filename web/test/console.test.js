@@ -1,82 +1,16 @@
-// These tests share one cluster and run in order. $SCREENSHOT_DIRECTORY receives a picture of each view.
+// These tests share one cluster and run in order.
 /** @import { AddressInfo } from "node:net" */
-/** @import { Browser, Locator, Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer, get } from "node:http";
 import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
-import { EXIT_FORBIDDEN, EXIT_PENDING, EXIT_REFUSED, Fixture, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
-
-const TIME_ZONE = "America/Los_Angeles";
-const DESKTOP_SIZE = { width: 1280, height: 780 };
-const PHONE_SIZE = { width: 375, height: 720 };
-
-const fixture = new Fixture();
-/** @type {Browser} */
-let browser;
-/** @type {Page} */
-let page;
-/** @type {{ url: string, token: string }} */
-let server;
-/** @type {string[]} */
-const pageErrors = [];
-
-/** @type {(wallet: string, requestId: string, amount: string, description: string, exitCode?: number, payee?: string) => string} */
-const sendPayment = (wallet, requestId, amount, description, exitCode = 0, payee = PAYEE) =>
-  fixture.run(["pay", wallet, requestId, "--key", "agent", "--to", payee, "--amount", amount, "--description", description], exitCode);
-
-/** @type {(wallet: string, requestId: string) => string} */
-const getStatus = (wallet, requestId) => JSON.parse(fixture.run(`show ${wallet} ${requestId} --json`)).status;
-
-/** @type {(ids: string, dailyCap: string) => string} */
-const createWallets = (ids, dailyCap) =>
-  fixture.run(`wallet create ${ids} --agent agent --payee ${PAYEE} --per-payment-limit 2000 --daily-cap ${dailyCap} --approval-above 900`);
-
-/** @type {(name: string) => Promise<void>} */
-const clickButton = (name) => page.getByRole("button", { name, exact: true }).click();
-
-/** @type {(name: string) => Promise<void>} */
-const openView = (name) => page.getByRole("link", { name, exact: true }).click();
-
-/** @type {(description: string, name: string) => Promise<void>} */
-const clickCardButton = (description, name) => page.locator("article", { hasText: description }).getByRole("button", { name }).click();
-
-/** @type {() => Promise<string>} */
-const getFocusedText = () => page.evaluate(() => document.activeElement === document.body ? "" : document.activeElement?.textContent ?? "");
-
-/** @type {(locator: Locator) => Promise<boolean>} */
-const isInViewport = (locator) => locator.evaluate((element) => {
-  const { top, left, bottom, right } = element.getBoundingClientRect();
-  return top >= 0 && left >= 0 && bottom <= innerHeight && right <= innerWidth;
-});
-
-/** @param {string} key */
-async function openConsole(key) {
-  server = await fixture.startConsole(key);
-  await page.goto(server.url);
-  await submitToken(server.token);
-}
-
-/** @param {string} hash */
-async function loadPage(hash) {
-  await page.goto("about:blank");
-  await page.goto(`${server.url}/${hash}`);
-}
-
-/** @param {string} name */
-async function saveScreenshot(name) {
-  if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`) });
-}
-
-/** @param {string} token */
-async function submitToken(token) {
-  await page.getByLabel("Access token").fill(token);
-  await clickButton("Unlock");
-}
+import { test } from "node:test";
+import {
+  clickButton, clickCardButton, createWallets, DESKTOP_SIZE, fixture, getFocusedText, getStatus, isInViewport, loadPage, openConsole, openView, page,
+  PHONE_SIZE, registerHooks, saveScreenshot, sendPayment, server, submitToken, TIME_ZONE,
+} from "./browser.js";
+import { EXIT_FORBIDDEN, EXIT_PENDING, EXIT_REFUSED, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
 
 function createActivity() {
   for (const [wallet, dailyCap, amount, description] of /** @type {const} */ ([
@@ -95,23 +29,7 @@ function createActivity() {
   fixture.run("freeze support-refunds");
 }
 
-before(async () => {
-  await fixture.start();
-  createActivity();
-  server = await fixture.startConsole("admin");
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  page = await (await browser.newContext({ viewport: DESKTOP_SIZE, locale: "en-US", timezoneId: TIME_ZONE })).newPage();
-  page.on("pageerror", (error) => pageErrors.push(error.message));
-  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
-});
-
-afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
-
-after(async () => {
-  await browser?.close();
-  await fixture.stop();
-});
+registerHooks(createActivity);
 
 test("only the printed token unlocks the page, and it reaches neither the URL nor a cookie", async () => {
   await page.goto(server.url);
@@ -418,9 +336,7 @@ test("a wallet that was created while a node is down is marked in the CLI and th
   assert.match(createWallets("unconfirmed-wallet", "5000"), /\(unconfirmed\)/);
   assert.match(fixture.run("wallet show unconfirmed-wallet"), /\(unconfirmed\)/);
   assert.doesNotMatch(fixture.run("wallet show purchasing"), /unconfirmed/);
-  server = await fixture.startConsole("admin");
-  await page.goto(server.url);
-  await submitToken(server.token);
+  await openConsole("admin");
   await openView("Wallets");
   await page.getByRole("row", { name: /unconfirmed-wallet.*Unconfirmed.*key shares: 5/ }).waitFor();
   assert.equal(await page.getByText("Unconfirmed", { exact: true }).count(), 1);

@@ -1,6 +1,6 @@
 /** @import { Payment, ViewContext } from "../types.js" */
 import { fetchResource } from "../api.js";
-import { createBadge, createElement, createView } from "../components.js";
+import { createBadge, createElement, createFields, createView } from "../components.js";
 import { createDecisionButtons, createPaymentFields } from "../decision.js";
 import { setItemKey } from "../focus.js";
 import { formatDollars } from "../format.js";
@@ -24,7 +24,7 @@ export function renderApprovals({ session }) {
   /** @type {(payment: Payment) => HTMLElement} */
   const createCard = (payment) => setItemKey(createElement("article", "card padded approval",
     createElement("div", "figure", formatDollars(payment.intent.amount)),
-    createPaymentFields(payment, session),
+    createElement("dl", "fields", ...createFields(createPaymentFields(payment, session))),
     createElement("div", "row",
       createBadge(`${payment.approved_by?.length ?? 0} of ${payment.approvals_required ?? 0} approvals`, payment.status === "approved" ? "good" : "warning"),
       createElement("div", "row", ...createDecisionButtons(payment, session, reloadLists)))), `${payment.wallet}/${payment.request_id}`);
