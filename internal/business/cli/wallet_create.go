@@ -82,7 +82,7 @@ func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error)
 	if o.payeesFile != "" {
 		payees, err := policyfile.ReadPayees(o.payeesFile, o.payeeRows)
 		if errors.Is(err, policyfile.ErrAmbiguousRows) {
-			return nil, fmt.Errorf("%w: select rows with --payees-where COLUMN=VALUE, or pass --payees-accept-all to ignore the other columns", err)
+			return nil, fmt.Errorf("%w: select rows with --payees-where COLUMN=VALUE, or pass --payees-accept-all to ignore that text", err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -103,6 +103,8 @@ func (o *walletOptions) readIDs() ([]string, error) {
 	ids, err := policyfile.ParseWalletIDs(string(text), o.idsHaveHeader)
 	if errors.Is(err, policyfile.ErrAmbiguousHeader) {
 		err = fmt.Errorf("%w: pass --ids-header to skip it, or --ids-header=false to create it", err)
+	} else if err == nil && len(ids) == 0 {
+		err = errors.New("the file holds no wallet ID")
 	}
 	return ids, err
 }

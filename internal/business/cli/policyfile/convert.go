@@ -124,7 +124,7 @@ func (c *converter) convertPayeeFile(node *yaml.Node, path string) ([]api.Addres
 	}
 	payees, err := c.readPayees(source.File, RowSelection{source.Where, source.AcceptsAll})
 	if errors.Is(err, ErrAmbiguousRows) {
-		err = fmt.Errorf("%w: select rows with {file: %q, where: {COLUMN: VALUE}}, or set accept_all: true there to ignore the other columns", err, source.File)
+		err = fmt.Errorf("%w: select rows with {file: %q, where: {COLUMN: VALUE}}, or set accept_all: true there to ignore that text", err, source.File)
 	}
 	if err != nil {
 		return nil, newNodeError(node, path, err)

@@ -1,9 +1,7 @@
 package policyfile
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,11 +9,15 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
+// addressPattern matches an address within other text, also if it lacks a few characters.
+const addressPattern = `0[xX][[:xdigit:]]{30,}|[0-9A-Za-z]{32,}`
+
 var (
-	// addressHeader matches the header of any column of addresses, and payeeHeader one that can
-	// only mean the payees.
-	addressHeader = regexp.MustCompile(`(?i)ad+ress|payee|wallet|account|recipient`)
-	payeeHeader   = regexp.MustCompile(`(?i)^(payee|address|payee[ _-]?address)$`)
+	embeddedAddress = regexp.MustCompile(addressPattern)
+	// delimitedAddress matches an address beside a delimiter.
+	delimitedAddress = regexp.MustCompile(`[,;\t|] *(` + addressPattern + `)|(` + addressPattern + `) *[,;\t|]`)
+	// addressSubstitute matches a domain name or an abbreviated address.
+	addressSubstitute = regexp.MustCompile(`^[\w.@-]+\.[a-z]{2,}$|^\w+(\.\.+|…)\w+$`)
 	// addressShape matches an address with a typo, which must not pass for a title or a header.
 	addressShape = regexp.MustCompile(`^0[xX]|[0-9A-Za-z]{24}`)
 )
@@ -43,7 +45,7 @@ func ReadPayees(path string, selection RowSelection) ([]api.Address, error) {
 }
 
 // ParsePayees returns the distinct addresses of a table's selected rows, in order. It skips titles, the
-// header, totals, blank rows and # comments. Any other selected row without an address is an error.
+// header, totals, blank rows and leading comments. Any other selected row without an address is an error.
 func ParsePayees(text string, selection RowSelection) ([]api.Address, error) {
 	best := splitTable(text, ',')
 	for _, delimiter := range ";\t|" {
@@ -87,43 +89,14 @@ func splitTable(text string, delimiter rune) table {
 	return t
 }
 
-// findHeader returns the index of the header, or -1. Of the rows above the column's first address, that
-// is the last one that names the column, or else the widest one with several values.
-func (t *table) findHeader(column int) int {
-	widestIndex, maxWidth := -1, 2
-	for index, r := range slices.Backward(t.rows[:t.firstRows[column]]) {
-		cell := r.getCell(column)
-		if addressHeader.MatchString(cell) {
-			return index
-		}
-		if width := len(r.listValues()); width >= maxWidth && cell != "" && !addressShape.MatchString(cell) && !r.isComment() {
-			widestIndex, maxWidth = index, width
-		}
-	}
-	return widestIndex
+// isPayeeReference reports whether a cell of the address column stands for a payee, valid or not.
+func isPayeeReference(cell string) bool {
+	return addressShape.MatchString(cell) || addressSubstitute.MatchString(cell) || formulaError.MatchString(cell)
 }
 
-func (t *table) selectColumn() (int, error) {
-	columns := slices.Sorted(maps.Keys(t.firstRows))
-	if len(columns) == 0 {
-		return 0, errors.New("no cell holds a valid address, expected CSV text with one payee in each row")
-	}
-	var named []int
-	for _, r := range t.rows[:slices.Min(slices.Collect(maps.Values(t.firstRows)))] {
-		for _, column := range columns {
-			if payeeHeader.MatchString(r.getCell(column)) {
-				named = append(named, column)
-			}
-		}
-	}
-	switch {
-	case len(columns) == 1:
-		return columns[0], nil
-	case len(named) == 1:
-		return named[0], nil
-	}
-	return 0, fmt.Errorf("line %d: columns %d and %d both hold addresses: give the payees' column, and no other, the header \"payee\"",
-		t.rows[max(t.firstRows[columns[0]], t.firstRows[columns[1]])].line, columns[0]+1, columns[1]+1)
+// hasMergedRows reports whether a stray quote has made several rows into cell.
+func hasMergedRows(cell string) bool {
+	return strings.Contains(cell, "\n") && delimitedAddress.MatchString(cell)
 }
 
 func (t *table) classifyRows(column int) (*payeeRows, error) {
@@ -134,16 +107,24 @@ func (t *table) classifyRows(column int) (*payeeRows, error) {
 	}
 	for index, r := range t.rows {
 		switch cell := r.getCell(column); {
-		case slices.Equal(r.cells, p.header.cells), totalLabel.MatchString(r.cells[0]) && (cell == "" || column == 0):
-		case index < dataStart && !addressShape.MatchString(cell):
+		case slices.ContainsFunc(r.cells, hasMergedRows):
+			return nil, fmt.Errorf("line %d: a quoted cell spans several lines and holds a row with an address: delete the stray quotes", r.line)
+		case slices.Equal(r.cells, p.header.cells):
+		case totalLabel.MatchString(r.cells[0]) && (cell == "" || column == 0):
+			if !sumValue.MatchString(strings.Join(r.cells[1:], "")) {
+				p.remarks = append(p.remarks, r)
+			}
+		case index < dataStart && !isPayeeReference(cell):
 			p.titles = append(p.titles, r)
-		case !r.isComment():
+		case !r.isComment() || formulaError.MatchString(cell):
 			p.rows = append(p.rows, r)
-		case addressShape.MatchString(strings.Join(r.cells, " ")):
-			return nil, fmt.Errorf("line %d: the row starts with # and holds an address: delete the row, or the #", r.line)
-		default: // A comment can be the title of the rows below it.
+		case addressShape.MatchString(r.getText()):
+			return nil, fmt.Errorf("line %d: the row starts with %s and holds an address: delete the row, or the %[2]s", r.line, commentMarker.FindString(r.cells[0]))
+		case len(p.rows) == 0:
 			p.titles = append(p.titles, r)
+		default: // A comment can be the title of the rows below it.
+			p.remarks = append(p.remarks, r)
 		}
 	}
-	return p, nil
+	return p, p.checkAddressColumn()
 }

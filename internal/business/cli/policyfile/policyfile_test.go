@@ -129,13 +129,17 @@ func TestParsePayeesAcceptsCommonLayouts(t *testing.T) {
 	for _, text := range []string{
 		"$A\n$B",
 		"$A\r$B\r$A\r",
-		"# vendors\naddress\n$A\n# retired\n\n$B\n",
+		"# vendors\naddress\n# current\n$A\n\n$B\n",
 		"sep=;\r\nName;Address\r\nAcme, Inc.;$A\r\n;\r\nCaf\ufffd;\"$B\"\r\n",
-		"Payee addresses\n\nname\temail\taddress\nAcme\t\t$A\u00a0\nname\temail\taddress\nCloud\tx\t'$B\n",
+		"Payee addresses\n\nname\temail\taddress\nAcme\t\t$A\u00a0\nname\temail\taddress\nCloud\tx@cloud.example\t'$B\n",
 		"name, address\n\"Acme\nInc\", \"$A\"\nSupplies, $B\n",
 		"name,address,number\nAcme,$A,1\nCloud,$B,2\nTotal,,3\n",
 		"Vendor,Pay to\nAcme,$A\nCloud,$B\n",
-		"Acme,$A\nCloud,$B\n",
+		"1,$A\n2,$B\n",
+		"Payees\nAddress\n$A\n$B\n",
+		"Payee,USDC wallet\n0x Labs,$A\nO’Neil & Co.,$B\n",
+		"Name,Address,Wallet\nCoca-Cola A/S,\"1 Main St. #4, Ely\",$A\n株式会社 山田,,$B\n",
+		"Vendor No,Email,Network,Address\nV-17,pay+usdc@acme.example,Solana,$A\n18,,Base Mainnet,$B\n",
 		",Nom,Adresse,\n0,Acme,$A,\n1,Cloud,$B,\n",
 		"refund address,payee\n$B,$A\n$A,$B\n",
 	} {
@@ -156,10 +160,26 @@ func TestParsePayeesSkipsNoRowSilently(t *testing.T) {
 		"from,to\n$A,$B":                   "columns 1 and 2 both hold addresses",
 		"name,address\nAcme,$A\n#Old,$B":   "line 3: the row starts with #",
 		"a,$A\n\"b,$B\n":                   "line 2",
-		"name,address\n":                   "no cell holds a valid address",
+		"Name,Address\nAcme,TBD\nBeta,bank account\nCloud,$A":    `line 2, column 2: address "TBD"`,
+		"Vendor,Pay to\nBeta,bank account\nCloud,$A":             "line 2, column 2",
+		"Address\nacmewallet.sol\n$A":                            "line 2, column 1",
+		"acmewallet.sol\n$A":                                     "line 1, column 1",
+		"9xQe...VFin\n$B":                                        "line 1, column 1",
+		"Address\n#N/A\n$A":                                      "line 2, column 1",
+		"name,address\nAcme,$A\n// Old,$B":                       "line 3: the row starts with //",
+		"name,address\nAcme,$A\n-- Old,$B":                       "line 3: the row starts with --",
+		"name,address\nAcme,$A\n;Old,$B":                         "line 3: the row starts with ;",
+		"name,address\n\"Acme,$A\nCloud\",$B":                    "line 2: a quoted cell spans",
+		"Stolen: $B\nname,address\nCloud,$B":                     "lines 3 and 1 both hold",
+		"Name,Address,Previous address\nAcme,$TYPO,$B":           "line 2, column 2",
+		"Name,Wallet,Refund address\nAcme,TBD,$B":                `line 2, column 2: "TBD" under "Wallet"`,
+		"Name,Payee,Wallet\nAcme,https://explorer.example/$A,$B": "line 2, column 2",
+		"name,address\n":                                         "no cell holds a valid address",
 	} {
-		if payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{}); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("%q: got %v and error %v, expected %q", text, payees, err, expected)
+		for _, selection := range []policyfile.RowSelection{{}, {AcceptsAll: true}} {
+			if payees, err := policyfile.ParsePayees(expandPayees(text), selection); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%q with %+v: got %v and error %v, expected %q", text, selection, payees, err, expected)
+			}
 		}
 	}
 }
@@ -191,6 +211,17 @@ func TestPayeesThatMightBeExcludedNeedASelection(t *testing.T) {
 		",Name,Address\nok,Acme,$A\ngesperrt,Cloud,$B",
 		"Blocked vendors\n$A\n$B",
 		"$A\n# suspended\n$B",
+		"Vendor,Network,Address\nAcme,Solana,$A\nCloud,Polygon,$B",
+		"Chain,Address\nsolana,$A\nBase Sepolia,$B",
+		"Chain,Address\nbase,$A\nbase,$B",
+		"ok,$A\ngesperrt,$B",
+		"0,$A\n1,$B",
+		",Name,Address\n1,Acme,$A\n0,Cloud,$B",
+		"address\n$A\n# retired\n\n$B",
+		"address\n$A\n// gesperrt\n$B",
+		"No,Address\n,$A\nx,$B",
+		"Email,Address\n,$A\ngesperrt,$B",
+		"Name,Address\nAcme,$A\nCloud,$B\nTotal,,ohne Cloud",
 	} {
 		if payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
 			t.Errorf("%q: got %v and error %v, expected ErrAmbiguousRows", text, payees, err)
@@ -204,12 +235,13 @@ func TestPayeesThatMightBeExcludedNeedASelection(t *testing.T) {
 func TestWhereSelectsRows(t *testing.T) {
 	selection := policyfile.RowSelection{Where: map[string]string{"status": "Active"}}
 	for text, expected := range map[string]string{
-		"Vendor,Pay to,Status\nOld,TBD,new\nAcme,$A,active\nCloud,$B,blocked": "[$A] <nil>",
-		"Pay to,Status,KYC\n$A,active,open":                                   `column 3 is "KYC"`,
-		"Pay to,Status\n$A,active\n$A,blocked":                                "lines 2 and 3 both hold $A",
-		"Pay to,Status\n$A,blocked":                                           "no row has the selected values",
-		"Pay to,State\n$A,active":                                             `column "status" must`,
-		"Pay to,Status,Status\n$A,active,blocked":                             `column "status" must`,
+		"Vendor,Pay to,Status\nOld,TBD,new\nAcme,$A,active\nCloud,$B,blocked":            "[$A] <nil>",
+		"Pay to,Status,KYC\n$A,active,open":                                              `column 3 is "KYC"`,
+		"Pay to,Status\n$A,active\n$A,blocked":                                           "lines 2 and 3 both hold $A",
+		"Pay to,Status\n$A,blocked":                                                      "no row has the selected values",
+		"Pay to,State\n$A,active":                                                        `column "status" must`,
+		"Pay to,Status,Status\n$A,active,blocked":                                        `column "status" must`,
+		"Name,Address,Status\nAcme,$A,active\nOld,,closed\nCloud,$B,active\nEnd of list": "[$A $B] <nil>",
 	} {
 		if actual := fmt.Sprint(policyfile.ParsePayees(expandPayees(text), selection)); !strings.Contains(actual, expandPayees(expected)) {
 			t.Errorf("%q: got %s, expected %s", text, actual, expected)

@@ -1,32 +1,13 @@
 package policyfile
 
 import (
-	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
 )
-
-const (
-	partyWords = `vendor|supplier|payee|recipient|beneficiary|merchant|company|business|organi[sz]ation|` +
-		`lieferant|firma|empfänger|fournisseur|société|proveedor|empresa|fornitore|fornecedor|leverancier`
-	labelWords = `name|label|id|number|no\.?|e-?mail|address|chain|network|nom|nombre|nome|naam`
-)
-
-var (
-	// labelHeader matches the header of a column that only identifies a payee. Any other column might
-	// exclude rows, so a word that is missing here causes an error and never a payment.
-	labelHeader = regexp.MustCompile(`(?i)^((` + partyWords + `)|((` + partyWords + `|legal|full|first|last|contact|refund)[ _-]?)?(` + labelWords + `))s?$`)
-	// exclusionRemark finds the common exclusions that are written into a name, a title or a header.
-	exclusionRemark = regexp.MustCompile(`(?i)\b(do not|don't|(block|suspend|disabl|reject|revok|deni|bann|sanction|fail)ed|inactive|on hold)\b`)
-)
-
-// ErrAmbiguousRows matches the error for a table that needs a RowSelection.
-var ErrAmbiguousRows = errors.New("some rows might not be meant as allowed payees")
 
 // RowSelection says which rows of a table are allowed payees. The zero value accepts only a table
 // in which nothing could exclude a row.
@@ -39,9 +20,10 @@ type RowSelection struct {
 
 // payeeRows is a table whose layout is known. header has no cells if the table has no header.
 type payeeRows struct {
-	titles, rows  []row
-	header        row
-	addressColumn int
+	// titles precede the first payee. remarks are the later comments, and totals with text.
+	titles, remarks, rows []row
+	header                row
+	addressColumn         int
 }
 
 // selectPayees returns the distinct addresses of the selected rows, in order.
@@ -50,7 +32,7 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	if err != nil {
 		return nil, err
 	}
-	var selected []row
+	var selected, skipped []row
 	firstRows := make(map[api.Address]row)
 	for _, r := range p.rows {
 		isSelected := r.matchesConditions(conditions)
@@ -59,10 +41,14 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 		switch {
 		case err != nil && isSelected:
 			return nil, fmt.Errorf("line %d, column %d: %w", r.line, p.addressColumn+1, err)
+		case !isSelected && r.resemblesConditions(conditions):
+			return nil, fmt.Errorf("line %d: %.120q differs from the selected values %.40q only in punctuation or spacing: correct it, or use a distinct value",
+				r.line, r.getText(), slices.Sorted(maps.Values(conditions)))
 		case err != nil:
+			skipped = append(skipped, r)
 			continue
 		case isRepeated && first.matchesConditions(conditions) != isSelected:
-			return nil, fmt.Errorf("lines %d and %d both hold %s, and only one of them is selected: delete the other", first.line, r.line, payee)
+			return nil, newSelectionConflictError(first.line, r.line, payee.String())
 		case !isRepeated:
 			if firstRows[payee] = r; isSelected {
 				payees = append(payees, payee)
@@ -74,6 +60,9 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	}
 	if len(payees) == 0 {
 		return nil, fmt.Errorf("no row has the selected values %.40q", slices.Sorted(maps.Values(conditions)))
+	}
+	if err := p.checkSkippedRows(skipped, selected, conditions); err != nil {
+		return nil, err
 	}
 	if !selection.AcceptsAll {
 		if err := p.checkUnambiguous(selected, conditions); err != nil {
@@ -109,44 +98,53 @@ func (r row) matchesConditions(conditions map[int]string) bool {
 	return true
 }
 
-// checkUnambiguous returns ErrAmbiguousRows unless each column without a condition holds only the
-// addresses or labels of the selected rows.
-func (p *payeeRows) checkUnambiguous(selected []row, conditions map[int]string) error {
-	isKnown := map[int]bool{0: p.header.getCell(0) == "" && p.hasLeadingLabels(selected)}
-	for column, name := range p.header.cells {
-		_, hasCondition := conditions[column]
-		isKnown[column] = isKnown[column] || hasCondition || labelHeader.MatchString(name)
+// resemblesConditions reports whether r has the words of each condition, as "active." has those of "active".
+func (r row) resemblesConditions(conditions map[int]string) bool {
+	for column, value := range conditions {
+		cell, words := r.getCell(column), normalizeWords(value)
+		if !strings.EqualFold(cell, value) && (words == "" || normalizeWords(cell) != words) {
+			return false
+		}
 	}
-	isKnown[p.addressColumn] = true
-	for _, r := range slices.Concat([]row{p.header}, selected) {
-		for column, cell := range r.cells {
-			if _, hasCondition := conditions[column]; !hasCondition && cell != "" && (!isKnown[column] || exclusionRemark.MatchString(cell)) {
-				return fmt.Errorf("line %d, column %d is %.40q, so %w", r.line, column+1, cell, ErrAmbiguousRows)
+	return true
+}
+
+// checkSkippedRows returns an error if a row without a valid address, which conditions do not select, may say
+// something about a selected row: it quotes that row's address, or it starts the section or table that has the row.
+func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int]string) error {
+	selectedLines := make(map[string]int)
+	for _, r := range selected {
+		selectedLines[strings.ToLower(r.getCell(p.addressColumn))] = r.line
+	}
+	for _, r := range slices.Concat(p.titles, skipped) {
+		for _, address := range embeddedAddress.FindAllString(r.getText(), -1) {
+			if line, isSelected := selectedLines[strings.ToLower(address)]; isSelected {
+				return newSelectionConflictError(line, r.line, address)
 			}
 		}
 	}
-	for _, r := range p.titles {
-		if title := strings.Join(r.listValues(), " "); exclusionRemark.MatchString(title) {
-			return fmt.Errorf("line %d is %.80q, so %w", r.line, title, ErrAmbiguousRows)
+	for _, r := range skipped {
+		if r.line < selected[len(selected)-1].line && p.mayStartSection(r, conditions) {
+			return fmt.Errorf("line %d: %.80q has no valid address, and may be the title or header of the rows below it: "+
+				"delete that line if they are payees, or else the rows too", r.line, r.getText())
 		}
 	}
 	return nil
 }
 
-// hasLeadingLabels reports whether a first column without a header only labels the rows: every row has a
-// value, and no two addresses share one. If the header names a column besides the addresses, the names
-// are not in the first column, so it must hold row numbers.
-func (p *payeeRows) hasLeadingLabels(rows []row) bool {
-	if len(p.header.listValues()) > 1 && slices.ContainsFunc(rows, func(r row) bool { return !isInteger(r.cells[0]) }) {
-		return false
-	}
-	addresses := make(map[string]string)
-	for _, r := range rows {
-		name, address := strings.ToLower(r.cells[0]), r.getCell(p.addressColumn)
-		if other, isUsed := addresses[name]; name == "" || isUsed && other != address {
-			return false
+// mayStartSection distinguishes a title or a second header from an excluded payee whose address is missing.
+func (p *payeeRows) mayStartSection(r row, conditions map[int]string) bool {
+	hasConditionValue := false
+	for column, cell := range r.cells {
+		if cell != "" && strings.EqualFold(cell, p.header.getCell(column)) {
+			return true
 		}
-		addresses[name] = address
+		_, hasCondition := conditions[column]
+		hasConditionValue = hasConditionValue || hasCondition && cell != ""
 	}
-	return true
+	return !hasConditionValue || r.followsBlankRow || len(r.listValues()) == 1 || isKnownHeader(r.cells[0]) || isKnownHeader(r.getCell(p.addressColumn))
+}
+
+func newSelectionConflictError(line, otherLine int, address string) error {
+	return fmt.Errorf("lines %d and %d both hold %s, and only one of them is selected: delete the other", line, otherLine, address)
 }

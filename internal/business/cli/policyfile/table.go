@@ -11,13 +11,17 @@ import (
 )
 
 var (
-	totalLabel  = regexp.MustCompile(`(?i)^(grand |sub)?total:?$`)
-	lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	totalLabel    = regexp.MustCompile(`(?i)^(grand |sub)?total:?$`)
+	commentMarker = regexp.MustCompile(`^(#|//|--|;)`)
+	// formulaError matches what a spreadsheet saves for a failed formula, such as #N/A or #REF!.
+	formulaError = regexp.MustCompile(`^#(N/?[A-Z]|\S+[!?])$`)
+	lineEndings  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
 type row struct {
-	line  int
-	cells []string
+	line            int
+	cells           []string
+	followsBlankRow bool
 }
 
 func (r row) getCell(column int) string {
@@ -32,7 +36,9 @@ func (r row) listValues() []string {
 	return slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
 }
 
-func (r row) isComment() bool { return strings.HasPrefix(r.cells[0], "#") }
+func (r row) getText() string { return strings.Join(r.listValues(), " ") }
+
+func (r row) isComment() bool { return commentMarker.MatchString(r.cells[0]) }
 
 func isInteger(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
 
@@ -41,19 +47,21 @@ func isInteger(cell string) bool { return cell != "" && strings.Trim(cell, "0123
 func splitRows(text string, delimiter rune) (rows []row, _ error) {
 	reader := csv.NewReader(strings.NewReader(lineEndings.Replace(text)))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-	for {
+	for previousEndLine := 0; ; {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
 		} else if err != nil {
 			return rows, err
 		}
+		endLine, _ := reader.FieldPos(len(cells) - 1)
+		endLine += strings.Count(cells[len(cells)-1], "\n")
 		for column, cell := range cells {
 			// Spreadsheets mark text with an apostrophe, and text copied from the web has format characters.
 			cells[column] = strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) || c == '\'' })
 		}
 		if line, _ := reader.FieldPos(0); strings.Join(cells, "") != "" {
-			rows = append(rows, row{line, cells})
+			rows, previousEndLine = append(rows, row{line, cells, line > previousEndLine+1}), endLine
 		}
 	}
 }

@@ -1,0 +1,85 @@
+package policyfile_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func checkNameIsAmbiguous(name string) error {
+	text := expandPayees("Name,Address\nAcme,$A\n\"" + name + "\",$B\n")
+	if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
+		return fmt.Errorf("name %q: got %s, expected ErrAmbiguousRows", name, fmt.Sprint(payees, err))
+	}
+	return nil
+}
+
+func TestRemarkInANameIsAmbiguous(t *testing.T) {
+	for _, name := range []string{
+		"Cloud (gesperrt)", "Cloud [bloqué]", "Cloud - no pagar", "Cloud – alt", "ALT: Cloud", "Cloud（停止）", "Cloud*", "Cloud ❌",
+		"Cloud?", "~~Cloud~~", "Cloud // alt", "Cloud # alt", "Cloud #alt", "_Cloud",
+		"Cloud don’t pay", "Cloud do\u00a0not pay", "Cloud DO\nNOT PAY", "Cloud_BLOCKED", "Cloud on-hold", "CloudBlocked", "Cloud ｂｌｏｃｋｅｄ",
+	} {
+		if err := checkNameIsAmbiguous(name); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestUnlistedRemarkWithoutASeparatorIsAmbiguous(t *testing.T) {
+	knownbug.ExpectFailure(t, checkNameIsAmbiguous("Cloud gesperrt"))
+}
+
+func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
+	_, err := policyfile.ParsePayees(expandPayees("Name,Network,Address,Notes\nAcme (EU),Solana,$A,\nCloud,Polygon,$B,"), policyfile.RowSelection{})
+	for _, expected := range []string{`"Notes"`, `"Acme (EU)"`, `line 3, column 2 is "Polygon"`} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got error %v, expected %s in it", err, expected)
+		}
+	}
+}
+
+func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"Gesperrt,,\nCloud,$B,yes":                            `line 3: "Gesperrt" has no valid address`,
+		"Gesperrt,seit Mai,\nCloud,$B,yes":                    "line 3: ",
+		"Cloud,$B,yes.":                                       "only in punctuation",
+		",,Gesperrt\nCloud,$B,yes":                            "line 3: ",
+		"Name,Address,Blocked\nCloud,$B,yes":                  "line 3: ",
+		"Shop,Wallet,Gesperrt\nCloud,$B,yes":                  "line 3: ",
+		",,\nLaden,Konto,Gesperrt\nCloud,$B,yes":              "line 4: ",
+		"Cloud,$B,yes\nCloud,$B (key stolen),no":              "lines 3 and 4 both hold",
+		"Cloud,$B,yes\nStolen: " + strings.ToLower(basePayee): "lines 3 and 4 both hold",
+	} {
+		for _, acceptsAll := range []bool{false, true} {
+			selection := policyfile.RowSelection{Where: map[string]string{"Approved": "yes"}, AcceptsAll: acceptsAll}
+			payees, err := policyfile.ParsePayees(expandPayees("Name,Address,Approved\nAcme,$A,yes\n"+rows), selection)
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%q with %+v: got %v and error %v, expected %q", rows, selection, payees, err, expected)
+			}
+		}
+	}
+}
+
+func TestDeclaredHeaderNeitherDropsNorAddsAWallet(t *testing.T) {
+	for text, expected := range map[string]string{
+		"sep=,\r\nTeam\r\nb-1\r\nb-2":    "[b-1 b-2] <nil>",
+		"# export\nid\nb-1\nb-2":         "[b-1 b-2] <nil>",
+		"# export\nCost center\nb-1":     "[b-1] <nil>",
+		"Team\n\nb-1\n# later\nb-2":      "[b-1 b-2] <nil>",
+		"# wallet_id\nb-1\nb-2":          `line 2: "b-1" follows a blank row or a comment`,
+		"\"\"\nsales\nlegal":             `line 2: "sales" follows`,
+		"Wallets 2030\n\nTeam\nb-1\nb-2": `line 3: "Team" follows`,
+		"id,notes\na-1,\n,retired\na-2,": `line 3: "retired" is in column 2`,
+		"id\na-1\n#N/A\na-2":             "line 3 must hold one ID",
+		"id\na-1\n#REF!\na-2":            "line 3 must hold one ID",
+	} {
+		if actual := fmt.Sprint(policyfile.ParseWalletIDs(text, new(true))); !strings.Contains(actual, expected) {
+			t.Errorf("%q: got %s, expected %s", text, actual, expected)
+		}
+	}
+}
