@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -14,6 +15,7 @@ type policyEditor interface {
 	show() error
 	diff(path string, setsExitCode bool) error
 	apply(path string, baseVersion uint64) error
+	getCurrentVersion() (uint64, error)
 	freeze() error
 	unfreeze(isConfirmed bool) error
 }
@@ -23,6 +25,7 @@ type policyTarget[P policyfile.Policy] struct {
 	*session
 	name       string
 	get        func() (*P, error)
+	getVersion func(version uint64) (*P, error)
 	put        func(P) (*P, error)
 	sendFreeze func() (*P, error)
 	hash       func(*P) api.Hash
@@ -35,6 +38,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 		return &policyTarget[api.BusinessPolicy]{
 			session: s, name: "business " + s.business, hash: policy.HashBusiness,
 			get: func() (*api.BusinessPolicy, error) { return s.client.GetBusiness(s.ctx, s.business) },
+			getVersion: func(version uint64) (*api.BusinessPolicy, error) {
+				return review.FindBusinessPolicy(s.ctx, s.client, s.business, version)
+			},
 			put: func(p api.BusinessPolicy) (*api.BusinessPolicy, error) {
 				return s.client.PutBusiness(s.ctx, s.business, p)
 			},
@@ -50,6 +56,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 				return nil, err
 			}
 			return &current.Policy, nil
+		},
+		getVersion: func(version uint64) (*api.WalletPolicy, error) {
+			return review.FindWalletPolicy(s.ctx, s.client, s.business, wallet, version)
 		},
 		put: func(p api.WalletPolicy) (*api.WalletPolicy, error) {
 			return s.client.PutWalletPolicy(s.ctx, s.business, wallet, p)
@@ -68,7 +77,8 @@ func (t *policyTarget[P]) show() error {
 	if err != nil {
 		return err
 	}
-	return t.printResult(current, "# Policy of "+t.name+". Leave version as it is: `cuvane policy apply` uses it to detect other edits.\n"+text)
+	return t.printResult(current, "# Policy of "+t.name+". Leave the next two lines as they are: `cuvane policy apply` uses them to detect other edits.\n"+
+		policyfile.FormatBaseHash(t.hash(current))+text)
 }
 
 // comparison relates a policy file to the policy in force.
@@ -77,11 +87,13 @@ type comparison struct {
 	CurrentVersion uint64 `json:"current_version"`
 	// Diff is empty if the two differ at most in their versions.
 	Diff string `json:"diff"`
+	// baseHash is empty unless the file has the comment that `policy show` writes.
+	baseHash string
 }
 
 // compare returns the policy in force and the file's, the latter with the former's version.
 func (t *policyTarget[P]) compare(path string) (current, edited *P, result comparison, err error) {
-	if edited, err = policyfile.Read[P](path); err != nil {
+	if edited, result.baseHash, err = policyfile.ReadWithBaseHash[P](path); err != nil {
 		return nil, nil, result, fmt.Errorf("read a policy for %s: %w", t.name, err)
 	}
 	if current, err = t.get(); err != nil {
@@ -130,19 +142,47 @@ func (t *policyTarget[P]) apply(path string, baseVersion uint64) error {
 		return &exitError{exitConflict, fmt.Errorf("%s is frozen, and %s would lift the freeze, so nothing was changed: "+
 			"set `frozen: true` in the file, or run `cuvane unfreeze` first", t.name, path)}
 	}
-	if baseVersion = cmp.Or(baseVersion, result.FileVersion); baseVersion != result.CurrentVersion {
-		return &exitError{exitConflict, newStaleFileError(path, baseVersion, result.CurrentVersion)}
+	cause, err := t.explainStaleFile(current, edited, result, baseVersion)
+	if err != nil {
+		return err
+	} else if cause != "" {
+		return &exitError{exitConflict, fmt.Errorf("%s %s and version %d is in force, so nothing was changed: start again from `cuvane policy show`, "+
+			"or pass --base-version %[3]d if the diff above undoes no other edit", path, cause, result.CurrentVersion)}
 	}
 	return t.putNextVersion(edited)
 }
 
-func newStaleFileError(path string, baseVersion, currentVersion uint64) error {
-	basis := fmt.Sprintf("is based on version %d", baseVersion)
-	if baseVersion == 0 {
-		basis = "has no version"
+// explainStaleFile returns "" if edited may replace current. The file's version alone does not show that,
+// because a version that was incremented by hand matches after exactly one other edit.
+func (t *policyTarget[P]) explainStaleFile(current, edited *P, result comparison, baseVersion uint64) (string, error) {
+	switch version := cmp.Or(baseVersion, result.FileVersion); {
+	case version == 0:
+		return "has no version", nil
+	case version != result.CurrentVersion:
+		return fmt.Sprintf("is based on version %d", version), nil
+	case baseVersion != 0 || version == 1 || result.baseHash == t.hash(current).String():
+		return "", nil
+	case result.baseHash != "":
+		return "has the base_hash of another policy or version", nil
 	}
-	return fmt.Errorf("%s %s and version %d is in force, so nothing was changed: start again from `cuvane policy show`, "+
-		"or pass --base-version %[3]d if the diff above undoes no other edit", path, basis, currentVersion)
+	previous, err := t.getVersion(result.CurrentVersion - 1)
+	if err != nil {
+		return "", err
+	}
+	if isStale, err := policyfile.IsBasedOnPrevious(previous, current, edited); err != nil || !isStale {
+		return "", err
+	}
+	return "undoes the latest edit", nil
+}
+
+// getCurrentVersion returns the version in force.
+func (t *policyTarget[P]) getCurrentVersion() (uint64, error) {
+	current, err := t.get()
+	if err != nil {
+		return 0, err
+	}
+	version, _ := t.getFields(current)
+	return *version, nil
 }
 
 func (t *policyTarget[P]) putNextVersion(edited *P) error {

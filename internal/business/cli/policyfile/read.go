@@ -36,9 +36,15 @@ type PayeeReader func(name string, selection RowSelection) ([]api.Address, error
 
 // Read parses the policy file at path. An absent version is returned as 0.
 func Read[P Policy](path string) (*P, error) {
+	policy, _, err := ReadWithBaseHash[P](path)
+	return policy, err
+}
+
+// ReadWithBaseHash is like Read, and also returns the hash in the comment of FormatBaseHash, or "".
+func ReadWithBaseHash[P Policy](path string) (_ *P, baseHash string, _ error) {
 	text, err := ReadText(path)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	policy, err := Parse[P](text, func(name string, selection RowSelection) ([]api.Address, error) {
 		if !filepath.IsAbs(name) {
@@ -47,9 +53,9 @@ func Read[P Policy](path string) (*P, error) {
 		return ReadPayees(name, selection)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, "", fmt.Errorf("%s: %w", path, err)
 	}
-	return policy, nil
+	return policy, findBaseHash(text), nil
 }
 
 // Parse parses one YAML or JSON document. It calls readPayees where a file name replaces a list of

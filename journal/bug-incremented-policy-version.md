@@ -1,0 +1,17 @@
+# A policy file with an incremented version overwrote another edit
+
+**Found in** the project's own records, as a documented gap.
+
+**Cause.** `version` was the only evidence of a file's base, and an incremented one matches after exactly one other edit.
+
+**Fix.** `policy show` writes the policy's hash in a comment, and `apply` compares it. A key would have made the file differ from the API's
+document. A file without the comment, such as JSON, is compared with the previous version: it is stale if it keeps nothing of the latest
+edit, undoes part of it and changes something else.
+
+**Still open.** Without the comment, a file that sets every value of the latest edit to a third one, or makes one of the same changes, has the
+content of a current file. Requiring `--base-version` for all such files would stop every script that edits the JSON.
+
+**Cost.** A second edit of one shown file needs `--base-version` or a new `policy show`. A file without the comment costs a read of the history.
+
+**Tests.** `cli.TestScripts/stale-policy`, `policyfile.TestContentShowsTheBaseOfAnEdit`.
+`TestContentShowsTheBaseOfAnEditOfTheSameValue` is expected to fail.
