@@ -76,6 +76,9 @@ type session struct {
 	refreshedAt    atomic.Pointer[time.Time]
 }
 
+// ErrClusterMismatch matches the error for a node whose manifest does not have Config.ClusterID.
+var ErrClusterMismatch = errors.New("cluster ID mismatch")
+
 // Connect fetches the manifest from the first node that answers, and checks it against
 // config.ClusterID.
 func Connect(ctx context.Context, config Config) (*Client, error) {
@@ -149,7 +152,7 @@ func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, ma
 			return err
 		}
 		if actual := api.Hash(manifest.ID()); actual != c.clusterID {
-			return fmt.Errorf("the node's manifest has cluster ID %s, expected %s", actual, c.clusterID)
+			return fmt.Errorf("%w: the node's manifest has cluster ID %s, expected %s", ErrClusterMismatch, actual, c.clusterID)
 		}
 		return nil
 	})

@@ -21,7 +21,7 @@ var rootCommand = &cobra.Command{
 	Version:           node.GetVersion(),
 	SilenceUsage:      true,
 	SilenceErrors:     true,
-	PersistentPreRunE: rejectEmptyFlags,
+	PersistentPreRunE: checkFlagValues,
 }
 
 // register adds top-level commands. Each file of this package calls it from init.

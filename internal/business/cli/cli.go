@@ -141,7 +141,9 @@ func (s *session) connectWithKey(command *cobra.Command, keyReference string) er
 	if timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
 	}
-	if s.client, err = s.profile.Connect(s.ctx, key, timeout); err != nil {
+	if s.client, err = s.profile.Connect(s.ctx, key, timeout); errors.Is(err, profile.ErrInvalidSettings) {
+		return err
+	} else if err != nil {
 		return &exitError{exitUnavailable, fmt.Errorf("connect to the cluster: %w", err)}
 	}
 	return nil

@@ -15,13 +15,13 @@ import (
 )
 
 type walletOptions struct {
-	chain                     api.Chain
-	file, idsFile, payeesFile string
-	idsHaveHeader             *bool
-	payeeRows                 policyfile.RowSelection
-	agents                    []string
-	approvalAbove             *api.Amount
-	policy                    api.WalletPolicy
+	chain                      api.Chain
+	file, idsFile, payeesFile  string
+	idsHaveHeader              *bool
+	payeeRows                  policyfile.RowSelection
+	agents, payees, conditions []string
+	approvalAbove              *api.Amount
+	policy                     api.WalletPolicy
 }
 
 func newWalletCreateCommand() *cobra.Command {
@@ -44,20 +44,9 @@ wallets, so it also resumes an interrupted run.`,
 	})
 	flags.StringVarP(&options.file, "file", "f", "", "the policy's YAML or JSON `file`")
 	flags.StringSliceVar(&options.agents, "agent", nil, "an agent's `key`: hex, a name or a file; repeatable")
-	flags.Func("payee", "an allowed `address`; repeatable", func(text string) error {
-		payee, err := api.ParseAddress(text)
-		options.policy.Payees = append(options.policy.Payees, payee)
-		return err
-	})
+	flags.StringArrayVar(&options.payees, "payee", nil, "an allowed `address`; repeatable")
 	flags.StringVar(&options.payeesFile, "payees-file", "", "a CSV `file` of allowed addresses")
-	flags.Func("payees-where", "allow only the rows of --payees-file with this `COLUMN=VALUE`; repeatable", func(text string) error {
-		column, value, hasValue := strings.Cut(text, "=")
-		if _, isRepeated := options.payeeRows.Where[column]; !hasValue || isRepeated {
-			return errors.New("expected COLUMN=VALUE, once for each column")
-		}
-		options.payeeRows.Where[column] = value
-		return nil
-	})
+	flags.StringArrayVar(&options.conditions, "payees-where", nil, "allow only the rows of --payees-file with this `COLUMN=VALUE`; repeatable")
 	flags.BoolVar(&options.payeeRows.AcceptsAll, "payees-accept-all", false, "allow the rows of --payees-file whatever their other columns say")
 	addTextFlag(command, &options.policy.PerPaymentLimit, "per-payment-limit", "the largest payment in `dollars`")
 	addTextFlag(command, &options.policy.DailyCap, "daily-cap", "the cap for each UTC day in `dollars`")
@@ -67,6 +56,11 @@ wallets, so it also resumes an interrupted run.`,
 	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-where", "payees-accept-all", "approval-above")
 	registerCompletion(command, "chain", completeWords(api.ChainSolana.String(), api.ChainBase.String()))
 	return defineRemote(command, func(s *session, ids []string) error {
+		for name, fileFlag := range map[string]string{"payees-where": "payees-file", "payees-accept-all": "payees-file", "ids-header": "ids-file"} {
+			if flags.Changed(name) && !flags.Changed(fileFlag) {
+				return fmt.Errorf("--%s needs --%s", name, fileFlag)
+			}
+		}
 		wallets, err := options.buildWallets(s, ids)
 		if err != nil {
 			return err
@@ -78,6 +72,20 @@ wallets, so it also resumes an interrupted run.`,
 func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error) {
 	if o.file != "" {
 		return policyfile.Read[api.WalletPolicy](o.file)
+	}
+	for _, text := range o.payees {
+		payee, err := api.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("--payee: %w", err)
+		}
+		o.policy.Payees = append(o.policy.Payees, payee)
+	}
+	for _, text := range o.conditions {
+		column, value, hasValue := strings.Cut(text, "=")
+		if _, isRepeated := o.payeeRows.Where[column]; !hasValue || isRepeated {
+			return nil, fmt.Errorf("--payees-where is %q, expected COLUMN=VALUE, once for each column", text)
+		}
+		o.payeeRows.Where[column] = value
 	}
 	if o.payeesFile != "" {
 		payees, err := policyfile.ReadPayees(o.payeesFile, o.payeeRows)

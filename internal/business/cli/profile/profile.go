@@ -3,6 +3,7 @@ package profile
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/url"
@@ -58,13 +59,21 @@ func (p *Profile) Validate() error {
 	return nil
 }
 
+// ErrInvalidSettings matches the errors of Connect that no retry corrects.
+var ErrInvalidSettings = errors.New("check the profile's --url, --ca-file and --cluster-id")
+
 // Connect returns a client whose calls key signs. A zero timeout selects the client's default.
 func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration) (_ *client.Client, err error) {
 	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, Key: key, Timeout: timeout}
-	if p.CAFile != "" {
-		if config.RootCAs, err = client.LoadRootCAs(p.CAFile); err != nil {
-			return nil, err
-		}
+	if err = p.Validate(); err == nil && p.CAFile != "" {
+		config.RootCAs, err = client.LoadRootCAs(p.CAFile)
 	}
-	return client.Connect(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidSettings, err)
+	}
+	connected, err := client.Connect(ctx, config)
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, client.ErrClusterMismatch) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidSettings, err)
+	}
+	return connected, err
 }
