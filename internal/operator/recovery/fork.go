@@ -10,6 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
+const maxDishonestOperators = cluster.Threshold - 1
+
 // ForkPlan is the part of a Plan that chooses between the sides of a fork.
 type ForkPlan struct {
 	// Kept lists the nodes whose applied entries are all on the source's log. All others set their replicas aside.
@@ -43,11 +45,13 @@ type side struct {
 	// droppedHeads and droppedCertificates hold the operators that have applied, or certified, an entry
 	// that the source lacks.
 	droppedHeads, droppedCertificates cluster.OperatorSet
-	mayLosePayments                   bool
+	// lossRisk counts the possible numbers of false reports, zero included, with which a dropped side may have
+	// opened a seal or given a receipt.
+	lossRisk int
 }
 
-// evaluateSide takes the operators without a log as dishonest, so as taking part in every side. If
-// banned is empty, the operator that forked the log may have sent a report, so it takes one as false.
+// evaluateSide takes the operators without a log as dishonest, so as taking part in every side. A dishonest
+// operator can avoid being identified, so the reports of up to maxDishonestOperators that are not banned may be false.
 func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, error) {
 	result, unknown := side{source: source}, cluster.AllOperators
 	for _, log := range logs {
@@ -69,20 +73,21 @@ func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, er
 			result.droppedCertificates = result.droppedCertificates.With(operator)
 		}
 	}
-	falseReportCount := max(0, 1-banned.Len())
-	result.mayLosePayments = (result.droppedHeads|unknown).Len()+falseReportCount >= cluster.FastThreshold ||
-		(result.droppedCertificates|unknown).Len()+falseReportCount >= cluster.Threshold
+	for falseReportCount := range 1 + max(0, maxDishonestOperators-banned.Len()) {
+		//guard:require I10 TestForkPlanAssumesTwoDishonestOperators
+		if (result.droppedHeads|unknown).Len()+falseReportCount < cluster.FastThreshold &&
+			(result.droppedCertificates|unknown).Len()+falseReportCount < cluster.Threshold {
+			continue
+		}
+		result.lossRisk++
+	}
 	return result, nil
 }
 
-// getCosts orders the sides. The best loses no payment, drops the fewest operators, has certified the most
+// getCosts orders the sides. The best has the lowest lossRisk, drops the fewest operators, has certified the most
 // and has applied the most, in that order.
 func (s side) getCosts() []int64 {
-	var lossCost int64
-	if s.mayLosePayments {
-		lossCost = 1
-	}
-	return []int64{lossCost, int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
+	return []int64{int64(s.lossRisk), int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
 }
 
 // planFork returns the log that a forked shard continues from. Of equal sides it takes the first.
@@ -97,5 +102,5 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 			best = next
 		}
 	}
-	return best.source, &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.mayLosePayments}, nil
+	return best.source, &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0}, nil
 }

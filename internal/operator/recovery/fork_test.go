@@ -34,10 +34,10 @@ func TestForkPlanKeepsAllThatMayHaveOpened(t *testing.T) {
 		mayLosePayments          bool
 	}{
 		{"three operators against a longer log", "/ayyyy /ax /ax /ax", "3.1 4.1 5.1", false},
-		{"two certificates against a longer log", "a/yyyy a/yy ax/ ax/x", "4.1 5.1", false},
-		{"one certificate opens nothing", "ayy/ a/yy ax/ ax/", "4.1 5.1", false},
+		{"two certificates against a longer log", "a/yyyy a/yy ax/ ax/x", "4.1 5.1", true},
+		{"two certificates against one", "ayy/ a/yy ax/ ax/", "4.1 5.1", true},
 		{"a lagging replica is on both sides", "/a /ayy ax/ ax/", "2.1 4.1 5.1", false},
-		{"the certified side has forked again", "/a /ayyy ax/p ax/q", "2.1 4.1", false},
+		{"the certified side has forked again", "/a /ayyy ax/p ax/q", "2.1 4.1", true},
 		{"both sides are certified", "ay/ ay/ axx/ axx/", "4.1 5.1", true},
 		{"an operator without a report may have helped the other side", "ay/ axx/ axx/", "3.1 4.1", true},
 	} {
@@ -48,14 +48,28 @@ func TestForkPlanKeepsAllThatMayHaveOpened(t *testing.T) {
 	}
 }
 
-// Operator 1 has signed on both sides, and reports only one of them.
-func TestForkPlanWithoutBanAssumesOneFalseReport(t *testing.T) {
-	for descriptions, expected := range map[string]bool{"ay/ ay/ axx/ axx/": true, "ay/ a/y axx/ axx/": false} {
-		logs := newForkedLogs(descriptions)
-		falseReport := logs[3]
-		falseReport.Replica = uint64(cluster.NewNodeID(1, 1))<<48 | 1
-		if _, plan, err := planFork(append(logs, falseReport), 0); err != nil || plan.MayLosePayments != expected {
-			t.Errorf("%s: plan %+v with error %v, expected MayLosePayments = %t", descriptions, plan, err, expected)
+// Each dishonest operator may have signed on both sides, and reported only the kept one.
+func TestForkPlanAssumesTwoDishonestOperators(t *testing.T) {
+	for _, test := range []struct {
+		logs            string
+		bannedCount     int
+		mayLosePayments bool
+	}{
+		{"ax/ ax/ ax/ ay/", 0, true},
+		{"ax/ ax/ a/y a/y", 0, true},
+		{"ax/ ax/ ax/ a/y", 0, false},
+		{"ax/ ax/ ax/ ay/", 1, true},
+		{"ax/ ax/ a/y a/y", 1, true},
+		{"ax/ ax/ ax/ a/y", 1, false},
+		{"ax/ ax/ ax/ ay/", 2, true},
+		{"ax/ ax/ ax/ a/y", 2, false},
+	} {
+		logs := newForkedLogs(test.logs)
+		first := logs[0]
+		first.Replica = uint64(cluster.NewNodeID(1, 1))<<48 | 1
+		banned := cluster.NewOperatorSet([]cluster.Operator{1, 2}[:test.bannedCount]...)
+		if _, plan, err := planFork(append([]Log{first}, logs...)[test.bannedCount:], banned); err != nil || plan.MayLosePayments != test.mayLosePayments {
+			t.Errorf("%+v: plan %+v with error %v", test, plan, err)
 		}
 	}
 }

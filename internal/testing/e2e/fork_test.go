@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,25 +23,41 @@ func (f *fixture) stopNodes(indexes ...int) {
 	}
 }
 
-// forkShards makes operator 1 run one log with operators 2 and 3, and then another with 4 and 5. The
-// honest pairs are down in turns, so both logs can sign. It returns once the honest nodes have met and stopped.
-func (f *fixture) forkShards(useFirstSide, useSecondSide func()) {
+// forkShards makes the dishonest operators run one log with firstSide, and then another with secondSide. The
+// sides are down in turns, so both logs can sign. The dishonest operators then return to the first log. It
+// returns once operators 2 to 5 have met and stopped.
+func (f *fixture) forkShards(dishonest, firstSide, secondSide []int, useFirstSide, useSecondSide func()) {
 	f.Helper()
-	dishonest, backup := f.nodes[0], f.getPath("backup")
 	f.waitUntilApplied()
-	f.check(errors.Join(f.Kill(5), f.Kill(4), f.Kill(1)))
-	anchor := must(os.ReadFile(dishonest.AnchorFile))
-	f.check(os.CopyFS(backup, os.DirFS(dishonest.DataDir)))
-	f.startNodes(1)
+	for _, index := range slices.Concat(secondSide, dishonest) {
+		f.check(f.Kill(index))
+	}
+	backups := map[string]string{}
+	for _, index := range dishonest {
+		node := f.nodes[index-1]
+		backups[node.DataDir], backups[node.AnchorFile] = f.getPath(fmt.Sprint("backup-", index)), f.getPath(fmt.Sprint("anchor-backup-", index))
+		f.check(os.CopyFS(backups[node.DataDir], os.DirFS(node.DataDir)))
+		f.check(os.WriteFile(backups[node.AnchorFile], must(os.ReadFile(node.AnchorFile)), 0o600))
+	}
+	swapBackups := func() {
+		for path, backup := range backups {
+			temporary := f.getPath("swapped")
+			f.check(errors.Join(os.Rename(path, temporary), os.Rename(backup, path), os.Rename(temporary, backup)))
+		}
+	}
+	f.startNodes(dishonest...)
 	useFirstSide()
-	f.stopNodes(1, 2, 3)
+	f.stopNodes(slices.Concat(dishonest, firstSide)...)
 
-	f.check(errors.Join(os.RemoveAll(dishonest.DataDir), os.Rename(backup, dishonest.DataDir), os.WriteFile(dishonest.AnchorFile, anchor, 0o600)))
-	f.startNodes(1, 4, 5)
+	swapBackups()
+	f.startNodes(slices.Concat(dishonest, secondSide)...)
 	useSecondSide()
-	f.stopNodes(1)
+	f.stopNodes(dishonest...)
 
-	f.check(errors.Join(f.Restart(2), f.Restart(3)))
+	swapBackups()
+	for _, index := range slices.Concat(dishonest[1:], firstSide) {
+		f.check(f.Restart(index))
+	}
 	f.waitUntil("each shard has a halted replica", func() bool {
 		isHalted := map[int]bool{}
 		for _, node := range f.nodes[1:] {
@@ -87,7 +104,7 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 			if f.payMany(3 * shardCount); isArchived {
 				f.waitUntilArchived()
 			}
-			f.forkShards(func() {
+			f.forkShards([]int{1}, []int{2, 3}, []int{4, 5}, func() {
 				for _, wallet := range f.wallets {
 					must(wallet.Pay(f.Context(), "dropped", newIntent(api.Dollar), builder))
 				}
@@ -127,13 +144,13 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 
 func TestRecoveryOfAForkThatSignedOnOneSide(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
-	f.forkShards(func() { f.payMany(shardCount) }, func() {
+	f.forkShards([]int{1, 2}, []int{3, 4}, []int{5}, func() { f.payMany(shardCount) }, func() {
 		// The second log is the longer one, but a payment that waits for approvers opens nothing.
 		for number := range 10 * shardCount {
 			must(f.wallets[number%shardCount].StartPayment(f.Context(), fmt.Sprint("pending-", number), newIntent(200*api.Dollar), builder))
 		}
 	})
-	approvals := f.approveForkRecovery("Nodes [2.1 3.1] keep their replicas.\n  No dropped side can have signed")
+	approvals := f.approveForkRecovery("Nodes [2.1 3.1 4.1] keep their replicas.\n  No dropped side can have signed")
 	for index := 2; index <= 5; index++ {
 		f.runRecoveryStep(0, "were set aside", "apply", index, approvals...)
 	}
