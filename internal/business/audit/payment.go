@@ -118,7 +118,7 @@ func (v *verifier) checkSealedPayment(record *ledger.PaymentRecord, payment *api
 	case len(approvers) < required:
 		return fmt.Errorf("%d approvers approved it, expected %d", len(approvers), required)
 	}
-	return history.addSpending(payment.Day, intent.Amount, wallet.DailyCap)
+	return history.addSpending(payment.Day, intent.Amount, record.PolicyVersion.Wallet, wallet.DailyCap)
 }
 
 func (v *verifier) checkTransaction(transaction []byte, transfer chain.Transfer, limits chain.Limits) error {
@@ -128,19 +128,35 @@ func (v *verifier) checkTransaction(transaction []byte, transfer chain.Transfer,
 	return nil
 }
 
-// daySpending sums a wallet's sealed payments of one day.
-type daySpending struct {
-	total, maxCap api.Amount
+// daySpending has one element for each version of a wallet's policy with sealed payments on one day, in ascending order.
+type daySpending []versionSpending
+
+type versionSpending struct {
+	version uint64
+	// total includes the day's payments under earlier versions.
+	total, dailyCap api.Amount
 }
 
-// addSpending compares the total with the highest cap of the day's payments. That bound holds whatever the
-// order of the events, because the payment that was evaluated last counted all the others.
-func (w *walletHistory) addSpending(day string, amount, dailyCap api.Amount) error {
-	s := w.spendingByDay[day]
-	if s.maxCap = max(s.maxCap, dailyCap); amount > s.maxCap-s.total {
-		return fmt.Errorf("amount %s and the %s signed before on %s exceed daily_cap %s", amount, s.total, day, s.maxCap)
+// addSpending compares each version's total with its cap. That bound holds whatever the order of the events,
+// because the last payment that was evaluated under a version counted all others of that and earlier versions.
+func (w *walletHistory) addSpending(day string, amount api.Amount, version uint64, dailyCap api.Amount) error {
+	totals := w.spendingByDay[day]
+	index, found := slices.BinarySearchFunc(totals, version, func(s versionSpending, version uint64) int { return cmp.Compare(s.version, version) })
+	if !found {
+		added := versionSpending{version: version, dailyCap: dailyCap}
+		if index > 0 {
+			added.total = totals[index-1].total
+		}
+		totals = slices.Insert(totals, index, added)
+		w.spendingByDay[day] = totals
 	}
-	s.total += amount
-	w.spendingByDay[day] = s
+	for i := index; i < len(totals); i++ {
+		s := &totals[i]
+		//guard:reject I4 TestDailyCapCheckIsExactInAnyOrderOfEvents
+		if amount > s.dailyCap-min(s.total, s.dailyCap) {
+			return fmt.Errorf("amount %s and the other %s signed on %s exceed daily_cap %s of version %d", amount, s.total, day, s.dailyCap, s.version)
+		}
+		s.total += amount
+	}
 	return nil
 }
