@@ -62,9 +62,14 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// serveSolanaRPC answers getLatestBlockhash with 32 bytes of 0xff.
+// serveSolanaRPC is a local validator that answers getLatestBlockhash with 32 bytes of 0xff.
 func serveSolanaRPC(response http.ResponseWriter, request *http.Request) {
-	if body, _ := io.ReadAll(request.Body); request.URL.RawQuery != "" || !strings.Contains(string(body), `"getLatestBlockhash"`) {
+	body, _ := io.ReadAll(request.Body)
+	if strings.Contains(string(body), `"getGenesisHash"`) {
+		fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":"4vJ9JU1bJJE96FWSJKvHsmmFADCg4gpZQff4P3bkLKi"}`)
+		return
+	}
+	if request.URL.RawQuery != "" || !strings.Contains(string(body), `"getLatestBlockhash"`) {
 		http.Error(response, "forbidden", http.StatusForbidden)
 		return
 	}

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -86,8 +87,14 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 	runCommand(0, "settlement solana --key agent --request-id small --solana-rpc-url", rpcURL)
 	runCommand(7, "settlement --key approver --solana-rpc-url", rpcURL)
 
-	runCommand(0, "profile set dev --solana-rpc-url", rpcURL)
 	order := map[string]any{"request_id": "over-rpc", "payee": solanaPayee, "amount": "1"}
+	for _, genesisHash := range []string{"5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d", "4uhcVJyU9pJkvQyS88uRDiswHXSCkY3zQawwpjk2NsNY"} {
+		runCommand(0, "profile set dev --solana-rpc-url", rpcURL+"/"+genesisHash)
+		expectMatch(t, runCommand(1, "pay solana over-rpc --key agent --amount 1 --to", solanaPayee), "another network")
+		expectToolResult(t, connectMCP(t, binary, "solana"), "pay", order, `^error: .*another network`)
+	}
+	runCommand(0, "profile set dev --solana-rpc-url", rpcURL)
+	order["amount"] = "2" // This is a conflict unless the request ID is unused.
 	expectToolResult(t, connectMCP(t, binary, "solana"), "pay", order, `^\{.*It was submitted`)
 }
 
@@ -101,7 +108,8 @@ func connectMCP(t *testing.T, binary, wallet string) *mcp.ClientSession {
 	return session
 }
 
-// startTestnetRPC serves both test networks as of tomorrow, when only transactionID has executed.
+// startTestnetRPC serves both test networks as of tomorrow, when only transactionID has executed. A URL's
+// path replaces the genesis hash.
 func startTestnetRPC(t *testing.T, transactionID string) string {
 	tomorrow := time.Now().Add(24 * time.Hour).Unix()
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -110,8 +118,9 @@ func startTestnetRPC(t *testing.T, transactionID string) string {
 			Params json.RawMessage
 		}
 		_ = json.NewDecoder(request.Body).Decode(&call)
+		genesisHash := cmp.Or(request.URL.Path[1:], "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG")
 		results := map[string]string{
-			"getGenesisHash": `"EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG"`, "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0",
+			"getGenesisHash": fmt.Sprintf("%q", genesisHash), "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0",
 			"getBlockTime": strings.Trim(string(call.Params), "[]"), "isBlockhashValid": fmt.Sprintf(`{"context":{"slot":%d},"value":false}`, tomorrow),
 			"getSignaturesForAddress": fmt.Sprintf(`[{"signature":%q,"err":null},{"signature":"old","err":null,"blockTime":1}]`, transactionID),
 			"getSignatureStatuses":    fmt.Sprintf(`{"context":{"slot":%d},"value":[null]}`, tomorrow), "eth_chainId": `"0x14a34"`,

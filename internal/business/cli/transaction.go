@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gagliardetto/solana-go/rpc"
@@ -18,6 +19,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
 )
 
@@ -87,13 +89,34 @@ func (s *session) selectBuilder(chain api.Chain, solana client.SolanaTransfer) (
 	case chain == api.ChainBase:
 		return s.client.NewBaseAuthorizationBuilder(0), nil
 	case s.profile.SolanaRPCURL != "":
-		solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, s.profile.SolanaRPCURL) }
+		manifest, err := s.fetchManifest()
+		if err != nil {
+			return nil, err
+		}
+		solana.GetBlockhash = newBlockhashSource(s.profile.SolanaRPCURL, manifest.Solana)
 	case s.profile.VerifierURL != "":
 		solana.GetBlockhash = mockchain.NewClient(s.profile.VerifierURL).GetBlockhash
 	default:
 		return nil, errors.New("the profile has no source of blockhashes: pass --transaction, or run `cuvane profile set NAME --solana-rpc-url URL`")
 	}
 	return solana, nil
+}
+
+// newBlockhashSource checks the server's network before its first blockhash. With another network's blockhash,
+// a payment would be signed and counted, and could never execute.
+func newBlockhashSource(rpcURL string, network cluster.SolanaNetwork) func(context.Context) ([32]byte, error) {
+	var isChecked atomic.Bool
+	return func(ctx context.Context) ([32]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+		defer cancel()
+		if !isChecked.Load() {
+			if err := chainrpc.New(rpcURL).CheckBlockhashSource(ctx, network); err != nil {
+				return [32]byte{}, fmt.Errorf("the Solana RPC URL: %w", err)
+			}
+			isChecked.Store(true)
+		}
+		return fetchBlockhash(ctx, rpcURL)
+	}
 }
 
 func fetchBlockhash(ctx context.Context, rpcURL string) ([32]byte, error) {
