@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // runRogue runs attack under a dishonest leader, alone and with an accomplice. The leader first signs
@@ -131,14 +133,19 @@ func TestLeaderCannotAdvanceLogTime(t *testing.T) {
 	})
 }
 
-// This shows a limit: replicas do not verify the record of an opening.
+// Replicas do not verify the record of an opening, so the log can lose a signature that exists.
 func TestLeaderCanMisreportSealedPayment(t *testing.T) {
 	runRogue(t, func(r *rogue) {
 		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: r.committed.ledger.ListOpenPayments()[0].ID}))
 		c, now := r.credentials, r.getUnixMilli()
 		shown := must(r.committed.ledger.GetPayment(c.agent.key, r.wallet.business.name, r.wallet.name, r.payments[0].requestID, now))
 		budget := must(r.committed.ledger.GetWallet(c.agent.key, r.wallet.business.name, r.wallet.name, now)).Budget
-		r.require(shown.Status == api.StatusFailed && budget.Signed == paymentAmount, "status is %s with %s counted, expected failed and counted", shown.Status, budget.Signed)
+		r.require(budget.Signed == paymentAmount, "%s is counted, expected the payment's amount", budget.Signed)
+		var violation error
+		if shown.Status == api.StatusFailed {
+			violation = errors.New("a payment whose seal opens to a valid signature is failed")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

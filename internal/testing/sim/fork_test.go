@@ -80,6 +80,11 @@ func TestForkedLogMultipliesCapByAtMostForkCount(t *testing.T) {
 		}
 		expected := api.Amount(1+len(dishonest)) * dailyCap
 		s.require(total == expected, "the forks signed %s, expected %s", total, expected)
+		var violation error
+		if total > dailyCap {
+			violation = fmt.Errorf("the forks signed %s, which exceeds the cap", total)
+		}
+		knownbug.ExpectFailure(t, violation)
 
 		// The original dishonest nodes still have an unspent budget. No honest replica follows them back.
 		for i, first := range honest {
