@@ -868,6 +868,7 @@ components:
         cause:
           $ref: "#/components/schemas/Hash"
           description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` is then empty.
+        obsolete: {type: boolean, description: "In the list of pending changes, a rotation that takes no vote under its wallets' current policies."}
         sent_by: {$ref: "#/components/schemas/Keys"}
         required: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
@@ -967,6 +968,7 @@ components:
         daily_cap: {$ref: "#/components/schemas/Amount"}
         signed: {$ref: "#/components/schemas/Amount"}
         reserved: {$ref: "#/components/schemas/Amount"}
+        business_frozen: {type: boolean, description: "No payment is signed, whatever the caps leave."}
         remaining:
           $ref: "#/components/schemas/Amount"
           description: For a wallet, the least that is left under any cap on its total. `limited_by` names that cap.

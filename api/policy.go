@@ -103,6 +103,8 @@ type Change struct {
 	Required       int             `json:"required"`
 	// Cause is the ID of the rotation or closure that this wallet policy follows from. SentBy is then empty.
 	Cause Hash `json:"cause,omitzero"`
+	// IsObsolete marks, in the list of pending changes, a rotation that takes no vote under its wallets' current policies.
+	IsObsolete bool `json:"obsolete,omitzero"`
 	// Time is when the change was first sent, if it is pending, or else when it took effect.
 	Time time.Time `json:"time"`
 }

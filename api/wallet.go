@@ -73,6 +73,8 @@ type Budget struct {
 	DailyCap *Amount `json:"daily_cap,omitzero"`
 	Signed   Amount  `json:"signed"`
 	Reserved Amount  `json:"reserved"`
+	// IsBusinessFrozen says that no payment is signed, whatever the caps leave.
+	IsBusinessFrozen bool `json:"business_frozen,omitzero"`
 
 	// The fields below are set only for a wallet.
 

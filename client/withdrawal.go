@@ -24,6 +24,15 @@ func (c *Client) AuthorizeWithdrawal(ctx context.Context, business, wallet, requ
 	return err
 }
 
+// CheckWithdrawal returns what the cluster would say to a withdrawal's transaction, and changes nothing. The error is
+// a forbidden problem if requestID has neither an authorization nor a payment, and a request_id_conflict if its payment has other bytes.
+func (c *Client) CheckWithdrawal(ctx context.Context, business, wallet, requestID string, transaction []byte) (*api.CheckResult, error) {
+	request := c.newCall(http.MethodPost, withdrawalPath+"/check", business, wallet, requestID).
+		withBody(api.WithdrawalTransaction{Transaction: transaction}, api.MaxPaymentBodySize)
+	request.isMutation = false
+	return fetch[api.CheckResult](ctx, c, request, nil)
+}
+
 // withdrawalKey is the context key of the withdrawal that a builder builds. An intent can express only USDC.
 type withdrawalKey struct{}
 
@@ -89,10 +98,7 @@ func (w *Wallet) checkWithdrawalTransaction(ctx context.Context, requestID strin
 	if reason != nil {
 		return reason, nil
 	}
-	request := w.client.newCall(http.MethodPost, withdrawalPath+"/check", w.business, w.id, requestID).
-		withBody(api.WithdrawalTransaction{Transaction: transaction}, api.MaxPaymentBodySize)
-	request.isMutation = false
-	result, err := fetch[api.CheckResult](ctx, w.client, request, nil)
+	result, err := w.client.CheckWithdrawal(ctx, w.business, w.id, requestID, transaction)
 	if getProblemCode(err) == api.ProblemRequestIDConflict {
 		return nil, nil // Another call has sent other bytes, and the submission resumes their payment.
 	} else if err != nil {

@@ -2,6 +2,11 @@
 
 // sessionStorage belongs to one origin, port included, and ends with the tab.
 const TOKEN_KEY = "token";
+/** Exceeds the 4 s after which the server ends its own calls. */
+const REQUEST_TIMEOUT_MS = 7000;
+
+/** A lower bound of the server's clock minus the browser's. They differ if the port is forwarded from another machine. */
+let serverClockOffsetMs = 0;
 
 /** ProblemError is an error response of the console's server. */
 export class ProblemError extends Error {
@@ -25,14 +30,19 @@ export function hasToken() {
 /**
  * @param {string} path
  * @param {RequestInit} options
+ * @param {number} timeoutMs
  * @returns {Promise<unknown>}
  */
-async function sendRequest(path, options) {
+async function sendRequest(path, options, timeoutMs = REQUEST_TIMEOUT_MS) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` };
-  const response = await fetch(`/api/${path}`, { ...options, headers }).catch((/** @type {unknown} */ cause) => {
+  /** @type {(cause: unknown) => never} */
+  const throwConnectionError = (cause) => {
     throw new Error("cuvane console does not answer. Check that it is still running.", { cause });
-  });
-  const body = await response.json();
+  };
+  const response = await fetch(`/api/${path}`, { ...options, headers, signal: AbortSignal.timeout(timeoutMs) }).catch(throwConnectionError);
+  const date = response.headers.get("Date");
+  if (date) serverClockOffsetMs = Date.parse(date) - Date.now();
+  const body = await response.json().catch(throwConnectionError);
   if (!response.ok) throw new ProblemError(body);
   return body;
 }
@@ -41,10 +51,11 @@ async function sendRequest(path, options) {
  * @template {keyof Routes} Path
  * @param {Path} path
  * @param {Record<string, string>} parameters
+ * @param {number} [timeoutMs]
  * @returns {Promise<Routes[Path]>}
  */
-export async function fetchResource(path, parameters = {}) {
-  return /** @type {Routes[Path]} */ (await sendRequest(`${path}?${new URLSearchParams(parameters)}`, {}));
+export async function fetchResource(path, parameters = {}, timeoutMs = undefined) {
+  return /** @type {Routes[Path]} */ (await sendRequest(`${path}?${new URLSearchParams(parameters)}`, {}, timeoutMs));
 }
 
 /**
@@ -56,5 +67,6 @@ export async function fetchResource(path, parameters = {}) {
 export async function decidePayment(payment, decision) {
   const path = `wallets/${encodeURIComponent(payment.wallet)}/payments/${encodeURIComponent(payment.request_id)}/approvals`;
   const body = JSON.stringify({ decision, intent: payment.intent });
-  return /** @type {Payment} */ (await sendRequest(path, { method: "POST", body }));
+  const deadline = Date.now() + serverClockOffsetMs + REQUEST_TIMEOUT_MS;
+  return /** @type {Payment} */ (await sendRequest(`${path}?deadline=${deadline}`, { method: "POST", body }));
 }

@@ -7,10 +7,12 @@ import {
 import { formatChain, formatCode, formatDollars } from "./format.js";
 
 const DECISION_TEXTS = {
-  approve: { title: "Approve", confirmation: "Approve payment", hint: "Your key signs exactly this amount, payee and note." },
-  reject: { title: "Reject", confirmation: "Reject payment", hint: "One rejection is final." },
-  retract: { title: "Retract your approval of", confirmation: "Retract approval", hint: "This works only until signing starts." },
+  approve: { title: "Approve", confirmation: "Approve payment", hint: "Your key signs exactly this amount, payee and note.", result: "approved it" },
+  reject: { title: "Reject", confirmation: "Reject payment", hint: "One rejection is final.", result: "rejected it" },
+  retract: { title: "Retract your approval of", confirmation: "Retract approval", hint: "This works only until signing starts.", result: "retracted your approval" },
 };
+
+export const FAILURE_HINT = "It may have been paid: check the chain before paying again.";
 
 /** @type {(payment: Payment) => boolean} */
 const isAwaiting = ({ status }) => status === "pending_approval" || status === "approved";
@@ -53,8 +55,11 @@ export function createDecisionButtons(payment, session, reloadList) {
   if (!session.roles.approver || session.key === payment.agent || !isAwaiting(payment)) return [];
   /** @type {Decision[]} */
   const decisions = ["reject"];
-  if (payment.approved_by?.includes(session.key)) decisions.push("retract");
-  else if (payment.status === "pending_approval") decisions.push("approve");
+  const approvers = payment.approved_by ?? [];
+  if (approvers.includes(session.key)) decisions.push("retract");
+  // After a tier is lowered, a payment with enough approvals is pending until any approver's next approval.
+  const canComplete = !approvers.includes(session.key) || approvers.length >= (payment.approvals_required ?? 0);
+  if (payment.status === "pending_approval" && canComplete) decisions.push("approve");
   return decisions.map((decision) => createGuardedButton({
     className: decision === "approve" ? "primary" : "",
     onclick: () => openDecisionDialog(payment, decision, session, reloadList),
@@ -130,9 +135,13 @@ function describeOutcome(payment, decision, session) {
   }[decision];
   const status = `${payment.status}${payment.reason ? ` (${payment.reason.code})` : ""}`.replaceAll("_", " ");
   const text = `Payment ${payment.request_id} is ${status}.`;
+  if (!isInEffect && payment.status === "signing") {
+    return { text: `${text} Your decision had no effect. If the signing times out, the payment waits again, and you can repeat it.`, canRetry: true };
+  }
+  if (payment.status === "failed") return { text: `${text} ${FAILURE_HINT}` };
   if (!isInEffect) return { text: `Your decision came too late. ${text}` };
   if (decision === "retract" && payment.status === "approved") return { text: `${text} It has enough approvals without yours. Reject it to stop it.` };
-  return { text, isSuccess: true };
+  return { text: `${text} You ${DECISION_TEXTS[decision].result}.`, isSuccess: true };
 }
 
 /**

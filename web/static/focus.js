@@ -42,7 +42,7 @@ export function restoreFocus(container, position) {
   if (!position) return;
   const items = findElements(container, "[data-key]");
   const item = items.find((candidate) => candidate.dataset.key === position.key);
-  const control = item && findElements(item, "a, :enabled").find((candidate) => getLabel(candidate) === position.label);
+  const control = item && findElements(item, "a, summary, :enabled").find((candidate) => getLabel(candidate) === position.label);
   (control ?? item ?? items[position.index] ?? items.at(-1))?.focus({ preventScroll: true });
 }
 

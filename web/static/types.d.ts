@@ -30,14 +30,34 @@ export interface Payment {
   expires_at?: string;
 }
 
-export interface Budget { day: string; daily_cap?: string; signed: string; reserved: string }
+export interface Budget { day: string; daily_cap?: string; signed: string; reserved: string; business_frozen?: boolean }
 
 /** A node of an earlier release omits these fields. */
 export interface WalletBudget extends Budget { remaining?: string; limited_by?: string; fees?: { daily_cap: number; remaining: number } }
 
-export interface Wallet { id: string; chain: string; address: string; budget: WalletBudget; frozen: boolean; closed: boolean; unconfirmed_operators?: number[] }
+export interface Wallet {
+  id: string;
+  chain: string;
+  /** Absent until four operators have confirmed it. */
+  address?: string;
+  budget: WalletBudget;
+  frozen: boolean;
+  closed: boolean;
+  unconfirmed_operators?: number[];
+  address_may_have_changed: boolean;
+  fee_cap_exhausted: boolean;
+}
 
-export interface Change { id: string; summary: string; sent_by: string[]; required: number; time: string }
+export interface Change {
+  id: string;
+  summary: string;
+  sent_by: string[];
+  required: number;
+  time: string;
+  from_platform: boolean;
+  obsolete: boolean;
+  withdrawal_status?: string;
+}
 
 export interface NodeStatus {
   node: string;
@@ -47,19 +67,19 @@ export interface NodeStatus {
   clock_offset_ms?: number;
   signatures: number;
   peers: { node: string; responsive: boolean }[];
-  replicas: { shard: number; state: string; leader?: string }[];
+  replicas: { shard: number; state: string; leader?: string; unready?: boolean }[];
   banned_operators: number[];
   alarms: { kind: string; message: string }[];
 }
 
 export interface NodeHealth { operator: number; number: number; url: string; status?: NodeStatus; error?: string }
 
-export interface Health { threshold: number; nodes: NodeHealth[] }
+export interface Health { threshold: number; state: "healthy" | "degraded" | "unavailable"; problems: string[]; nodes: NodeHealth[] }
 
 /** Routes maps each path that takes GET to its body. */
 export interface Routes {
   session: Session;
-  budget: Budget & { frozen: boolean };
+  budget: Budget;
   wallets: Page<Wallet>;
   payments: Page<Payment>;
   changes: Page<Change>;

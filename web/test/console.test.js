@@ -108,7 +108,7 @@ test("a new payment appears by itself, its markup stays text, and a late decisio
 test("a decision that is sent cannot be canceled, and its result is shown", async () => {
   sendPayment("ad-buyer", "slow", "901", "Slow decision", EXIT_PENDING);
   await loadPage("#approvals");
-  const intercepted = new Promise((resolve) => void page.route("**/approvals", resolve, { times: 1 }));
+  const intercepted = new Promise((resolve) => void page.route("**/approvals?*", resolve, { times: 1 }));
   await clickCardButton("Slow decision", "Approve");
   await clickButton("Approve payment");
   const route = await intercepted;
@@ -133,7 +133,7 @@ test("an approver sees who approved, and retracts an approval", async () => {
 
 test("a rejection that fails or comes too late stays in the dialog", async () => {
   await loadPage("#approvals");
-  await page.route("**/approvals", (route) => route.abort(), { times: 1 });
+  await page.route("**/approvals?*", (route) => route.abort(), { times: 1 });
   await clickCardButton("Slow decision", "Reject");
   await clickButton("Reject payment");
   const alert = page.getByRole("dialog").getByRole("alert");
@@ -316,7 +316,7 @@ test("with three nodes down, the console starts, says so in plain words and reco
     await page.getByText("This list is out of date. The cluster is not answering").first().waitFor();
     await openConsole("admin");
     await page.getByText("The cluster is not answering").waitFor();
-    await page.getByText("Unreachable").nth(2).waitFor();
+    await page.getByText("Unreachable", { exact: true }).nth(2).waitFor();
     await saveScreenshot("outage");
   } finally {
     fixture.signalNodes("SIGCONT", 2, 3, 4);
@@ -341,4 +341,14 @@ test("a wallet that was created while a node is down is marked in the CLI and th
   await page.getByRole("row", { name: /unconfirmed-wallet.*Unconfirmed.*key shares: 5/ }).waitFor();
   assert.equal(await page.getByText("Unconfirmed", { exact: true }).count(), 1);
   await saveScreenshot("unconfirmed");
+});
+
+test("the console has no address for a wallet that only three operators have confirmed", async () => {
+  fixture.signalNodes("SIGKILL", 3);
+  createWallets("unconfirmed-by-two", "5000");
+  await loadPage("#wallets?search=unconfirmed");
+  await page.getByRole("row", { name: /unconfirmed-by-two.*key shares: 4, 5/ }).waitFor();
+  const { address } = JSON.parse(fixture.run("wallet show unconfirmed-wallet --json"));
+  assert.deepEqual(await page.locator(".address code").allTextContents(), [address]);
+  await saveScreenshot("withheld-address");
 });

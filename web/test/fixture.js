@@ -61,6 +61,11 @@ export class Fixture {
     for (const index of indexes) process.kill(nodes[index].pid, signal);
   }
 
+  /** @param {NodeJS.Signals} signal Goes to the console that was started last. */
+  signalConsole(signal) {
+    this.#processes.at(-1)?.kill(signal);
+  }
+
   async stop() {
     await Promise.all(this.#processes.map((child) => child.kill() && once(child, "exit")));
     rmSync(this.directory, { recursive: true });

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/cli/display"
 )
 
 var feeUnits = map[api.Chain]string{api.ChainSolana: "lamports", api.ChainBase: "wei"}
@@ -31,12 +32,19 @@ func (s *session) showBusinessBudget() error {
 	if err != nil {
 		return err
 	}
-	text := formatSpending(budget)
+	text := formatFields(field{"Frozen", formatFlag(budget.IsBusinessFrozen)}) + formatSpending(budget)
 	if budget.DailyCap != nil {
 		used := min(budget.Signed+budget.Reserved, *budget.DailyCap) // A lowered cap can be below what is already used.
-		text += formatFields(field{"Remaining", formatDollars(*budget.DailyCap - used)})
+		text += formatFields(field{"Remaining", formatRemaining(*budget.DailyCap-used, budget.IsBusinessFrozen)})
 	}
 	return s.printResult(budget, text)
+}
+
+func formatRemaining(amount api.Amount, isFrozen bool) string {
+	if isFrozen {
+		return fmt.Sprintf("%s while frozen (the caps leave %s)", formatDollars(0), formatDollars(amount))
+	}
+	return formatDollars(amount)
 }
 
 func formatSpending(budget *api.Budget) string {
@@ -51,12 +59,20 @@ func formatSpending(budget *api.Budget) string {
 // formatWalletBudget omits what a node of an earlier release does not report.
 func formatWalletBudget(wallet *api.Wallet) string {
 	budget := &wallet.Budget
-	text := formatFields(field{"Frozen", formatFlag(wallet.Policy.Frozen)}) + formatSpending(budget)
+	frozen := formatFlag(wallet.Policy.Frozen)
+	if budget.IsBusinessFrozen && !wallet.Policy.Frozen {
+		frozen = "yes, with the business"
+	}
+	text := formatFields(field{"Frozen", frozen}) + formatSpending(budget)
 	if budget.Remaining != nil {
-		text += formatFields(field{"Remaining", formatDollars(*budget.Remaining)}, field{"Limited by", string(budget.LimitedBy)})
+		remaining := formatRemaining(*budget.Remaining, wallet.Policy.Frozen || budget.IsBusinessFrozen)
+		text += formatFields(field{"Remaining", remaining}, field{"Limited by", string(budget.LimitedBy)})
 	}
 	if fees := budget.Fees; fees != nil {
 		text += formatFields(field{"Fees left", fmt.Sprintf("%d of %d %s", fees.Remaining, fees.DailyCap, feeUnits[wallet.Chain])})
+	}
+	if display.IsFeeCapExhausted(wallet) {
+		text += formatFields(field{"Fee cap", "used up: the wallet cannot pay its own fees today"})
 	}
 	return text
 }

@@ -40,8 +40,15 @@ func newChangeCommand() *cobra.Command {
 
 func (s *session) printChanges(changes *client.List[api.Change], limit uint) error {
 	return printList(s.printer, changes.All(s.ctx), limit, []string{"ID", "TIME", "ADMINS", "CHANGE"}, func(change *api.Change) []string {
-		return []string{abbreviateID(change.ID), display.FormatTime(change.Time), formatVotes(change.SentBy, change.Required), review.Summarize(change)}
+		return []string{abbreviateID(change.ID), display.FormatTime(change.Time), formatChangeVotes(change), review.Summarize(change)}
 	})
+}
+
+func formatChangeVotes(change *api.Change) string {
+	if change.IsObsolete {
+		return "can no longer be signed"
+	}
+	return formatVotes(change.SentBy, change.Required)
 }
 
 func formatVotes(keys []api.Key, requiredCount int) string {
@@ -63,7 +70,7 @@ func (s *session) findChange(id string) (change *api.Change, isPending bool, err
 func (s *session) formatChange(change *api.Change) (string, error) {
 	fields := []field{
 		{"ID", change.ID.String()}, {"Change", review.Summarize(change)}, {"Time", display.FormatTime(change.Time)},
-		{"Admins", formatVotes(change.SentBy, change.Required)},
+		{"Admins", formatChangeVotes(change)},
 	}
 	for _, admin := range change.SentBy {
 		fields = append(fields, field{"Sent by", admin.String()})

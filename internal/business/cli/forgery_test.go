@@ -116,7 +116,7 @@ func rejectInConsole(t *testing.T) string {
 	server := must(console.Listen(t.Context(), console.Config{Client: approver, Business: "acme"}))
 	go func() { _ = server.Serve(t.Context()) }()
 	body := `{"decision":"reject","intent":{"asset":"USDC","amount":"1","payee":"` + solanaPayee + `"}}`
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, server.GetURL()+"/api/wallets/travel/payments/order/approvals", strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, server.GetURL()+"/api/wallets/travel/payments/order/approvals?deadline=9000000000000", strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+server.GetToken())
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {

@@ -71,7 +71,7 @@ func (s *session) warnOfChangedAddresses() error {
 		}
 		if wallet.AddressMayHaveChanged {
 			s.printContext(fmt.Sprintf("WARNING: wallet %s got its address %s after a recovery.\n"+
-				"If its creation returned another address, send nothing to that one: nobody has its key.\n\n", wallet.ID, wallet.Address))
+				"If its creation returned another address, send nothing to that one: nobody has its key.\n\n", wallet.ID, formatWalletAddress(&wallet)))
 		}
 	}
 	return nil

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/cli/display"
 )
 
 func newWalletCommand() *cobra.Command {
@@ -21,6 +23,7 @@ func newWalletCommand() *cobra.Command {
 		if len(wallet.UnconfirmedOperators) > 0 {
 			defer s.warnOfUnconfirmedWallets(wallet, 1)
 		}
+		wallet.Address = display.GetFundingAddress(wallet)
 		return s.printResult(wallet, formatFields(
 			field{"Wallet", wallet.ID}, field{"Chain", wallet.Chain.String()}, field{"Address", formatWalletAddress(wallet)},
 			field{"Policy", "version " + formatVersion(wallet.Policy.Version)}, field{"Closed", formatFlag(wallet.Closed)},
@@ -54,6 +57,7 @@ func (s *session) printWallets(wallets iter.Seq2[api.Wallet, error], limit uint)
 				firstUnconfirmed = cmp.Or(firstUnconfirmed, &wallet)
 				unconfirmedCount++
 			}
+			wallet.Address = display.GetFundingAddress(&wallet)
 			return yield(wallet, err)
 		})
 	}
@@ -74,6 +78,9 @@ func (s *session) printWallets(wallets iter.Seq2[api.Wallet, error], limit uint)
 }
 
 func formatWalletAddress(wallet *api.Wallet) string {
+	if display.GetFundingAddress(wallet) == (api.Address{}) {
+		return fmt.Sprintf("(unconfirmed: withheld until %d operators have confirmed it)", display.MinFundingConfirmations)
+	}
 	if len(wallet.UnconfirmedOperators) > 0 {
 		return wallet.Address.String() + " (unconfirmed)"
 	}
@@ -82,7 +89,7 @@ func formatWalletAddress(wallet *api.Wallet) string {
 
 func (s *session) warnOfUnconfirmedWallets(first *api.Wallet, count int) {
 	s.printMessage("Warning: operators %v have not confirmed their key shares of wallet %q (unconfirmed wallets: %d). "+
-		"Do not fund a wallet while `cuvane wallet show` marks it as unconfirmed: one dishonest operator could block its funds.",
+		"Do not fund a wallet while `cuvane wallet show` marks it as unconfirmed: dishonest operators could block its funds.",
 		first.UnconfirmedOperators, first.ID, count)
 }
 
@@ -95,13 +102,17 @@ func (s *session) fundWallet(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	wallet, err := s.client.OpenWallet(s.ctx, s.business, arguments[0])
+	wallet, err := s.client.GetWallet(s.ctx, s.business, arguments[0])
 	if err != nil {
 		return err
 	}
-	if err := chain.Fund(s.ctx, wallet.Address(), amount); err != nil {
+	address := display.GetFundingAddress(wallet)
+	if address == (api.Address{}) {
+		return fmt.Errorf("wallet %q cannot be funded yet: operators %v have not confirmed their key shares", wallet.ID, wallet.UnconfirmedOperators)
+	}
+	if err := chain.Fund(s.ctx, address, amount); err != nil {
 		return err
 	}
-	balance, err := chain.GetBalance(s.ctx, wallet.Address())
+	balance, err := chain.GetBalance(s.ctx, address)
 	return s.printOutcome(err, map[string]api.Amount{"balance": balance}, "The balance of %s is %s.", arguments[0], formatDollars(balance))
 }

@@ -36,9 +36,12 @@ func isOutage(err error) bool {
 // describeError returns err as a problem for a person to read.
 func describeError(err error) *api.Problem {
 	problem, isProblem := errors.AsType[*api.Problem](err)
+	quota, isQuota := errors.AsType[*client.QuotaError](err)
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return &api.Problem{Status: http.StatusServiceUnavailable, Code: problemOutcomeUnknown, Detail: "The cluster is not answering."}
+	case isQuota:
+		return api.NewProblem(problem.Code, "A quota is used up: %s. Try again in %s.", problem.Detail, quota.RetryAfter)
 	case isProblem:
 		return problem
 	case isOutage(err):

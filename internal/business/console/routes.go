@@ -5,26 +5,22 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
+	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
-	"github.com/cuvane/cuvane/internal/business/cli/review"
+	"github.com/cuvane/cuvane/internal/business/cli/display"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/operator/health"
 )
 
-const (
-	pageSize = 50
-	// changePageSize is smaller, because one change can hold 1,000 wallets.
-	changePageSize = 20
-	statusTimeout  = 2 * time.Second
-)
+const pageSize = 50
 
 // A handler returns the JSON body of a call.
 type handler func(*http.Request) (any, error)
 
-// newRoutes returns the page's calls. Each but the diff costs a bounded amount of work, whatever the
-// size of the business.
+// newRoutes returns the page's calls. Each but the diff ends within callTimeout.
 func (s *Server) newRoutes() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
@@ -48,21 +44,8 @@ func (s *Server) newRoutes() http.Handler {
 	return mux
 }
 
-type businessBudget struct {
-	api.Budget
-	IsFrozen bool `json:"frozen"`
-}
-
 func (s *Server) getBudget(request *http.Request) (any, error) {
-	budget, err := s.Client.GetBusinessBudget(request.Context(), s.Business)
-	if err != nil {
-		return nil, err
-	}
-	policy, err := s.Client.GetBusiness(request.Context(), s.Business)
-	if err != nil {
-		return nil, err
-	}
-	return businessBudget{*budget, policy.Frozen}, nil
+	return s.Client.GetBusinessBudget(request.Context(), s.Business)
 }
 
 // getPage returns the page of list that the request's cursor selects, with each item converted.
@@ -82,17 +65,22 @@ func getPage[T, R any](request *http.Request, list *client.List[T], limit int, c
 type walletSummary struct {
 	ID       string      `json:"id"`
 	Chain    api.Chain   `json:"chain"`
-	Address  api.Address `json:"address"`
+	Address  api.Address `json:"address,omitzero"`
 	Budget   api.Budget  `json:"budget"`
 	IsFrozen bool        `json:"frozen"`
 	IsClosed bool        `json:"closed"`
 
-	UnconfirmedOperators []int `json:"unconfirmed_operators,omitempty"`
+	UnconfirmedOperators  []int `json:"unconfirmed_operators,omitempty"`
+	AddressMayHaveChanged bool  `json:"address_may_have_changed"`
+	IsFeeCapExhausted     bool  `json:"fee_cap_exhausted"`
 }
 
 func (s *Server) listWallets(request *http.Request) (any, error) {
 	return getPage(request, s.Client.SearchWallets(s.Business, request.FormValue("search")), pageSize, func(wallet *api.Wallet) walletSummary {
-		return walletSummary{wallet.ID, wallet.Chain, wallet.Address, wallet.Budget, wallet.Policy.Frozen, wallet.Closed, wallet.UnconfirmedOperators}
+		return walletSummary{
+			wallet.ID, wallet.Chain, display.GetFundingAddress(wallet), wallet.Budget, wallet.Policy.Frozen || wallet.Budget.IsBusinessFrozen, wallet.Closed,
+			wallet.UnconfirmedOperators, wallet.AddressMayHaveChanged, display.IsFeeCapExhausted(wallet),
+		}
 	})
 }
 
@@ -126,7 +114,8 @@ func (s *Server) listPayments(request *http.Request) (_ any, err error) {
 	})
 }
 
-// decidePayment signs the intent that the page displayed, and never one that it fetches itself.
+// decidePayment signs the intent that the page displayed, and never one that it fetches itself. It signs nothing after
+// the parameter deadline, a Unix time in milliseconds: the page has given up by then, and the person may have decided otherwise.
 func (s *Server) decidePayment(request *http.Request) (any, error) {
 	wallet, requestID := request.PathValue("wallet"), request.PathValue("request_id")
 	body, err := io.ReadAll(io.LimitReader(request.Body, api.MaxPaymentBodySize+1))
@@ -134,84 +123,21 @@ func (s *Server) decidePayment(request *http.Request) (any, error) {
 	if err := errors.Join(err, api.CheckID("wallet", wallet), api.CheckID("request_id", requestID), api.Decode(body, &decision)); err != nil {
 		return nil, newInvalidRequest(err)
 	}
-	return s.Client.DecidePayment(request.Context(), s.Business, wallet, requestID, decision.Decision, decision.Intent)
-}
-
-type changeSummary struct {
-	ID       api.Hash  `json:"id"`
-	Summary  string    `json:"summary"`
-	SentBy   []api.Key `json:"sent_by"`
-	Required int       `json:"required"`
-	Time     time.Time `json:"time"`
-}
-
-func (s *Server) selectChanges(request *http.Request) (*client.List[api.Change], error) {
-	if request.FormValue("state") == "pending" {
-		return s.Client.ListChanges(s.Business), nil
+	deadline, err := strconv.ParseInt(request.URL.Query().Get("deadline"), 10, 64)
+	if err != nil || deadline <= time.Now().UnixMilli() {
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "the decision did not reach cuvane console before its deadline")
 	}
-	wallet, err := getWalletFilter(request)
-	return s.Client.ListHistory(s.Business, wallet), err
-}
-
-func (s *Server) listChanges(request *http.Request) (any, error) {
-	changes, err := s.selectChanges(request)
-	if err != nil {
-		return nil, err
-	}
-	return getPage(request, changes, changePageSize, func(change *api.Change) changeSummary {
-		return changeSummary{change.ID, review.Summarize(change), change.SentBy, change.Required, change.Time}
-	})
-}
-
-// getDiff takes the parameters of the listChanges call that returned the change.
-func (s *Server) getDiff(request *http.Request) (any, error) {
-	changes, err := s.selectChanges(request)
-	if err != nil {
-		return nil, err
-	}
-	findChange := review.Find
-	if request.FormValue("wallet") != "" && request.FormValue("state") != "pending" {
-		findChange = review.FindInWalletHistory
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
+	ctx, cancel := context.WithDeadline(request.Context(), time.UnixMilli(deadline))
 	defer cancel()
-	change, err := findChange(ctx, changes, request.FormValue("cursor"), s.Business, request.PathValue("id"))
-	if err != nil {
-		return nil, err
-	}
-	diff, err := review.Diff(request.Context(), s.Client, s.Business, change)
-	return map[string]string{"diff": diff}, err
+	return s.Client.DecidePayment(ctx, s.Business, wallet, requestID, decision.Decision, decision.Intent)
 }
 
-type health struct {
-	Threshold int          `json:"threshold"`
-	Nodes     []nodeHealth `json:"nodes"`
-}
-
-// nodeHealth has either Status or Error.
-type nodeHealth struct {
-	api.Node
-	Status *api.NodeStatus `json:"status,omitzero"`
-	Error  string          `json:"error,omitzero"`
+type healthReport struct {
+	*health.Report
+	Threshold int `json:"threshold"`
 }
 
 func (s *Server) getHealth(request *http.Request) (any, error) {
-	description, err := s.Client.GetCluster(request.Context())
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
-	defer cancel()
-	result := health{description.Threshold, make([]nodeHealth, len(description.Nodes))}
-	var calls sync.WaitGroup
-	for i, node := range description.Nodes {
-		calls.Go(func() {
-			status, err := s.Client.GetStatus(ctx, node.URL)
-			if result.Nodes[i] = (nodeHealth{Node: node, Status: status}); err != nil {
-				result.Nodes[i] = nodeHealth{Node: node, Error: err.Error()}
-			}
-		})
-	}
-	calls.Wait()
-	return result, nil
+	report, err := health.Collect(request.Context(), s.Client)
+	return healthReport{report, cluster.Threshold}, err
 }

@@ -51,7 +51,9 @@ func (c *Config) fetchRoles(ctx context.Context) (roles, error) {
 	return roles{IsApprover: err == nil}, err
 }
 
-func isForbidden(err error) bool {
+func isForbidden(err error) bool { return hasProblemCode(err, api.ProblemForbidden) }
+
+func hasProblemCode(err error, code api.ProblemCode) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	return isProblem && problem.Code == api.ProblemForbidden
+	return isProblem && problem.Code == code
 }

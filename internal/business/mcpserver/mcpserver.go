@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/cli/display"
 )
 
 const instructions = `These tools pay USDC from one wallet, within a policy that you cannot change.
@@ -42,6 +43,14 @@ type getPaymentInput struct {
 type paymentOutput struct {
 	Payment  *api.Payment `json:"payment"`
 	NextStep string       `json:"next_step"`
+}
+
+type budgetOutput struct {
+	Chain                api.Chain        `json:"chain"`
+	Address              api.Address      `json:"address,omitzero"`
+	UnconfirmedOperators []int            `json:"unconfirmed_operators,omitempty"`
+	Budget               api.Budget       `json:"budget"`
+	Policy               api.WalletPolicy `json:"policy"`
 }
 
 const maxWait = 30 * time.Second
@@ -145,5 +154,5 @@ func (w *Wallet) getBudget(ctx context.Context, _ struct{}) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{"chain": wallet.Chain, "address": wallet.Address, "budget": wallet.Budget, "policy": wallet.Policy}, nil
+	return budgetOutput{wallet.Chain, display.GetFundingAddress(wallet), wallet.UnconfirmedOperators, wallet.Budget, wallet.Policy}, nil
 }

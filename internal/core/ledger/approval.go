@@ -88,6 +88,8 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 		l.detachPayment(p)
 		r.Status = status
 		l.enterPhase(p, phase)
+	} else if phase == PhaseApproved && l.err == nil {
+		l.observer.HandleEvent(p.business.id) // Reads may have reported it as pending since a policy change.
 	}
 	return a
 }

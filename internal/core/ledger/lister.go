@@ -143,10 +143,24 @@ func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page 
 		if w := r.loadWallet(b, id); w != nil {
 			w.reservations = reservations[id]
 			page.Items = append(page.Items, r.describeWallet(b, w, r.now))
-			r.spend(2*pointReadCost, len(api.Address{}.Bytes)*(len(w.policy.Payees)+len(w.policy.Agents)))
+			r.spendOnWallet(w)
 		}
 	}
 	return page, r.err
+}
+
+// readWallet is loadWallet, and charges the page for a wallet that is not cached.
+func (r *Lister) readWallet(b *business, id string) *wallet {
+	_, isCached := r.wallets.get(walletKey{b.number, id})
+	w := r.loadWallet(b, id)
+	if w != nil && !isCached {
+		r.spendOnWallet(w)
+	}
+	return w
+}
+
+func (r *Lister) spendOnWallet(w *wallet) {
+	r.spend(2*pointReadCost, len(api.Address{}.Bytes)*(len(w.policy.Payees)+len(w.policy.Agents)))
 }
 
 // scanWalletIDs visits in order the IDs of b's wallets that have prefix, from start on. start is empty or has prefix.
@@ -194,7 +208,12 @@ func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change
 			break
 		}
 		c := r.loadProposal(b, p.id)
-		page.Items = append(page.Items, *r.describeChange(c, p.createdAt))
+		change := r.describeChange(c, p.createdAt)
+		if change.Rotation != nil {
+			check := r.checkRotatedWallets(r.caller, b, change.Rotation, r.readWallet)
+			change.IsObsolete = check.problem != nil || check.isInEffect
+		}
+		page.Items = append(page.Items, *change)
 		r.spend(pointReadCost, 2*len(c.content))
 	}
 	return page, r.err

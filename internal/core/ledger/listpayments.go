@@ -76,10 +76,17 @@ func (q *paymentQuery) isTooNew(logTime int64) bool {
 
 func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
 	f := &q.filter
+	if f.Wallet != "" && f.Wallet != record.Wallet || f.RequestID != "" && f.RequestID != record.RequestID ||
+		f.Payee != (api.Address{}) && f.Payee != record.Intent.Payee || q.isTooOld(logTime) || q.isTooNew(logTime) {
+		return
+	}
+	if record.Status == api.StatusApproved || record.Status == api.StatusPendingApproval && (f.Status == "" || f.Status == record.Status) {
+		if w := q.readWallet(q.business, record.Wallet); w != nil {
+			record = record.withCurrentApprovals(q.business, w)
+		}
+	}
 	needsVerification := f.Status == api.StatusFailed && record.Status == api.StatusSigned
-	if (f.Wallet == "" || f.Wallet == record.Wallet) && (f.Status == "" || f.Status == record.Status || needsVerification) &&
-		(f.RequestID == "" || f.RequestID == record.RequestID) &&
-		(f.Payee == api.Address{} || f.Payee == record.Intent.Payee) && !q.isTooOld(logTime) && !q.isTooNew(logTime) {
+	if f.Status == "" || f.Status == record.Status || needsVerification {
 		payment := q.describePayment(q.business, record)
 		if payment != nil && needsVerification {
 			q.spend(signatureCost, 0)

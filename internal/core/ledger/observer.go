@@ -16,7 +16,7 @@ type Observer interface {
 	HandlePayment(*Payment)
 	// HandleKeyBatch reports that a key batch was created or changed. Its dealings have no Data.
 	HandleKeyBatch(*KeyBatch)
-	// HandleEvent reports that a business has a new event.
+	// HandleEvent reports that a business has a new event, or another change that a long poll may await.
 	HandleEvent(business string)
 	// HandleCheckpoint reports a wire.Checkpoint in the entry being applied.
 	HandleCheckpoint()

@@ -113,7 +113,11 @@ func (p *Payment) Describe() *api.Payment {
 		}
 		description.Reason = r.Refusal.Describe(p.wallet.chain, p.transaction, transfer)
 	}
-	if p.Phase == PhaseApproved {
+	if p.Phase.isAwaiting() {
+		current := r.withCurrentApprovals(p.business, p.wallet)
+		description.Status, description.ApprovalsRequired, description.ApprovedBy = current.Status, current.ApprovalsRequired, listCallers(current.Approvals)
+	}
+	if p.Phase == PhaseApproved && description.Status == api.StatusApproved {
 		description.LatestTimestamp = p.getLatestTimestamp()
 	}
 	return description

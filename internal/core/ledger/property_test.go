@@ -136,6 +136,7 @@ func (s *simulation) applyCommands() {
 		total.Signed, total.Reserved = total.Signed+budget.Signed, total.Reserved+budget.Reserved
 	}
 	total.Day, total.DailyCap = convertTime(s.now).Format(time.DateOnly), s.model.business.DailyCap
+	total.IsBusinessFrozen = s.model.business.Frozen
 	expectEqual(s.t, "business budget", *must(s.mirror.GetBusinessBudget(admin1.key, "acme", s.now)), total)
 }
 

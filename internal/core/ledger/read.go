@@ -40,7 +40,9 @@ func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64)
 	if err := l.checkRead(problem); err != nil {
 		return nil, err
 	}
-	return &api.Budget{Day: policy.FormatDay(now), DailyCap: b.policy.DailyCap, Signed: b.signed.Get(now), Reserved: b.reserved}, nil
+	return &api.Budget{
+		Day: policy.FormatDay(now), DailyCap: b.policy.DailyCap, Signed: b.signed.Get(now), Reserved: b.reserved, IsBusinessFrozen: b.policy.Frozen,
+	}, nil
 }
 
 // GetWallet returns a wallet to its agents and the admins.

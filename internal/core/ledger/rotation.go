@@ -33,7 +33,6 @@ func readRotation(d *wire.Decoder) *api.AgentRotation {
 	return rotation
 }
 
-// checkRotation stops loading policies at the limit of a creation, which bounds the time of one entry.
 func (l *Ledger) checkRotation(request *wire.Request) changeCheck {
 	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
 	rotation := request.Rotation
@@ -43,11 +42,16 @@ func (l *Ledger) checkRotation(request *wire.Request) changeCheck {
 	if problem != nil {
 		return changeCheck{problem: problem}
 	}
+	return l.checkRotatedWallets(request.Key, b, rotation, l.loadWallet)
+}
+
+// checkRotatedWallets stops loading policies at the limit of a creation, which bounds the time of one entry.
+func (e *environment) checkRotatedWallets(caller api.Key, b *business, rotation *api.AgentRotation, loadWallet func(*business, string) *wallet) changeCheck {
 	check, itemCount := changeCheck{business: b, isInEffect: true}, 0
 	for i, id := range rotation.Wallets {
-		w := l.loadWallet(b, id)
+		w := loadWallet(b, id)
 		if w == nil {
-			return changeCheck{problem: l.explainMissingWallet(request.Key, b, b.id, id)}
+			return changeCheck{problem: e.explainMissingWallet(caller, b, b.id, id)}
 		}
 		itemCount += w.policy.CountItems()
 		switch {

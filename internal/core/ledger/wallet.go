@@ -185,7 +185,7 @@ func (s *store) describeWallet(b *business, w *wallet, now int64) api.Wallet {
 	description.Policy = w.policy.WalletPolicy
 	description.Budget = api.Budget{
 		Day: policy.FormatDay(now), DailyCap: &w.policy.DailyCap,
-		Signed: w.spending.GetDayTotal(now), Reserved: w.reservations.Total,
+		Signed: w.spending.GetDayTotal(now), Reserved: w.reservations.Total, IsBusinessFrozen: b.policy.Frozen,
 		Remaining: &remaining, LimitedBy: tightestCap, Fees: new(w.computeFeeBudget(b, now)),
 	}
 	return description

@@ -37,8 +37,8 @@ var layers = []layer{
 	{"node", []string{"api", "lib", "crypto", "core"}},
 	{"operator", []string{"api", "crypto", "core", "client", "node"}},
 	{"dev", []string{"api", "core/cluster", "client", "node/config", "node/transport"}},
-	// The business tools replay a node's archives, and can use a development cluster and its chain.
-	{"business", []string{"api", "web", "crypto", "core", "client", "node/config", "node/storage", "dev/devcluster", "dev/mockchain"}},
+	// The business tools replay a node's archives, show the cluster's health, and can use a development cluster and its chain.
+	{"business", []string{"api", "web", "crypto", "core", "client", "node/config", "node/storage", "operator/health", "dev/devcluster", "dev/mockchain"}},
 	{"testing", []string{"api", "lib", "crypto", "core", "client", "node", "operator", "dev", "business"}},
 	{"cmd/cuvane-node", []string{"node"}},
 	{"cmd/cuvane", []string{"api", "core", "client", "node", "operator", "dev", "business"}},

@@ -176,6 +176,8 @@ export interface Budget {
   daily_cap?: Amount;
   signed: Amount;
   reserved: Amount;
+  /** No payment is signed, whatever the caps leave. */
+  business_frozen?: boolean;
   /** For a wallet, the least that is left under any cap on its total. `limited_by` names that cap. */
   remaining?: Amount;
   limited_by?: "daily_cap" | "business_daily_cap" | "monthly_cap" | "rolling_24h_cap";
@@ -222,6 +224,8 @@ export interface Change {
   withdrawal?: Withdrawal;
   /** The ID of the rotation or closure that this wallet policy follows from. */
   cause?: string;
+  /** In the list of pending changes, a rotation that takes no vote under its wallets' current policies. */
+  obsolete?: boolean;
   sent_by: PublicKey[];
   required: number;
   time: Timestamp;

@@ -33,6 +33,6 @@ export function renderApprovals({ session }) {
     ? "Each amount is reserved until someone decides or the payment expires."
     : "Your key is not an approver's, so it can only read these payments.";
   const view = createView("Approvals", subtitle, "", pending.element, createElement("h2", {}, "Approved, and waiting for the agent"), approved.element);
-  scheduleRefresh(view, reloadLists);
+  scheduleRefresh(view, () => Promise.all([pending.refresh(), approved.refresh()]));
   return view;
 }

@@ -1,12 +1,25 @@
 /** @import { Change, ViewContext } from "../types.js" */
-import { fetchResource } from "../api.js";
+import { fetchResource, ProblemError } from "../api.js";
 import {
-  createBadge, createElement, createErrorNotice, createFields, createFilters, createSearchInput, createShortCode, createTime, createView,
+  createBadge, createElement, createErrorNotice, createFields, createFilters, createNotice, createSearchInput, createShortCode, createTime,
+  createView,
 } from "../components.js";
-import { PagedList } from "../paging.js";
+import { createDiff } from "../diff.js";
+import { setItemKey } from "../focus.js";
+import { PagedList, scheduleRefresh } from "../paging.js";
 
-/** A policy can have 50,000 payees, and a browser lays out that many lines slowly. */
-const MAX_DIFF_LINES = 2000;
+/** A diff may have to search a long history for the previous version. */
+const DIFF_TIMEOUT_MS = 60_000;
+
+/** @type {Record<string, [text: string, tone: string]>} */
+const WITHDRAWAL_BADGES = {
+  authorized: ["Authorized, not signed yet", "warning"],
+  unused: ["Authorization ended, never signed", ""],
+  signing: ["Signing", "warning"],
+  signed: ["Signed", "good"],
+  refused: ["Refused, never signed", "bad"],
+  failed: ["Failed, may have been paid", "bad"],
+};
 
 /**
  * @param {ViewContext} context
@@ -25,11 +38,25 @@ export function renderChanges({ parameters }) {
  * @returns {HTMLElement}
  */
 function createChangeList(parameters, emptyText) {
-  return new PagedList({
+  /** @type {Map<string, HTMLElement>} An unchanged item keeps its element, so that a refresh does not close its diff. */
+  let elements = new Map();
+  /** @type {PagedList<Change>} */
+  const list = new PagedList({
     fetchPage: (cursor) => fetchResource("changes", { ...parameters, cursor }),
-    renderItems: (changes, cursor) => changes.map((change) => createChange(change, { ...parameters, cursor })),
+    renderItems: (changes, cursor) => {
+      elements = new Map(changes.map((change) => {
+        const key = JSON.stringify([change, cursor]);
+        return [key, elements.get(key) ?? createChange(change, { ...parameters, cursor })];
+      }));
+      /** @param {boolean} isObsolete */
+      const selectElements = (isObsolete) => [...elements.values()].filter((_, index) => changes[index]?.obsolete === isObsolete);
+      const obsolete = selectElements(true);
+      return [...selectElements(false), ...obsolete.length > 0 ? [createElement("h2", {}, "Can no longer be signed")] : [], ...obsolete];
+    },
     emptyText,
-  }).element;
+  });
+  scheduleRefresh(list.element, () => list.refresh());
+  return list.element;
 }
 
 /**
@@ -39,37 +66,35 @@ function createChangeList(parameters, emptyText) {
  */
 function createChange(change, parameters) {
   const isPending = parameters.state === "pending";
+  const canBeSigned = isPending && !change.obsolete;
   const body = createElement("div");
   const fields = createFields({
-    "Sent by": change.required > 0 ? createElement("span", "row", ...change.sent_by.map(createShortCode)) : "–",
-    [isPending ? "To co-sign" : "ID"]: createElement("code", {}, isPending ? `cuvane change sign ${change.id}` : change.id),
+    "Sent by": change.required > 0 || change.from_platform ? createElement("span", "row", ...change.sent_by.map(createShortCode)) : "–",
+    [canBeSigned ? "To co-sign" : "ID"]: createElement("code", {}, canBeSigned ? `cuvane change sign ${change.id}` : change.id),
   });
   const details = createElement("details", "card",
     createElement("summary", {}, change.summary, createElement("span", "row muted",
-      createBadge(change.required > 0 ? `${change.sent_by.length} of ${change.required} admins` : "Automatic", isPending ? "warning" : ""),
+      change.withdrawal_status ? createBadge(...WITHDRAWAL_BADGES[change.withdrawal_status] ?? ["Unknown whether it was signed", "bad"]) : "",
+      createBadge(describeSenders(change), canBeSigned ? "warning" : ""),
       createTime(change.time))),
     body, createElement("dl", "fields padded small", ...fields));
+  /** @param {unknown} error */
+  const createFailureNotice = (error) => isPending && error instanceof ProblemError && error.code === "not_found"
+    ? createNotice("This change is no longer waiting. It is under History if it took effect.", "")
+    : createErrorNotice(error);
   details.ontoggle = async () => {
     if (!details.open) return;
     body.replaceChildren(createElement("p", "padded muted", "Loading…"));
-    body.replaceChildren(await fetchResource(`changes/${change.id}/diff`, parameters).then(({ diff }) => createDiff(diff), createErrorNotice));
+    body.replaceChildren(await fetchResource(`changes/${change.id}/diff`, parameters, DIFF_TIMEOUT_MS).then(({ diff }) => createDiff(diff), createFailureNotice));
   };
-  return details;
+  return setItemKey(details, `${change.id}/${change.time}`);
 }
 
 /**
- * @param {string} diff The hunks of a unified diff.
- * @returns {HTMLElement}
+ * @param {Change} change
+ * @returns {string}
  */
-function createDiff(diff) {
-  const lines = diff.trimEnd().split("\n");
-  const rows = lines.slice(0, MAX_DIFF_LINES).map((line) => {
-    if (line.startsWith("+")) return createElement("ins", {}, line);
-    if (line.startsWith("-")) return createElement("del", {}, line);
-    return createElement("span", line.startsWith("@@") ? "muted" : "", line);
-  });
-  if (lines.length > MAX_DIFF_LINES) {
-    rows.unshift(createElement("span", "notice warning", `Only ${MAX_DIFF_LINES} of ${lines.length} lines are shown. "cuvane change show ID" prints all.`));
-  }
-  return createElement("pre", "diff", ...rows);
+function describeSenders(change) {
+  if (change.from_platform) return "Platform key";
+  return change.required > 0 ? `${change.sent_by.length} of ${change.required} admins` : "Automatic";
 }

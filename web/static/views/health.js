@@ -17,17 +17,18 @@ export function renderHealth() {
 }
 
 /**
- * Returns the fewest operators that can sign for any one shard. An operator can spread its shards over nodes.
+ * Returns the fewest operators that are ready, and that no node has banned, in any one shard. An operator can spread its shards over nodes.
  * @param {NodeHealth[]} nodes
  * @returns {number}
  */
 function countSigningOperators(nodes) {
   /** @type {Map<number, Set<number>>} */
   const operatorsByShard = new Map();
+  const bannedOperators = new Set(nodes.flatMap(({ status }) => status?.banned_operators ?? []));
   for (const { operator, status } of nodes) {
     for (const replica of status?.replicas ?? []) {
       const operators = operatorsByShard.get(replica.shard) ?? new Set();
-      if (status?.ready && replica.state === "voter") operators.add(operator);
+      if (replica.state === "voter" && !replica.unready && !bannedOperators.has(operator)) operators.add(operator);
       operatorsByShard.set(replica.shard, operators);
     }
   }
@@ -38,16 +39,14 @@ function countSigningOperators(nodes) {
  * @param {Health} health
  * @returns {HTMLElement[]}
  */
-function createReport({ threshold, nodes }) {
-  const signerCount = countSigningOperators(nodes);
-  const tone = signerCount < threshold ? "bad" : signerCount < OPERATOR_COUNT ? "warning" : "good";
-  const alarms = nodes.flatMap(({ status }) => status ? [
-    ...status.alarms.map((alarm) => `Node ${status.node} raised the alarm ${alarm.kind}: ${alarm.message}`),
-    ...status.banned_operators.map((operator) => `Node ${status.node} no longer signs with operator ${operator}.`),
-  ] : []);
+function createReport({ threshold, state: clusterState, problems, nodes }) {
+  // Only the server's state considers who has banned whom, and whether each shard has a leader.
+  const summary = clusterState === "unavailable"
+    ? createNotice(`Payments cannot be signed in at least one shard. A payment needs ${threshold} operators.`, "bad")
+    : createNotice(`${Math.max(countSigningOperators(nodes), threshold)} of ${OPERATOR_COUNT} operators can sign. A payment needs ${threshold}.`,
+      clusterState === "healthy" ? "good" : "warning");
   return [
-    createNotice(`${signerCount} of ${OPERATOR_COUNT} operators can sign. A payment needs ${threshold}.`, tone),
-    ...alarms.map((text) => createNotice(text, "bad")),
+    summary,
     createTable(nodes, (node) => node.url, [
       { title: "Node", className: "wide", render: (node) => [`Operator ${node.operator}, node ${node.number}`, createElement("p", "muted small", node.url)] },
       { title: "State", render: createNodeState },
@@ -57,6 +56,7 @@ function createReport({ threshold, nodes }) {
       createNumberColumn("Clock offset", ({ clock_offset_ms: offset }) => offset === undefined ? "Unknown" : `${offset} ms`),
       createNumberColumn("Signatures since start", ({ signatures }) => signatures),
     ]),
+    ...problems.map((problem) => createNotice(problem.charAt(0).toUpperCase() + problem.slice(1), "bad")),
   ];
 }
 

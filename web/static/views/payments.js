@@ -4,13 +4,19 @@ import {
   createBadge, createElement, createFilters, createSearchInput, createShortCode, createTable, createTime, createUntrustedText, createView,
   createWalletLink,
 } from "../components.js";
-import { createApproverList } from "../decision.js";
+import { createApproverList, FAILURE_HINT } from "../decision.js";
 import { formatChain, formatCode, formatDollars, formatQuantity } from "../format.js";
-import { PagedList } from "../paging.js";
+import { PagedList, scheduleRefresh } from "../paging.js";
 
 const STATUS_TONES = new Map([
   ["signed", "good"], ["refused", "bad"], ["failed", "bad"], ["pending_approval", "warning"], ["approved", ""], ["signing", ""],
 ]);
+
+/** RFC 3339 has four digits for the year. */
+const MAX_TIME = Date.parse("9999-12-31T23:59:59.999Z");
+
+/** @type {(payment: Payment) => string} */
+const getPaymentKey = (payment) => `${payment.wallet}/${payment.request_id}`;
 
 /** @type {(payment: Payment) => boolean} */
 const isFinal = ({ status }) => ["signed", "refused", "failed"].includes(status);
@@ -21,11 +27,18 @@ const isFinal = ({ status }) => ["signed", "refused", "failed"].includes(status)
  */
 export function renderPayments({ session, parameters }) {
   const { first_day: firstDay, last_day: lastDay, ...query } = parameters;
+  let hasOpenPayments = false;
   const payments = new PagedList({
-    fetchPage: (cursor) => fetchResource("payments", { ...query, since: formatDayStart(firstDay, 0), until: formatDayStart(lastDay, 1), cursor }),
+    fetchPage: async (cursor) => {
+      const page = await fetchResource("payments", { ...query, since: formatDayStart(firstDay, 0), until: formatDayStart(lastDay, 1), cursor });
+      hasOpenPayments = !page.items.every(isFinal);
+      return page;
+    },
+    getKey: getPaymentKey,
     renderItems: (items) => [createPaymentTable(items, session)],
     emptyText: "No payment matches.",
   });
+  scheduleRefresh(payments.element, async () => hasOpenPayments && payments.refresh()); // Final payments never change, and a search is costly.
   const status = createElement("select", { name: "status", ariaLabel: "Status" },
     new Option("Any status", ""), ...[...STATUS_TONES.keys()].map((name) => new Option(formatCode(name), name)));
   const filters = createFilters("payments", parameters,
@@ -43,8 +56,8 @@ export function renderPayments({ session, parameters }) {
 function formatDayStart(day, dayOffset) {
   if (!day) return "";
   const start = new Date(`${day}T00:00`);
-  start.setHours(24 * dayOffset);
-  return start.toISOString();
+  if (Number.isNaN(start.getTime())) throw new RangeError(`The date "${day}" must have the form YYYY-MM-DD.`);
+  return new Date(Math.min(start.setHours(24 * dayOffset), MAX_TIME)).toISOString();
 }
 
 /**
@@ -53,7 +66,7 @@ function formatDayStart(day, dayOffset) {
  * @returns {HTMLElement}
  */
 function createPaymentTable(payments, session) {
-  return createTable(payments, (payment) => `${payment.wallet}/${payment.request_id}`, [
+  return createTable(payments, getPaymentKey, [
     // The date filter applies to this time.
     { title: "Time", className: "wide", render: (payment) => [createTime(isFinal(payment) && payment.decided_at || payment.created_at)] },
     { title: "Wallet", render: (payment) => [createWalletLink(payment.wallet)] },
@@ -85,6 +98,7 @@ function createStatus({ status, reason }) {
   return [
     createBadge(`${formatCode(status)}: ${reason.code.replaceAll("_", " ")}`, tone),
     createElement("p", "muted small reason", createUntrustedText(reason.message)),
+    ...status === "failed" ? [createElement("p", "small reason", FAILURE_HINT)] : [],
   ];
 }
 

@@ -19,19 +19,19 @@ export function renderWallets({ parameters }) {
     fetchPage: async (cursor) => {
       const [page, budget] = await Promise.all([fetchResource("wallets", { ...parameters, cursor }), fetchResource("budget")]);
       totals.replaceChildren(...createTotals(budget));
-      return { ...page, items: page.items.map((wallet) => ({ ...wallet, frozen: wallet.frozen || budget.frozen })) };
+      return page;
     },
     renderItems: (items) => [createWalletTable(items), createLegend()],
     emptyText: "No wallet matches.",
   });
   const filters = createFilters("wallets", parameters, createSearchInput("search", "Part of a wallet ID"));
   const view = createView("Wallets", "What each wallet can still spend under all its caps. Days are UTC.", filters, totals, wallets.element);
-  scheduleRefresh(view, () => wallets.load());
+  scheduleRefresh(view, () => wallets.refresh());
   return view;
 }
 
 /**
- * @param {Budget & { frozen: boolean }} budget
+ * @param {Budget} budget
  * @returns {HTMLElement[]}
  */
 function createTotals(budget) {
@@ -44,7 +44,7 @@ function createTotals(budget) {
     budget.daily_cap
       ? createTotal("Daily cap of the business", formatDollars(budget.daily_cap), createBar(budget))
       : createTotal("Daily cap of the business", "None"));
-  return budget.frozen ? [createNotice("The business is frozen, so no payment is signed.", "bad"), totals] : [totals];
+  return budget.business_frozen ? [createNotice("The business is frozen, so no payment is signed.", "bad"), totals] : [totals];
 }
 
 /**
@@ -88,7 +88,10 @@ function createWalletTable(wallets) {
       render: (wallet) => [
         createElement("div", "row", createWalletLink(wallet.id), createBadge(formatCode(wallet.chain), ""),
           wallet.frozen ? createBadge(wallet.closed ? "Closed" : "Frozen", "bad") : ""),
-        createAddress(wallet),
+        wallet.address ? createAddress(wallet.id, wallet.address) : createElement("p", "muted small", "The address appears once four operators have confirmed it."),
+        wallet.address_may_have_changed
+          ? createElement("p", "small", createBadge("Created across a recovery", "warning"), " If its creation returned another address, send nothing to that one.")
+          : "",
         wallet.unconfirmed_operators ? createUnconfirmedWarning(wallet.unconfirmed_operators) : "",
       ],
     },
@@ -104,22 +107,24 @@ function createWalletTable(wallets) {
  * @param {Wallet} wallet
  * @returns {HTMLElement[]}
  */
-function createRemaining({ frozen, closed, budget: { remaining, limited_by: capName, fees } }) {
+function createRemaining({ frozen, closed, fee_cap_exhausted: isFeeCapExhausted, budget: { remaining, limited_by: capName, fees } }) {
   if (frozen) return [createElement("strong", {}, "$0.00"), createElement("p", "muted small", closed ? "since it was closed" : "while frozen")];
   if (!remaining || !capName) return [createElement("span", "muted", "Unknown")];
-  const isFeeCapNear = fees && fees.daily_cap > 0 && fees.remaining <= (fees.daily_cap * (100 - CRITICAL_PERCENT)) / 100;
+  const isFeeCapNear = !isFeeCapExhausted && fees && fees.daily_cap > 0 && fees.remaining <= (fees.daily_cap * (100 - CRITICAL_PERCENT)) / 100;
   return [
     createElement("strong", {}, formatDollars(remaining)),
     createElement("p", "muted small", `under the ${capName.replaceAll("_", " ")}`),
+    ...isFeeCapExhausted ? [createBadge("Fee cap used up", "bad"), createElement("p", "small", "It cannot pay its own fees.")] : [],
     ...isFeeCapNear ? [createBadge(`${Math.floor(100 - (100 * fees.remaining) / fees.daily_cap)}% of the fee cap used`, "bad")] : [],
   ];
 }
 
 /**
- * @param {Wallet} wallet
+ * @param {string} id
+ * @param {string} address
  * @returns {HTMLElement}
  */
-function createAddress({ id, address }) {
+function createAddress(id, address) {
   const button = createElement("button", { className: "compact", ariaLabel: `Copy the address of ${id}` }, "Copy");
   button.onclick = () => navigator.clipboard.writeText(address).then(
     () => showToast(`The address of ${id} is copied.`),

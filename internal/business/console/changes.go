@@ -1,0 +1,101 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// changePageSize is below pageSize, because one change can hold 1,000 wallets.
+const changePageSize = 20
+
+type changeSummary struct {
+	ID       api.Hash  `json:"id"`
+	Summary  string    `json:"summary"`
+	SentBy   []api.Key `json:"sent_by"`
+	Required int       `json:"required"`
+	Time     time.Time `json:"time"`
+
+	IsFromPlatform bool `json:"from_platform"`
+	IsObsolete     bool `json:"obsolete"`
+	// WithdrawalStatus is set for an authorized withdrawal.
+	WithdrawalStatus api.Status `json:"withdrawal_status,omitzero"`
+}
+
+func (s *Server) selectChanges(request *http.Request) (*client.List[api.Change], error) {
+	if request.FormValue("state") == "pending" {
+		return s.Client.ListChanges(s.Business), nil
+	}
+	wallet, err := getWalletFilter(request)
+	return s.Client.ListHistory(s.Business, wallet), err
+}
+
+func (s *Server) listChanges(request *http.Request) (any, error) {
+	changes, err := s.selectChanges(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx := request.Context()
+	page, err := changes.GetPage(ctx, request.FormValue("cursor"), changePageSize)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := s.fetchManifest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]api.Status, len(page.Items))
+	if request.FormValue("state") != "pending" {
+		statuses = s.fetchWithdrawalStatuses(ctx, page.Items)
+	}
+	summaries := make([]changeSummary, len(page.Items))
+	for i, change := range page.Items {
+		summaries[i] = changeSummary{
+			change.ID, review.Summarize(&change), change.SentBy, change.Required, change.Time,
+			isFromPlatform(&change, manifest), change.IsObsolete, statuses[i],
+		}
+	}
+	return api.Page[changeSummary]{Items: summaries, NextCursor: page.NextCursor}, nil
+}
+
+func (s *Server) fetchManifest(ctx context.Context) (*cluster.Manifest, error) {
+	description, err := s.Client.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.ParseManifest(description.Manifest)
+}
+
+// isFromPlatform reports whether change is a business's creation, or a freeze by a platform key that is no admin.
+func isFromPlatform(change *api.Change, manifest *cluster.Manifest) bool {
+	policy := change.BusinessPolicy
+	return policy != nil && (policy.Version == 1 || slices.ContainsFunc(change.SentBy, func(key api.Key) bool {
+		return policy.Frozen && slices.Contains(manifest.PlatformKeys, [32]byte(key)) && !slices.Contains(policy.Admins, key)
+	}))
+}
+
+// getDiff takes the parameters of the listChanges call that returned the change.
+func (s *Server) getDiff(request *http.Request) (any, error) {
+	changes, err := s.selectChanges(request)
+	if err != nil {
+		return nil, err
+	}
+	findChange := review.Find
+	if request.FormValue("wallet") != "" && request.FormValue("state") != "pending" {
+		findChange = review.FindInWalletHistory
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
+	defer cancel()
+	change, err := findChange(ctx, changes, request.FormValue("cursor"), s.Business, request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	diff, err := review.Diff(request.Context(), s.Client, s.Business, change)
+	return map[string]string{"diff": diff}, err
+}
