@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +19,20 @@ import (
 
 // archiveRunsPerRetention is the number of archive files that a busy shard adds in one log_retention.
 const archiveRunsPerRetention = 8
+
+const archiveCheckInterval = time.Second
+
+// checkArchiveDirectory finds a failure of archive_dir long before the next archive run. It also reads the
+// free space, so that no scrape of the metrics waits for that file system.
+func (n *Node) checkArchiveDirectory(context.Context) error {
+	directory, space := n.settings.ArchiveDir, new(unix.Statfs_t)
+	if err := cmp.Or(n.store.CreateArchiveDirectory(directory), unix.Statfs(directory, space), unix.Access(directory, unix.W_OK)); err != nil {
+		n.archiveSpace.Store(nil)
+		return fmt.Errorf("archive_dir = %q: %w", directory, err)
+	}
+	n.archiveSpace.Store(space)
+	return nil
+}
 
 // archiveOldEntries moves log entries to archive_dir once they are older than log_retention. The limit
 // is an age and not a length, because shards share their segment files: a segment is freed only when

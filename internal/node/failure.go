@@ -14,14 +14,13 @@ const failureTimeout = 5 * time.Second
 func superviseRun(run func(failure context.Context, fail func(error)) error) error {
 	failure, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	results := make(chan error, 1)
-	go func() {
-		results <- run(failure, func(err error) {
+	results := startOperation(func() error {
+		return run(failure, func(err error) {
 			if err != nil {
 				cancel(err)
 			}
 		})
-	}()
+	})
 	select {
 	case err := <-results:
 		return err

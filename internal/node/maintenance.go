@@ -2,9 +2,17 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+)
+
+const (
+	// taskStallTimeout is the time without progress after which a running task counts as failing.
+	taskStallTimeout = 5 * time.Second
+	// taskStopTimeout bounds a shutdown's wait for the running tasks.
+	taskStopTimeout = time.Second
 )
 
 // A task is periodic work that no payment depends on, so its failure does not stop the node.
@@ -12,7 +20,9 @@ type task struct {
 	name     string
 	interval time.Duration
 	run      func(context.Context) error
-	// isFailing says that the latest run returned an error.
+	// getStall is set if a run may take long. It returns the time since the run's last progress.
+	getStall func() time.Duration
+	// isFailing says that the latest run has returned an error, or is stalled.
 	isFailing atomic.Bool
 }
 
@@ -22,13 +32,16 @@ func (n *Node) listTasks() []*task {
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
 		{name: "certificate", interval: certificatePollInterval, run: func(context.Context) error { return n.loadCertificate() }},
 	}
-	if n.settings.ArchiveDir != "" {
-		tasks = append(tasks, &task{name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries})
+	if directory := n.settings.ArchiveDir; directory != "" {
+		tasks = append(tasks, &task{name: "archive_dir", interval: archiveCheckInterval, run: n.checkArchiveDirectory}, &task{
+			name: "archive", interval: n.settings.GetLogRetention() / archiveRunsPerRetention, run: n.archiveOldEntries,
+			getStall: func() time.Duration { return n.store.GetArchiveStall(directory) },
+		})
 	}
 	return tasks
 }
 
-// startTasks returns a function that stops the tasks and waits for them.
+// startTasks returns a function that stops the tasks and waits up to taskStopTimeout for them.
 func (n *Node) startTasks() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -37,11 +50,13 @@ func (n *Node) startTasks() (stop func()) {
 	}
 	return func() {
 		cancel()
-		running.Wait()
+		select {
+		case <-startOperation(func() error { running.Wait(); return nil }):
+		case <-time.After(taskStopTimeout):
+		}
 	}
 }
 
-// repeatTask logs only the first of consecutive failures.
 func (n *Node) repeatTask(ctx context.Context, repeated *task) {
 	for {
 		select {
@@ -49,9 +64,21 @@ func (n *Node) repeatTask(ctx context.Context, repeated *task) {
 			return
 		case <-time.After(repeated.interval):
 		}
-		err := repeated.run(ctx)
-		if wasFailing := repeated.isFailing.Swap(err != nil); err != nil && !wasFailing {
-			n.logger.Error("a periodic task failed and will be repeated", "task", repeated.name, "error", err)
+		startedAt, getStall := time.Now(), repeated.getStall
+		if getStall == nil {
+			getStall = func() time.Duration { return time.Since(startedAt) }
 		}
+		result := startOperation(func() error { return repeated.run(ctx) })
+		err := awaitResult(result, getStall, taskStallTimeout)
+		if n.recordTaskResult(repeated, err); errors.Is(err, errStalled) {
+			n.recordTaskResult(repeated, <-result)
+		}
+	}
+}
+
+// recordTaskResult logs only the first of consecutive failures.
+func (n *Node) recordTaskResult(repeated *task, err error) {
+	if wasFailing := repeated.isFailing.Swap(err != nil); err != nil && !wasFailing {
+		n.logger.Error("a periodic task failed and will be repeated", "task", repeated.name, "error", err)
 	}
 }

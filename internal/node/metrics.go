@@ -193,9 +193,12 @@ func (c collector) collectStorage(s sink, status *api.NodeStatus) {
 	if status.DiskBytes != nil {
 		s.addGauge("cuvane_data_bytes", "The size of data_dir.", float64(*status.DiskBytes))
 	}
-	for key, directory := range map[string]string{"data_dir": c.settings.DataDir, "archive_dir": c.settings.ArchiveDir} {
-		var stat unix.Statfs_t
-		if unix.Statfs(directory, &stat) == nil {
+	dataSpace := new(unix.Statfs_t)
+	if unix.Statfs(c.settings.DataDir, dataSpace) != nil {
+		dataSpace = nil
+	}
+	for key, stat := range map[string]*unix.Statfs_t{"data_dir": dataSpace, "archive_dir": c.archiveSpace.Load()} {
+		if stat != nil {
 			blockSize := float64(stat.Bsize)
 			s.addGauge("cuvane_filesystem_available_bytes", "Free space on a directory's file system.", float64(stat.Bavail)*blockSize, "directory", key)
 			s.addGauge("cuvane_filesystem_size_bytes", "The size of a directory's file system.", float64(stat.Blocks)*blockSize, "directory", key)

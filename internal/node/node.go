@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
@@ -75,6 +77,8 @@ type Node struct {
 	tasks       []*task
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
+	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
+	archiveSpace atomic.Pointer[unix.Statfs_t]
 
 	store     *storage.Store
 	scheduler *scheduler
@@ -131,11 +135,6 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 	if err := n.loadCertificate(); err != nil {
 		return err
 	}
-	if settings.ArchiveDir != "" {
-		if err := os.MkdirAll(settings.ArchiveDir, 0o700); err != nil {
-			return fmt.Errorf("archive_dir = %q: %w", settings.ArchiveDir, err)
-		}
-	}
 
 	prepareHeap()
 	if n.store, err = openStore(settings, n.manifest, n.logger, n.fail); err != nil {
@@ -171,7 +170,7 @@ func (n *Node) buildCore(options Options) error {
 		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  NewChains(n.manifest),
-		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.getArchiveDirectory()},
+		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.settings, n.logger},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

@@ -23,8 +23,9 @@ type Storage interface {
 	InstallShard(cluster.Shard) (disk.Installation, error)
 	// SetAsideShard removes a suspect replica's disk from use and keeps it.
 	SetAsideShard(cluster.Shard) error
-	// RetireShard removes the disk of a replica that another node has replaced.
-	RetireShard(cluster.Shard) error
+	// RetireShard removes the disk of a replica that another node has replaced. It returns at once, and
+	// calls done from any goroutine.
+	RetireShard(shard cluster.Shard, done func(error))
 }
 
 // Network carries messages to other nodes only.

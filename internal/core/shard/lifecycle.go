@@ -43,8 +43,8 @@ type lifecycle struct {
 	refetchAt, nextFetchWarning time.Duration
 	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
 	hasCaughtUp bool
-	// isBusy says that a background task is replacing or deleting the disk.
-	isBusy bool
+	// isBusy says that a background task is replacing or deleting the disk, and isRetiring that it is deleting it.
+	isBusy, isRetiring bool
 	// diskTask is that task while the background queue is full.
 	diskTask func()
 	rejoinAt time.Duration
@@ -126,7 +126,9 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 		if err := m.ledger.Flush(); err != nil {
 			return err
 		}
-		s.replaceDisk(func() error { return s.set.config.Storage.RetireShard(s.id) }, func() {
+		s.isRetiring = true
+		s.replaceDisk(func(done func(error)) { s.set.config.Storage.RetireShard(s.id, done) }, func() {
+			s.isRetiring = false
 			s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
 			s.set.config.Logger.Info("handed over the replica", "shard", s.id)
 		})
@@ -240,13 +242,14 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
 			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
 	}
-	s.replaceDisk(func() error {
+	s.replaceDisk(func(done func(error)) {
 		if hasEntries {
 			if err := s.set.config.Storage.SetAsideShard(s.id); err != nil {
-				return err
+				done(err)
+				return
 			}
 		}
-		return fetcher.Install(predecessor)
+		done(fetcher.Install(predecessor))
 	}, func() {
 		s.isStored = true
 		s.set.config.Logger.Info("installed a checkpoint", "shard", s.id, "index", fetcher.GetIndex())
@@ -254,8 +257,8 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	return nil
 }
 
-// replaceDisk stops the replica, runs change in the background, and then calls finish on the event loop.
-func (s *Shard) replaceDisk(change func() error, finish func()) {
+// replaceDisk stops the replica, starts change in the background, and calls finish on the event loop once that is done.
+func (s *Shard) replaceDisk(change func(done func(error)), finish func()) {
 	if s.isBusy = true; s.member != nil {
 		s.member.stopCoordinator()
 		s.member.collector.Stop()
@@ -263,11 +266,12 @@ func (s *Shard) replaceDisk(change func() error, finish func()) {
 		s.member = nil
 	}
 	s.diskTask = func() {
-		err := change()
-		s.post(func() {
-			if s.isBusy, s.err = false, err; err == nil {
-				finish()
-			}
+		change(func(err error) {
+			s.post(func() {
+				if s.isBusy, s.err = false, err; err == nil {
+					finish()
+				}
+			})
 		})
 	}
 	s.startDiskTask()

@@ -11,7 +11,7 @@ func TestDiskReplacementWaitsForRoomInTheBackgroundQueue(t *testing.T) {
 	background.Push(func() {})
 	s := &Shard{set: &Set{background: background}, isScheduled: true}
 	var changeCount, finishCount int
-	s.replaceDisk(func() error { changeCount++; return nil }, func() { finishCount++ })
+	s.replaceDisk(func(done func(error)) { changeCount++; done(nil) }, func() { finishCount++ })
 	for range 3 {
 		if background.Len() > 0 {
 			process, _ := background.Take(1)

@@ -204,7 +204,7 @@ func (s *Shard) Run() error {
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
 	s.taken.reset()
-	status := Status{IsHosted: s.isAssigned}
+	status := Status{Status: replica.Status{IsRemoved: s.isRetiring}, IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
 		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -43,14 +46,49 @@ func parseArchiveName(text string) (n archiveName, ok bool) {
 	return n, err == nil && text == fmt.Sprintf(archiveNameFormatV1, n.shard, n.firstIndex, n.lastIndex)
 }
 
+// An archiveWriter lets one ArchiveLog at a time use a directory, so that one that hangs blocks no other.
+type archiveWriter struct {
+	mutex sync.Mutex
+	// progressAt is when the current operation on the directory began, or nil if there is none.
+	progressAt atomic.Pointer[time.Time]
+}
+
+func (w *archiveWriter) recordProgress() { w.progressAt.Store(new(time.Now())) }
+
+// Write records that the file has taken data.
+func (w *archiveWriter) Write(data []byte) (int, error) {
+	w.recordProgress()
+	return len(data), nil
+}
+
+func (s *Store) getArchiveWriter(directory string) *archiveWriter {
+	writer, _ := s.archiveWriters.LoadOrStore(directory, new(archiveWriter))
+	return writer.(*archiveWriter)
+}
+
+// GetArchiveStall returns how long ArchiveLog has been waiting for one operation on directory.
+func (s *Store) GetArchiveStall(directory string) time.Duration {
+	if progressAt := s.getArchiveWriter(directory).progressAt.Load(); progressAt != nil {
+		return time.Since(*progressAt)
+	}
+	return 0
+}
+
+// CreateArchiveDirectory durably creates directory, unless it exists.
+func (s *Store) CreateArchiveDirectory(directory string) error {
+	return createDirectory(s.fileSystem, directory)
+}
+
 // ArchiveLog moves the shard's entries up to throughIndex into a new file in directory and returns
 // the log's new BaseIndex. It never moves an entry that the state has not applied, which
 // readAppliedIndex reports, and it makes that state durable first.
 //
 // Shards share their segments, so disk space is freed up to the oldest entry that any shard keeps.
 func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error) {
-	s.archiveMutex.Lock()
-	defer s.archiveMutex.Unlock()
+	writer := s.getArchiveWriter(directory)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	defer writer.progressAt.Store(nil)
 	opened, err := s.getOpenedShard(shard)
 	if err != nil {
 		return 0, err
@@ -63,6 +101,7 @@ func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory s
 	if throughIndex = min(throughIndex, appliedIndex, state.LastIndex); err != nil || throughIndex <= state.BaseIndex {
 		return state.BaseIndex, err
 	}
+	writer.recordProgress()
 	if err := createDirectory(s.fileSystem, directory); err != nil {
 		return 0, err
 	}
@@ -71,13 +110,18 @@ func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory s
 	temporaryPath := filepath.Join(directory, name.String()+".tmp")
 	if err := publishFile(s.fileSystem, temporaryPath, func(file io.Writer) (path string, err error) {
 		hash := sha256.New()
-		move.baseTerm, err = writeArchive(io.MultiWriter(file, hash), shard, opened.log, name.firstIndex, name.lastIndex)
+		move.baseTerm, err = writeArchive(io.MultiWriter(file, hash, writer), shard, opened.log, name.firstIndex, name.lastIndex)
 		name.digest = binary.BigEndian.Uint64(hash.Sum(nil))
 		return filepath.Join(directory, name.String()), err
 	}); err != nil {
 		return 0, fmt.Errorf("write archive %s: %w", temporaryPath, err)
 	}
+	writer.progressAt.Store(nil)
 	return throughIndex, s.runExclusive(func() error {
+		// Meanwhile the shard may have been deleted, or archived to another directory.
+		if current, err := opened.log.Load(); err != nil || current.BaseIndex >= throughIndex {
+			return err
+		}
 		if err := s.states.pinBaseIndex(move.generation, throughIndex); err != nil {
 			return err
 		}

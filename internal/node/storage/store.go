@@ -37,8 +37,8 @@ type Store struct {
 	committer *committer
 	states    *stateStore
 
-	// archiveMutex lets one ArchiveLog run at a time.
-	archiveMutex sync.Mutex
+	// archiveWriters maps each directory of ArchiveLog to its *archiveWriter.
+	archiveWriters sync.Map
 
 	// mutex guards the fields below and is held while the set of shards changes.
 	mutex          sync.Mutex

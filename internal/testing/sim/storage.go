@@ -126,8 +126,8 @@ func (s *storage) SetAsideShard(id cluster.Shard) error {
 	return nil
 }
 
-func (s *storage) RetireShard(id cluster.Shard) error {
+func (s *storage) RetireShard(id cluster.Shard, done func(error)) {
 	s.node.world.coverage["replica moved"]++
 	s.disks[id] = nil
-	return nil
+	done(nil)
 }

@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestHungArchiveBlocksNoOtherDirectory(t *testing.T) {
+	fileSystem, hanging, resumed, result := vfs.NewMem(), make(chan struct{}), make(chan struct{}), make(chan error)
+	hang := sync.OnceFunc(func() {
+		close(hanging)
+		<-resumed
+	})
+	store := mustOpen(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.HasPrefix(operation.Path, "/hung") {
+			hang()
+		}
+		return nil
+	})), "boot")
+	openReplica(t, store, 0).mustExtend(t, 1, 20)
+	archiveLog := func(throughIndex uint64, directory string) error {
+		_, err := store.ArchiveLog(0, throughIndex, directory, readAppliedIndex)
+		return err
+	}
+	go func() { result <- archiveLog(5, "/hung") }()
+	<-hanging
+	mustSucceed(t, archiveLog(15, testArchiveDirectory))
+	if store.GetArchiveStall("/hung") == 0 || store.GetArchiveStall(testArchiveDirectory) != 0 {
+		t.Error("GetArchiveStall must be zero except for the hung directory")
+	}
+	close(resumed)
+	mustSucceed(t, errors.Join(<-result, store.Close()))
+
+	store = mustOpen(t, fileSystem, "boot")
+	if state := openReplica(t, store, 0).checkConsistent(t); state.BaseIndex != 15 {
+		t.Errorf("BaseIndex is %d, expected 15", state.BaseIndex)
+	}
+	mustSucceed(t, store.Close())
+}
