@@ -31,6 +31,7 @@ func (n *Node) listTasks() []*task {
 		{name: "heap", interval: heapTuningInterval, run: n.newHeapTuner()},
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
 		{name: "certificate", interval: certificatePollInterval, run: func(context.Context) error { return n.loadCertificate() }},
+		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 	}
 	if directory := n.settings.ArchiveDir; directory != "" {
 		tasks = append(tasks, &task{name: "archive_dir", interval: archiveCheckInterval, run: n.checkArchiveDirectory}, &task{
@@ -50,8 +51,13 @@ func (n *Node) startTasks() (stop func()) {
 	}
 	return func() {
 		cancel()
+		stopped := make(chan struct{})
+		go func() {
+			running.Wait()
+			close(stopped)
+		}()
 		select {
-		case <-startOperation(func() error { running.Wait(); return nil }):
+		case <-stopped:
 		case <-time.After(taskStopTimeout):
 		}
 	}

@@ -75,6 +75,7 @@ type Node struct {
 	diskBytes   cache[*int64]
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
+	retirements *retirements
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
@@ -165,12 +166,13 @@ func (n *Node) buildCore(options Options) error {
 		options.Now = time.Now
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
+	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  NewChains(n.manifest),
-		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.settings, n.logger},
+		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

@@ -20,8 +20,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
-// maxLineSize is above the base64 form of the largest event that a ledger stores.
-const maxLineSize = 64 << 20
+// maxLineSize is the size of the largest response that Export can receive. Before entry version 3, a
+// payment's record had no bound.
+const maxLineSize = 256 << 20
 
 // Summary describes a verified export.
 type Summary struct {

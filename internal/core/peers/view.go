@@ -84,7 +84,16 @@ type ShardView struct {
 	Applied, Load, WalletCount uint64
 
 	term, leaderTerm uint64
-	unstocked        cluster.OperatorSet
+	// caughtUpApplied holds the highest applied index of each operator's caught-up replicas.
+	caughtUpApplied [cluster.OperatorCount]uint64
+	unstocked       cluster.OperatorSet
+}
+
+// GetIndexAppliedBy returns the highest index that caught-up replicas of operatorCount operators have applied.
+func (s *ShardView) GetIndexAppliedBy(operatorCount int) uint64 {
+	indexes := s.caughtUpApplied
+	slices.Sort(indexes[:])
+	return indexes[cluster.OperatorCount-operatorCount]
 }
 
 // GetShardCount returns the number of shards in the cluster.
@@ -167,6 +176,7 @@ func (s *ShardView) add(from cluster.NodeID, status *wire.ShardStatus) {
 	s.MinApplied = min(s.MinApplied, status.Applied)
 	if status.IsCaughtUp {
 		s.CaughtUp = s.CaughtUp.With(from.Operator())
+		s.caughtUpApplied[from.Operator()-1] = max(s.caughtUpApplied[from.Operator()-1], status.Applied)
 	}
 	if status.Leader.IsValid() && status.Term > s.term {
 		s.Leader, s.term = status.Leader, status.Term

@@ -6,10 +6,13 @@ import (
 
 // GetArchivableIndex returns the index up to which every replica of shard that this node hears has applied
 // the log. It is zero unless all operators are caught up, because one that returns to only two others must
-// replay their logs: a checkpoint needs three signers. If isDiskLow, four suffice.
+// replay their logs: a checkpoint needs three signers. If isDiskLow, only the four operators that are furthest count.
 func (s *Set) GetArchivableIndex(shard cluster.Shard, isDiskLow bool) uint64 {
 	reported := s.Peers.GetView().GetShard(shard)
-	if reported.CaughtUp == cluster.AllOperators || isDiskLow && reported.CaughtUp.Len() > cluster.Threshold {
+	if isDiskLow {
+		return reported.GetIndexAppliedBy(cluster.Threshold + 1)
+	}
+	if reported.CaughtUp == cluster.AllOperators {
 		return reported.MinApplied
 	}
 	return 0

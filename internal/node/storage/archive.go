@@ -132,6 +132,29 @@ func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory s
 	})
 }
 
+// A byteCounter is a writer that only counts.
+type byteCounter uint64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
+}
+
+// MeasureArchive returns the size of an archive of the shard's whole log, all of which it reads.
+func (s *Store) MeasureArchive(shard cluster.Shard) (uint64, error) {
+	log, err := s.GetLog(shard)
+	if err != nil {
+		return 0, err
+	}
+	state, err := log.Load()
+	if err != nil {
+		return 0, err
+	}
+	var size byteCounter
+	_, err = writeArchive(&size, shard, log, state.BaseIndex+1, state.LastIndex)
+	return uint64(size), err
+}
+
 // writeArchive writes the entries in [firstIndex, lastIndex] and returns the term of the last one.
 func writeArchive(file io.Writer, shard cluster.Shard, log disk.Log, firstIndex, lastIndex uint64) (lastTerm uint64, err error) {
 	buffer, fileSize := []byte(archiveHeader), uint64(0)

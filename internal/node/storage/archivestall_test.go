@@ -42,3 +42,15 @@ func TestHungArchiveBlocksNoOtherDirectory(t *testing.T) {
 	}
 	mustSucceed(t, store.Close())
 }
+
+func TestMeasureArchiveGivesTheFileSize(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := mustOpen(t, fileSystem, "boot")
+	openReplica(t, store, 0).mustExtend(t, 1, 20)
+	size, measureErr := store.MeasureArchive(0)
+	_, archiveErr := store.ArchiveLog(0, 20, testArchiveDirectory, readAppliedIndex)
+	data, readErr := readFile(fileSystem, listMatches(t, fileSystem, testArchiveDirectory, ".archive")[0])
+	if mustSucceed(t, errors.Join(measureErr, archiveErr, readErr, store.Close())); size != uint64(len(data)) {
+		t.Errorf("size is %d, expected %d", size, len(data))
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -32,9 +34,36 @@ func (s *recordingStore) ArchiveLog(_ cluster.Shard, _ uint64, directory string,
 
 func (s *recordingStore) GetArchiveStall(string) time.Duration { return time.Since(s.startedAt) }
 
+func (*recordingStore) MeasureArchive(cluster.Shard) (uint64, error) { return 100, nil }
+
 func (s *recordingStore) DeleteShard(cluster.Shard) error {
 	s.operations = append(s.operations, "delete")
 	return nil
+}
+
+// newTestRetirements has a data_dir on a file system of 1,000 bytes.
+func newTestRetirements(store *recordingStore, archiveDirectory string, getFreeBytes func() uint64) *retirements {
+	return &retirements{
+		store: store, settings: &config.Node{DataDir: "/data", ArchiveDir: archiveDirectory}, logger: slog.New(slog.DiscardHandler),
+		statfs: func(_ string, space *unix.Statfs_t) error {
+			*space = unix.Statfs_t{Bsize: 1, Blocks: 1000, Bavail: getFreeBytes()}
+			return nil
+		},
+	}
+}
+
+func TestLeavingReplicaWaitsForSpaceInTheDataDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &recordingStore{startedAt: time.Now()}
+		r := newTestRetirements(store, "", func() uint64 { return uint64(time.Since(store.startedAt).Seconds()) })
+		result := startOperation(func() error { return r.retireShard(0) })
+		if time.Sleep(149 * time.Second); len(result) > 0 || r.getFailure(t.Context()) == nil {
+			t.Error("without room for the archive and the reserve, the shard was retired or no failure is reported")
+		}
+		if err, expected := <-result, []string{"/data/archive", "delete"}; err != nil || r.getFailure(t.Context()) != nil || !slices.Equal(store.operations, expected) {
+			t.Errorf("operations = %v, error = %v, failure = %v, expected %v", store.operations, err, r.getFailure(t.Context()), expected)
+		}
+	})
 }
 
 func TestLeavingReplicaKeepsItsLogWhateverTheArchiveDoes(t *testing.T) {
@@ -48,7 +77,7 @@ func TestLeavingReplicaKeepsItsLogWhateverTheArchiveDoes(t *testing.T) {
 			"hung":    {func() error { <-t.Context().Done(); return syscall.EIO }, "/data/archive"},
 		} {
 			store := &recordingStore{accessArchive: c.accessArchive, startedAt: time.Now()}
-			err := retireShard(store, 0, &config.Node{DataDir: "/data", ArchiveDir: "/archive"}, slog.New(slog.DiscardHandler))
+			err := newTestRetirements(store, "/archive", func() uint64 { return 500 }).retireShard(0)
 			if expected := []string{c.expectedDirectory, "delete"}; err != nil || !slices.Equal(store.operations, expected) {
 				t.Errorf("%s archive_dir: operations = %v, error = %v, expected %v", name, store.operations, err, expected)
 			}
