@@ -84,12 +84,17 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
-	if isPending {
+	// The ID of a withdrawal or a rotation holds no version, so the history does not say whether it is still in
+	// effect. The cluster does: sending it succeeds if so, and is a new vote otherwise.
+	if isPending || change.Kind == api.ChangeWithdrawal || change.Kind == api.ChangeRotateAgent {
 		var text string
 		if text, err = s.formatChange(change); err != nil {
 			return err
 		}
 		s.printContext(text)
+		if !isPending {
+			s.printMessage("This change took effect before. If it has been canceled or undone since, signing it is a vote to repeat it.")
+		}
 		if err := s.warnOfRecovery(); err != nil {
 			return err
 		}
@@ -97,10 +102,31 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 			return err
 		}
 		err = review.Send(s.ctx, s.client, s.business, change)
+	} else {
+		err = s.checkNotReplaced(change)
 	}
 	if err == nil && change.Kind == api.ChangeWithdrawal {
 		defer s.printMessage("The withdrawal is authorized. To send it, an admin repeats `cuvane withdraw %s %s` with the same flags within 24 hours.",
 			change.Wallet, change.RequestID)
 	}
 	return s.printOutcome(err, map[string]api.Hash{"id": change.ID}, "Change %s took effect.", abbreviateID(change.ID))
+}
+
+// checkNotReplaced returns a conflict if a past change set a policy that is no longer in force.
+func (s *session) checkNotReplaced(change *api.Change) error {
+	var version uint64
+	switch {
+	case change.BusinessPolicy != nil:
+		version = change.BusinessPolicy.Version
+	case change.WalletPolicy != nil:
+		version = change.WalletPolicy.Version
+	default:
+		return nil
+	}
+	currentVersion, err := s.selectPolicy(change.Wallet).getCurrentVersion()
+	if err != nil || currentVersion == version {
+		return err
+	}
+	return &exitError{exitConflict, fmt.Errorf("change %s took effect at %s as version %d, and version %d has replaced it: see `cuvane policy history`",
+		abbreviateID(change.ID), display.FormatTime(change.Time), version, currentVersion)}
 }
