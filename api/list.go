@@ -7,6 +7,8 @@ import "time"
 type Page[T any] struct {
 	Items      []T    `json:"items"`
 	NextCursor string `json:"next_cursor,omitzero"`
+	// LastSequence is set only in a page of events. No existing event has a higher Sequence, and every later one does.
+	LastSequence uint64 `json:"last_sequence,omitzero"`
 }
 
 // PaymentFilter selects payments. A zero field selects all.

@@ -145,6 +145,15 @@ func (c *Client) WithPendingChanges() *Client {
 // next call. A positive wait, at most api.MaxWait, holds the call until there is an event. Admins
 // get all events, and approvers those of payments.
 func (c *Client) GetEvents(ctx context.Context, business string, after uint64, wait time.Duration) (events []api.Event, next uint64, err error) {
+	page, next, err := c.GetEventPage(ctx, business, after, wait)
+	if err != nil {
+		return nil, next, err
+	}
+	return page.Items, next, nil
+}
+
+// GetEventPage is like GetEvents. The page's LastSequence lets a reader stop at the events that exist now.
+func (c *Client) GetEventPage(ctx context.Context, business string, after uint64, wait time.Duration) (_ *api.Page[api.Event], next uint64, err error) {
 	newRequest := func(wait time.Duration) *call {
 		request := c.newCall(http.MethodGet, businessPath+"/events", business)
 		request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, wait.Milliseconds())
@@ -161,7 +170,7 @@ func (c *Client) GetEvents(ctx context.Context, business string, after uint64, w
 	if err != nil {
 		return nil, after, err
 	}
-	return page.Items, next, nil
+	return page, next, nil
 }
 
 // StreamEvents yields each of a business's events once and in order, starting after the given

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,8 +66,8 @@ func (s *session) streamEvents(options *eventOptions) error {
 	if options.follows {
 		wait = eventWait
 	}
-	for {
-		events, next, err := s.client.WithPendingChanges().GetEvents(s.ctx, s.business, cursor.After, wait)
+	for lastSequence := uint64(0); options.follows || lastSequence == 0 || cursor.After < lastSequence; {
+		page, next, err := s.client.WithPendingChanges().GetEventPage(s.ctx, s.business, cursor.After, wait)
 		switch {
 		case options.follows && errors.Is(err, context.Canceled):
 			return nil
@@ -75,8 +76,8 @@ func (s *session) streamEvents(options *eventOptions) error {
 		case err != nil:
 			return err
 		case next != cursor.After:
-			cursor.After = next
-			if err := s.printEvents(events); err != nil {
+			cursor.After, lastSequence = next, cmp.Or(lastSequence, page.LastSequence)
+			if err := s.printEvents(page.Items); err != nil {
 				return err
 			}
 			if err := cursor.save(options.cursorFile); err != nil {
@@ -86,6 +87,7 @@ func (s *session) streamEvents(options *eventOptions) error {
 			return nil
 		}
 	}
+	return nil
 }
 
 func (s *session) printEvents(events []api.Event) error {
@@ -115,7 +117,7 @@ func (c *eventCursor) load(path string) error {
 	}
 	var stored eventCursor
 	if err == nil {
-		err = json.Unmarshal(data, &stored)
+		err = json.Unmarshal(data, &stored, json.RejectUnknownMembers(true))
 	}
 	if err != nil {
 		return fmt.Errorf("--cursor-file %q: %w", path, err)

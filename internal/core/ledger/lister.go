@@ -246,7 +246,7 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 			return !r.isPageFull(len(page.Items), limit)
 		})
 	}
-	page.NextCursor = strconv.FormatUint(after, 10)
+	page.NextCursor, page.LastSequence = strconv.FormatUint(after, 10), r.sequenceOffset+b.eventCount
 	return page, r.err
 }
 

@@ -43,6 +43,7 @@ func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
 		all, last := f.readEventsAfter(0)
 		expectEqual(t, "all events", len(all), int(survivingCount)+len(events))
 		expectEqual(t, "last cursor", last, cursor)
+		expectEqual(t, "last sequence of the first page", must(f.openLister(admin1.key).ListEvents(0, 1)).LastSequence, cursor)
 	}
 
 	// The business itself was lost, and is created again.

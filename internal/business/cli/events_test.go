@@ -1,0 +1,53 @@
+package cli_test
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
+)
+
+func TestEventsEndsWhileEventsArrive(t *testing.T) {
+	binary := devclustertest.BuildBinary(t)
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin agent")
+	runCommand(0, "profile set dev --key admin --business acme", "--url", proxyURL, "--ca-file", caFile,
+		"--cluster-id", cluster.Description().ClusterID.String(), "--platform-key", cluster.Description().PlatformKeyFile)
+	runCommand(0, "business create acme --admin admin")
+	const createWallet = "wallet create --agent agent --per-payment-limit 5 --daily-cap 10 "
+	runCommand(0, createWallet+"early")
+
+	// Each page has one event, and another is recorded before the next page.
+	const maxPageCount = 5
+	var pageCount atomic.Int32
+	forge.Store(new(forgery(func(response *http.Response, body string) string {
+		var page api.Page[api.Event]
+		if !strings.HasSuffix(response.Request.URL.Path, "/events") || api.Decode([]byte(body), &page) != nil || len(page.Items) == 0 {
+			return body
+		}
+		if count := pageCount.Add(1); count <= maxPageCount {
+			if output, err := exec.CommandContext(t.Context(), binary, strings.Fields(fmt.Sprint(createWallet, "late-", count))...).CombinedOutput(); err != nil {
+				t.Errorf("create a wallet: %v: %s", err, output)
+			}
+		}
+		page.Items, page.NextCursor = page.Items[:1], fmt.Sprint(page.Items[0].Sequence)
+		return string(must(api.Encode(page)))
+	})))
+	cursorFile := filepath.Join(t.TempDir(), "cursor")
+	if output := runCommand(0, "events --cursor-file", cursorFile); !strings.Contains(output, "early") || strings.Contains(output, "late-") {
+		t.Errorf("got\n%sexpected only the events before the command's start", output)
+	}
+	forge.Store(nil)
+	expectMatch(t, runCommand(0, "events --cursor-file", cursorFile), `^3 .*late-1\n`)
+}
