@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"log/slog"
@@ -54,6 +55,43 @@ func TestDefectiveCertificateDoesNotReplaceAGoodOne(t *testing.T) {
 		}
 		if !strings.Contains(log.String(), cause) {
 			t.Errorf("the log lacks a warning with %q:\n%s", cause, &log)
+		}
+	}
+}
+
+func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
+	publicKey, key, _ := ed25519.GenerateKey(rand.Reader)
+	encodeBlock := func(kind string, data []byte, err error) []byte {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
+	}
+	issueCertificate := func(subject, issuer string, lifetime time.Duration) []byte {
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, DNSNames: []string{"example.com"}, NotAfter: time.Now().Add(lifetime)}
+		data, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{Subject: pkix.Name{CommonName: issuer}}, publicKey, key)
+		return encodeBlock("CERTIFICATE", data, err)
+	}
+	path := filepath.Join(t.TempDir(), "api.pem")
+	n := &Node{settings: &config.Node{APIURL: "https://example.com", TLSCertFile: path, TLSKeyFile: path}, logger: slog.New(slog.DiscardHandler)}
+	renewChain := func(intermediates []byte) error {
+		encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+		text := slices.Concat(encodeBlock("PRIVATE KEY", encodedKey, err), issueCertificate("leaf", "issuer", time.Hour), intermediates)
+		return errors.Join(os.WriteFile(path, text, 0o600), n.loadCertificate())
+	}
+	intermediate := issueCertificate("issuer", "root", time.Hour)
+	for cause, intermediates := range map[string][]byte{
+		"truncated or malformed":    slices.Concat(intermediate, intermediate[:200]),
+		"lacks the intermediate":    nil,
+		"lacks the leaf's issuer":   issueCertificate("other", "root", time.Hour),
+		`"CN=issuer" is valid only`: issueCertificate("issuer", "root", -time.Hour),
+	} {
+		if err := renewChain(slices.Concat([]byte("subject=issuer\n"), intermediate, []byte("# end\n"))); err != nil {
+			t.Fatal(err)
+		}
+		good := n.certificate.Load()
+		if err := renewChain(intermediates); err == nil || !strings.Contains(err.Error(), cause) || n.certificate.Load() != good {
+			t.Errorf("the renewal returns %v, expected %q and the previous certificate", err, cause)
 		}
 	}
 }
