@@ -121,6 +121,9 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", source)
 		}
 	}
+	if len(approval.LaggingNodes) > 0 {
+		fmt.Fprintf(output, "The data of nodes %v ends before a source's log begins. Like empty nodes, they cannot join without --copy-from.\n", approval.LaggingNodes)
+	}
 	if len(approval.Banned) > 0 {
 		fmt.Fprintf(output, "Operators %v are banned.\n", approval.Banned)
 	}
@@ -153,10 +156,12 @@ func newRecoverApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Replicas: %d continue their shard, %d will rejoin, %d are unchanged, %d were set aside.\nStart the node once all nodes with data have run apply.\n",
+		fmt.Fprintf(command.OutOrStdout(), "Replicas: %d continue their shard, %d will rejoin, %d are unchanged, %d were set aside.\n",
 			result.SourceCount, result.LearnerCount, result.UnchangedCount, result.SetAsideCount)
 		if len(result.MissingShards) > 0 {
-			fmt.Fprintf(command.OutOrStdout(), "This node cannot replay shards %v. Unless four operators hold each of them, repeat apply with --copy-from.\n", result.MissingShards)
+			fmt.Fprintf(command.OutOrStdout(), "This node cannot replay shards %v. Repeat apply with --copy-from: they stay down until four operators have a node without this message.\n", result.MissingShards)
+		} else {
+			fmt.Fprintln(command.OutOrStdout(), "Start the node once all nodes with data have run apply.")
 		}
 		for _, path := range result.DroppedPaymentFiles {
 			fmt.Fprintf(command.OutOrStdout(), "Tell the businesses to treat the payments in %s as paid.\n", path)

@@ -13,13 +13,17 @@ import (
 )
 
 func openStore(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger, onFailure func(error)) (*storage.Store, error) {
+	return openConfiguredStore(settings, manifest, storage.Options{Logger: logger, OnFailure: onFailure})
+}
+
+// openConfiguredStore completes options with the node's paths and file limit.
+func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
 	descriptors, err := connlimit.ReadBudget()
 	if err != nil {
 		return nil, err
 	}
-	return OpenClusterStore(manifest, storage.Options{
-		DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, MaxStateFiles: descriptors.StateFiles, Logger: logger, OnFailure: onFailure,
-	})
+	options.DataDir, options.AnchorFile, options.MaxStateFiles = settings.DataDir, settings.AnchorFile, descriptors.StateFiles
+	return OpenClusterStore(manifest, options)
 }
 
 // VouchForDisk records the operator's statement that a stopped node's data was not restored from a
@@ -29,7 +33,7 @@ func VouchForDisk(settings *config.Node, logger *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	store, err := openStore(settings, manifest, logger, nil)
+	store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenExisting, Logger: logger})
 	if err != nil {
 		return err
 	}
@@ -50,7 +54,7 @@ func Bootstrap(settings *config.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	store, err := openStore(settings, manifest, nil, nil)
+	store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenOrCreate})
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type operatorHeads struct {
 	certificate []*trackedHead
 	// certified is the lowest head of certificate.
 	certified wire.SignedHead
+	// hasDroppedLog says that the operator has sent a conflicting head of an earlier epoch.
+	hasDroppedLog bool
 }
 
 // getAgreedHead returns the operator's latest head that is known to be on the log, or nil.
@@ -71,6 +73,9 @@ func (r *Releaser) compareHead(head *wire.SignedHead) relation {
 		return head.Index > index
 	}
 	switch {
+	//guard:require I10 TestHeadOfAMissedRecoveryIsAConflict
+	case head.Epoch > r.epoch && head.Epoch <= r.epochIndex: // The replica has applied another entry at that recovery's index.
+		return relationConflict
 	case isAhead():
 		return relationAhead
 	case head.Index == 0 || r.config.Log.HasHead(head.Index, head.Hash):
@@ -112,6 +117,11 @@ func (r *Releaser) acceptHead(head wire.SignedHead) *trackedHead {
 // recordHeads keeps the head and the certificate that operator has sent.
 func (r *Releaser) recordHeads(operator cluster.Operator, message *wire.Heads) {
 	o := &r.byOperator[operator-1]
+	// Such a head blocks nothing. It raises an alarm, because a sender that has missed two recoveries cannot see the conflict.
+	if head := &message.Head; head.Epoch < r.epoch && !o.hasDroppedLog && r.compareHead(head) == relationConflict && r.verifyHead(&trackedHead{SignedHead: *head}) {
+		o.hasDroppedLog = true
+		r.raiseConflict(head)
+	}
 	if o.latest == nil || message.Head != o.latest.SignedHead && !isLater(&o.latest.SignedHead, &message.Head) {
 		if h := r.acceptHead(message.Head); h != nil {
 			o.latest = h
@@ -172,15 +182,19 @@ func (r *Releaser) reportConflicts() {
 			continue
 		}
 		if !(r.dissenters | dissenters).Contains(h.Operator) {
-			r.config.Alarms.Raise(alarm.HeadConflict, r.config.Scope.Shard, fmt.Sprintf(
-				"operator %d signed a head that is not on this replica's log: epoch %d, index %d, hash %x, signature %x",
-				h.Operator, h.Epoch, h.Index, h.Hash, h.Signature))
+			r.raiseConflict(&h.SignedHead)
 		}
 		dissenters = dissenters.With(h.Operator)
 	}
 	if r.dissenters = dissenters; dissenters.Len() >= blockingCount {
 		r.blockReplica(fmt.Sprintf("operators %v signed heads that are not on this replica's log", dissenters.ListNumbers()))
 	}
+}
+
+func (r *Releaser) raiseConflict(head *wire.SignedHead) {
+	r.config.Alarms.Raise(alarm.HeadConflict, r.config.Scope.Shard, fmt.Sprintf(
+		"operator %d signed a head that is not on this replica's log: epoch %d, index %d, hash %x, signature %x",
+		head.Operator, head.Epoch, head.Index, head.Hash, head.Signature))
 }
 
 // hasTwoDissenters reports whether heads holds heads of two operators that are still not on the log.

@@ -1,6 +1,13 @@
 package fork
 
-import "testing"
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
 
 // unreadableLog fails at its first read of a stored hash, as a ledger does after a disk error.
 type unreadableLog struct {
@@ -30,4 +37,37 @@ func TestFailedReadIsNoConflict(t *testing.T) {
 	if alarms := n.config.Alarms.GetAll(); len(alarms) > 0 {
 		t.Errorf("alarms = %v, expected none", alarms)
 	}
+}
+
+func TestHeadOfAMissedRecoveryIsAConflict(t *testing.T) {
+	for _, test := range []struct {
+		ownEpoch, peerEpoch          uint64
+		isEpochUnknown, expectsBlock bool
+	}{{0, 3, false, true}, {0, 4, false, false}, {3, 3, false, false}, {0, 3, true, false}} {
+		c := newTestCluster(t)
+		n := c.nodes[1]
+		n.log, n.status.Epoch, n.status.IsEpochUnknown = "abc", test.ownEpoch, test.isEpochUnknown
+		n.advance()
+		for _, operator := range []cluster.Operator{2, 3} {
+			head := wire.SignedHead{Operator: operator, Epoch: test.peerEpoch, Index: 100}
+			head.Signature = [64]byte(ed25519.Sign(deriveIdentity(operator), head.AppendStatement(nil, c.scope.Cluster, 0)))
+			n.HandleHeads(cluster.NewNodeID(operator, 1), &wire.Heads{Head: head})
+		}
+		if n.IsBlocked() != test.expectsBlock {
+			t.Errorf("%+v: IsBlocked = %t", test, n.IsBlocked())
+		}
+	}
+}
+
+func TestConflictOfAnEarlierEpochOnlyRaisesAnAlarm(t *testing.T) {
+	c := newTestCluster(t)
+	n := c.nodes[1]
+	n.log, n.status.Epoch = "abcd", 4
+	n.advance()
+	n.receiveHead(2, "ab")
+	c.require(len(n.config.Alarms.GetAll()) == 0, "a lagging replica raised an alarm")
+	n.receiveHead(2, "ax")
+	n.receiveHead(3, "ax")
+	alarms := n.config.Alarms.GetAll()
+	c.require(len(alarms) > 0 && alarms[0].Kind == alarm.HeadConflict && !n.IsBlocked(), "expected an alarm and no block")
 }

@@ -56,6 +56,9 @@ func (r *Releaser) followReplica(status *replica.Status) {
 		r.restartExchange()
 		r.saveState()
 	}
+	if r.epochIndex = 0; !status.IsEpochUnknown {
+		r.epochIndex = status.Applied
+	}
 	switch {
 	case r.role == roleAdmitted && status.IsReplaced:
 		r.setRole(roleRetired)

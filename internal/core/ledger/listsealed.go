@@ -54,3 +54,22 @@ func (l *Ledger) ListSealedPayments(index uint64) ([]SealedPayment, error) {
 	slices.SortStableFunc(payments, func(a, b SealedPayment) int { return a.SealedAt.Compare(b.SealedAt) })
 	return payments, l.err
 }
+
+// FindLastSignedIndex returns the highest evaluation index among each business's latest signed payment, or
+// zero. A log that lacks that entry lacks a payment whose signature exists.
+func (l *Ledger) FindLastSignedIndex() (index uint64, err error) {
+	for number := uint32(1); number <= l.businessCount; number++ {
+		l.TrimCaches()
+		b := l.loadBusinessByNumber(number)
+		if b == nil {
+			break
+		}
+		for position := b.eventCount; position > 0 && l.err == nil; position-- {
+			if event, _ := l.loadEvent(b, position); event != nil && event.Payment != nil && event.Payment.Status == api.StatusSigned {
+				index = max(index, event.Payment.EvaluationIndex)
+				break
+			}
+		}
+	}
+	return index, l.err
+}

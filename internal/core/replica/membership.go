@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -59,6 +60,9 @@ func (m *membership) isJoint() bool { return m.incoming != 0 }
 func (m *membership) hasVoter(id ID) bool { return m.voters.contains(id) }
 
 func (m *membership) hasMember(id ID) bool { return m.hasVoter(id) || id == m.incoming }
+
+// isEpochUnknown reports whether BuildRejoinBase has cleared recoveryIndex, which hides any earlier recovery too.
+func (m *membership) isEpochUnknown() bool { return slices.Max(m.generations[:]) > m.changedAt.index }
 
 // getNextVoters returns the voters after the joint configuration, if there is one.
 func (m *membership) getNextVoters() voterSet {

@@ -18,7 +18,7 @@ import (
 // stopped, the operators call InspectLog on each, agree on PlanRecovery's result, sign its
 // statement, and append BuildRecoveryWrite's result to each surviving log. The most up-to-date
 // survivor becomes the only voter, and all others rejoin as learners. Entries that only the lost
-// replicas held are gone, so a lost replica's data must never be started again.
+// replicas held are gone, so a lost replica whose data returns with such entries has forked.
 
 // recoveryTermStep moves the term past any that the lost or dropped replicas are likely to have used.
 const recoveryTermStep = 1 << 20
@@ -29,6 +29,8 @@ type Survivor struct {
 	Term, LastIndex, LastTerm uint64
 	// BaseIndex is the last index that was archived or came as a checkpoint.
 	BaseIndex uint64
+	// Epoch is that of Status.
+	Epoch uint64
 	// IsMember says that the replica's own membership counts it as a voter.
 	IsMember bool
 	// HostState is the stored argument of SaveHostState.
@@ -36,6 +38,12 @@ type Survivor struct {
 }
 
 func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.LastIndex} }
+
+// LacksRecoveryOf reports whether the latest recovery in other's log is missing from this one. The log's terms
+// may exceed those from which that recovery was planned, so the step between the two can be smaller.
+func (s Survivor) LacksRecoveryOf(other Survivor) bool {
+	return other.Epoch > 0 && s.LastTerm+recoveryTermStep/2 < other.LastTerm && s.Epoch != other.Epoch
+}
 
 // GetIDOnNode returns the ID under which the log can be a recovery's source on node. A log that was copied
 // from another node, or has been prepared to rejoin, has no stored ID there, and derives one.
@@ -78,7 +86,7 @@ func InspectLog(log disk.Log) (Survivor, error) {
 		return Survivor{}, err
 	}
 	return Survivor{
-		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
+		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(), Epoch: stored.membership.recoveryIndex,
 		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id), HostState: stored.hostState,
 	}, nil
 }

@@ -91,6 +91,8 @@ type Status struct {
 	IsReplaced bool
 	// Epoch is the index of the latest offline recovery in the replica's membership, or zero.
 	Epoch uint64
+	// IsEpochUnknown means that Epoch is zero although the applied entries may include a recovery.
+	IsEpochUnknown bool
 	// IsRemoved means that another node of this operator has taken over, and that three operators
 	// have recorded it. The host may then delete the data.
 	IsRemoved bool
@@ -323,7 +325,7 @@ func (r *Replica) GetStatus() Status {
 		Applied:      r.applied,
 		LastIndex:    r.log.lastIndex,
 	}
-	status.IsRestored = r.isRestored()
+	status.IsRestored, status.IsEpochUnknown = r.isRestored(), r.membership.isEpochUnknown()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
 	for i, voter := range r.membership.voters {
 		status.Voters[i] = voter.Node()

@@ -30,6 +30,22 @@ const (
 	incomingDirectoryName = "incoming"
 )
 
+// OpenMode says when Open may create an empty store, which replaces the anchor. Data that is mounted
+// afterwards does not match that anchor.
+type OpenMode uint8
+
+const (
+	// OpenOrReplace creates one if the data is missing or unsound.
+	OpenOrReplace OpenMode = iota
+	// OpenOrCreate does so only if there is no anchor.
+	OpenOrCreate
+	// OpenExisting never does.
+	OpenExisting
+)
+
+// ErrNoStore is the result of OpenExisting if there is neither data nor an anchor.
+var ErrNoStore = errors.New("it holds no replica")
+
 // Options configures Open.
 type Options struct {
 	// DataDir is created if it is missing. Only one process at a time can open it.
@@ -37,6 +53,7 @@ type Options struct {
 	// AnchorFile must be outside DataDir, and must not be backed up or restored. Only one process at a
 	// time can open it.
 	AnchorFile string
+	Mode       OpenMode
 	// MaxStateFiles bounds the files that the state database keeps open. Merges of hashed keys open up to
 	// half as many besides. Zero means 1,000.
 	MaxStateFiles int
@@ -61,8 +78,8 @@ type environment struct {
 }
 
 // Open opens the store in options.DataDir. Data that is corrupt or behind the anchor is renamed to
-// a "set-aside" directory in DataDir, and an empty store opens. Any other error, such as a full
-// disk or ErrOtherCluster, is returned and leaves the data in place.
+// a "set-aside" directory in DataDir, and an empty store opens, if options.Mode allows that. Any other
+// error, such as a full disk or ErrOtherCluster, is returned and leaves the data in place.
 func Open(options Options) (*Store, error) {
 	var err error
 	if options.DataDir == "" || options.AnchorFile == "" {
@@ -132,7 +149,9 @@ func (s *Store) loadOrCreate() error {
 	if err != nil {
 		return err
 	}
-	if exists {
+	mayCreate := s.options.Mode == OpenOrReplace || s.options.Mode == OpenOrCreate && found == nil
+	switch {
+	case exists:
 		states, err := s.loadShards(found)
 		if err == nil {
 			return s.start(states)
@@ -141,9 +160,17 @@ func (s *Store) loadOrCreate() error {
 		if !errors.Is(err, ErrCorrupt) || s.closeStates() != nil || s.failure.get() != nil {
 			return err
 		}
+		if !mayCreate {
+			return fmt.Errorf("%w: if the data is a restored backup, remove anchor file %s; otherwise the node's next start sets it aside", err, s.options.AnchorFile)
+		}
 		if err := s.setAside(err); err != nil {
 			return err
 		}
+	case mayCreate:
+	case found == nil:
+		return ErrNoStore
+	default:
+		return fmt.Errorf("it holds no replica, but anchor file %s records data: mount its volume, or remove that file if the data is lost", s.options.AnchorFile)
 	}
 	if err := s.create(); err != nil {
 		return err

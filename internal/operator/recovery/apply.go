@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node"
+	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // Result counts a node's replicas by what Apply did with them.
@@ -30,7 +31,11 @@ type Result struct {
 // writes nothing unless every plan fits its log, and it can be repeated after an interruption.
 // copyDirectory is empty, or a copy of a source's data directory, which supplies the shards that the node cannot replay.
 func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result Result, err error) {
-	err = p.useStore(func(store Store) error {
+	mode := storage.OpenExisting
+	if copyDirectory != "" {
+		mode = storage.OpenOrCreate
+	}
+	err = p.useStore(mode, func(store Store) error {
 		return p.useCopy(copyDirectory, func(copied Store) (err error) {
 			result, err = p.ApplyToStore(store, copied, approvals)
 			return err

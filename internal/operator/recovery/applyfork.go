@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
@@ -41,15 +41,15 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 }
 
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
-func (p *Participant) writeDroppedPayments(dropped *ledger.Ledger, plan Plan) (path string, err error) {
+func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) (path string, err error) {
 	var commonIndex uint64
 	for _, head := range plan.Fork.Heads {
-		if hasHead(dropped, head) {
+		if dropped.compareHead(head).IsOnLog {
 			commonIndex = max(commonIndex, head.Index)
 		}
 	}
 	payments, err := dropped.ListSealedPayments(commonIndex)
-	if err != nil {
+	if err := cmp.Or(dropped.err, err); err != nil {
 		return "", err
 	}
 	var lines []byte

@@ -20,6 +20,8 @@ type Approval struct {
 	Signatures [][]byte         `json:"signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
+	// LaggingNodes lists the nodes with a replica that ends before its source's log begins. They need a copy too.
+	LaggingNodes []string `json:"lagging_nodes,omitempty"`
 	// Banned lists the operators that each node bans when it applies the plans.
 	Banned []int `json:"banned,omitempty"`
 	// Signature covers all other fields. Those in Signatures cover only what goes into a shard's log.
@@ -52,7 +54,7 @@ func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term}
 }
 
-// Approve signs a plan for each shard in which reports show a blocked replica, or fewer than three voters that
+// Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
 // can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
 // banned holds the operators that are taken as dishonest, whose reports must be left out.
 func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*Approval, error) {
@@ -65,7 +67,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	}
 	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
-		isForked := slices.ContainsFunc(logs[shard], func(log Log) bool { return log.IsBlocked })
+		isForked := detectFork(logs[shard])
 		plan, err := planShard(logs[shard], isForked, banned)
 		if isForked && err != nil {
 			return nil, err
@@ -77,6 +79,11 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 			continue
 		}
 		approval.Plans = append(approval.Plans, plan)
+		for _, log := range logs[shard] {
+			if name := log.getNode().String(); log.CommitIndex < plan.BaseIndex && !slices.Contains(approval.LaggingNodes, name) {
+				approval.LaggingNodes = append(approval.LaggingNodes, name)
+			}
+		}
 		approval.Signatures = append(approval.Signatures, ed25519.Sign(p.keys.Identity, plan.convert().BuildStatement(p.getScope(shard))))
 	}
 	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
@@ -86,7 +93,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	case len(approval.LostShards) > 0:
 		return nil, fmt.Errorf("no report has a log of shards %v", approval.LostShards)
 	}
-	return nil, errors.New("every shard has intact voters of three operators and no blocked replica, so no recovery is needed: start the nodes")
+	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork, so no recovery is needed: start the nodes")
 }
 
 func planShard(logs []Log, isForked bool, banned cluster.OperatorSet) (plan Plan, err error) {

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -26,15 +25,10 @@ func (l *Log) getNode() cluster.NodeID { return replica.ID(l.Replica).Node() }
 
 // containsHead reports whether head is on the log.
 func (l *Log) containsHead(head Head) (bool, error) {
-	if head.Index == 0 {
-		return true, nil
+	if compared := l.findComparison(head); compared != nil {
+		return compared.IsOnLog, nil
 	}
-	for _, compared := range l.Compared {
-		if compared.Index == head.Index && bytes.Equal(compared.Hash, head.Hash) {
-			return compared.IsOnLog, nil
-		}
-	}
-	return false, fmt.Errorf("shard %d has forked, and node %s has not compared its log with the head at index %d: "+
+	return false, fmt.Errorf("shard %d has forked or has data from before an earlier recovery, and node %s has not compared its log with the head at index %d: "+
 		"run inspect again on each node, with all reports as its arguments", l.Shard, l.getNode(), head.Index)
 }
 
@@ -50,24 +44,41 @@ type side struct {
 	lossRisk int
 }
 
-// evaluateSide takes the operators without a log as dishonest, so as taking part in every side. A dishonest
+// listUnknownOperators returns the operators whose voter in dropped's membership has no log. Another replica of
+// such an operator, such as a rebuilt one, does not know what that voter has released.
+func listUnknownOperators(dropped Log, logs []Log) cluster.OperatorSet {
+	unknown := cluster.AllOperators
+	for _, log := range logs {
+		//guard:require I10 only=Contains TestForkPlanDistrustsOperatorsThatLostData
+		if log.IsMember && slices.Contains(dropped.Voters, replica.ID(log.Replica).String()) {
+			unknown = unknown.Without(log.getNode().Operator())
+		}
+	}
+	return unknown
+}
+
+// evaluateSide takes the unknown operators as taking part in every side. A dishonest
 // operator can avoid being identified, so the reports of up to maxDishonestOperators that are not banned may be false.
 func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, error) {
-	result, unknown := side{source: source}, cluster.AllOperators
+	result, unknown := side{source: source}, cluster.OperatorSet(0)
 	for _, log := range logs {
 		hasHead, headErr := source.containsHead(log.getHead())
 		hasCertificate, certificateErr := source.containsHead(log.Certified)
-		if err := cmp.Or(headErr, certificateErr); err != nil {
+		hasSigned, signedErr := source.containsHead(log.Signed)
+		if err := cmp.Or(headErr, certificateErr, signedErr); err != nil {
 			return side{}, err
 		}
 		operator := log.getNode().Operator()
-		if log.IsMember {
-			unknown = unknown.Without(operator)
+		// A recorded signature refutes the reports that deny it.
+		//guard:reject I10 TestForkPlanDistrustsOperatorsThatLostData
+		if !hasSigned {
+			unknown = cluster.AllOperators
 		}
 		if hasHead {
 			result.kept = append(result.kept, log.getNode().String())
 		} else {
 			result.droppedHeads = result.droppedHeads.With(operator)
+			unknown |= listUnknownOperators(log, logs)
 		}
 		if !hasCertificate {
 			result.droppedCertificates = result.droppedCertificates.With(operator)

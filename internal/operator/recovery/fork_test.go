@@ -10,18 +10,18 @@ import (
 // newForkedLogs describes the logs of operators 2, 3 and so on. Each letter is an applied entry, and the
 // entries before a slash are certified.
 func newForkedLogs(descriptions string) (logs []Log) {
-	newHead := func(entries string) Head { return Head{uint64(len(entries)), []byte(entries)} }
+	newHead := func(entries string) Head { return Head{Index: uint64(len(entries)), Hash: []byte(entries)} }
 	for i, description := range strings.Fields(descriptions) {
 		certified, rest, _ := strings.Cut(description, "/")
 		logs = append(logs, Log{
 			Replica: uint64(cluster.NewNodeID(cluster.Operator(i+2), 1))<<48 | 1, IsMember: true,
-			Heads: []Head{newHead(certified + rest)}, Certified: newHead(certified),
+			Heads: []Head{newHead(certified + rest)}, Certified: newHead(certified), Voters: []string{"1.1/1", "2.1/1", "3.1/1", "4.1/1", "5.1/1"},
 		})
 	}
 	for i := range logs {
 		for _, other := range logs {
 			for _, head := range []Head{other.getHead(), other.Certified} {
-				logs[i].Compared = append(logs[i].Compared, ComparedHead{head, strings.HasPrefix(string(logs[i].getHead().Hash), string(head.Hash))})
+				logs[i].Compared = append(logs[i].Compared, ComparedHead{Head: head, IsOnLog: strings.HasPrefix(string(logs[i].getHead().Hash), string(head.Hash))})
 			}
 		}
 	}
@@ -70,6 +70,19 @@ func TestForkPlanAssumesTwoDishonestOperators(t *testing.T) {
 		banned := cluster.NewOperatorSet([]cluster.Operator{1, 2}[:test.bannedCount]...)
 		if _, plan, err := planFork(append([]Log{first}, logs...)[test.bannedCount:], banned); err != nil || plan.MayLosePayments != test.mayLosePayments {
 			t.Errorf("%+v: plan %+v with error %v", test, plan, err)
+		}
+	}
+}
+
+func TestForkPlanDistrustsOperatorsThatLostData(t *testing.T) {
+	for name, edit := range map[string]func(logs []Log){
+		"two operators were rebuilt":       func(logs []Log) { logs[1].Replica, logs[2].Replica = logs[1].Replica+1, logs[2].Replica+1 },
+		"the dropped side has a signature": func(logs []Log) { logs[3].Signed = logs[3].getHead() },
+	} {
+		logs := newForkedLogs("ax/ ax/ ax/ a/y")
+		edit(logs)
+		if _, plan, err := planFork(logs, cluster.NewOperatorSet(1)); err != nil || !plan.MayLosePayments {
+			t.Errorf("%s: plan %+v with error %v, expected MayLosePayments", name, plan, err)
 		}
 	}
 }

@@ -3,8 +3,11 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"slices"
+	"sort"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
@@ -17,12 +20,16 @@ const ledgerCacheSize = 64 << 20
 type Head struct {
 	Index uint64 `json:"index"`
 	Hash  []byte `json:"hash,omitempty"`
+	// Term is zero if the entry is archived. The hash covers neither terms nor membership changes.
+	Term uint64 `json:"term,omitempty"`
 }
 
 // ComparedHead is a head from another report.
 type ComparedHead struct {
 	Head
 	IsOnLog bool `json:"on_log"`
+	// IsIncomparable says that the log has no hash of that index: it is shorter, or the entry is of wire.EntryVersion1.
+	IsIncomparable bool `json:"incomparable,omitempty"`
 }
 
 // getHead returns the last applied head.
@@ -33,19 +40,76 @@ func (l *Log) getHead() Head {
 	return l.Heads[0]
 }
 
-func readHead(applied *ledger.Ledger, index uint64) Head {
-	if hash := applied.GetStoredHash(index); hash != nil {
-		return Head{index, bytes.Clone(hash)}
+// findComparison returns nil if the log's node has not compared it with head.
+func (l *Log) findComparison(head Head) *ComparedHead {
+	if head.Index == 0 {
+		return &ComparedHead{IsOnLog: true}
 	}
-	return Head{}
+	for i, compared := range l.Compared {
+		if compared.Index == head.Index && compared.Term == head.Term && bytes.Equal(compared.Hash, head.Hash) {
+			return &l.Compared[i]
+		}
+	}
+	return nil
 }
 
-func hasHead(applied *ledger.Ledger, head Head) bool {
-	return len(head.Hash) > 0 && bytes.Equal(applied.GetStoredHash(head.Index), head.Hash)
+// mayConflictWith reports whether other has applied an entry at an index at which the log has another. Without a
+// comparison, that must be assumed of data that can hold entries which one of the log's recoveries dropped.
+func (l *Log) mayConflictWith(other Log) bool {
+	if compared := l.findComparison(other.getHead()); compared != nil {
+		return !compared.IsOnLog && !compared.IsIncomparable
+	}
+	return other.convert().LacksRecoveryOf(l.convert()) && (other.isRestored || other.CommitIndex >= l.Epoch)
+}
+
+// detectFork reports whether a shard needs a ForkPlan, or the comparisons that would show that.
+func detectFork(logs []Log) bool {
+	//guard:reject I10 only=ContainsFunc sim.TestApproveDetectsDataFromBeforeARecovery
+	return slices.ContainsFunc(logs, func(log Log) bool { return log.IsBlocked || slices.ContainsFunc(logs, log.mayConflictWith) })
+}
+
+// appliedLog is a stopped replica's ledger with its log. err is the first error of reading the log.
+type appliedLog struct {
+	*ledger.Ledger
+	log    disk.Log
+	stored disk.LogState
+	err    error
+}
+
+// readHead returns the zero Head if the ledger has no hash of index.
+func (a *appliedLog) readHead(index uint64) Head {
+	head := Head{Index: index, Hash: bytes.Clone(a.GetStoredHash(index))}
+	// Under wire.EntryVersion1 only the last hash is stored. A ledger without a time has applied no command.
+	if last := a.GetHead(); head.Hash == nil && index == last.Index && last.Time != 0 {
+		head.Hash = last.Hash[:]
+	}
+	switch {
+	case head.Hash == nil:
+		return Head{}
+	case index == a.stored.BaseIndex:
+		head.Term = a.stored.BaseTerm
+	case index > a.stored.BaseIndex:
+		entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
+		if a.err = cmp.Or(a.err, err); err == nil {
+			head.Term = entries[0].Term
+		}
+	}
+	return head
+}
+
+func (a *appliedLog) compareHead(head Head) ComparedHead {
+	own := a.readHead(head.Index)
+	hasSameTerm := own.Term == head.Term || own.Term == 0 || head.Term == 0
+	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
+}
+
+// findFirstHashedIndex returns the lowest index for which readHead can succeed.
+func (a *appliedLog) findFirstHashedIndex() uint64 {
+	return uint64(sort.Search(int(a.GetHead().Index), func(index int) bool { return a.GetStoredHash(uint64(index)) != nil }))
 }
 
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
-func (p *Participant) openLedger(store Store, shard cluster.Shard) (*ledger.Ledger, error) {
+func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog, error) {
 	log, state, err := store.OpenShard(shard)
 	if err != nil {
 		return nil, err
@@ -67,7 +131,7 @@ func (p *Participant) openLedger(store Store, shard cluster.Shard) (*ledger.Ledg
 			return nil, err
 		}
 	}
-	return applied, nil
+	return &appliedLog{Ledger: applied, log: log, stored: stored}, nil
 }
 
 // inspectHeads completes described with the replica's heads, and compares its log with those of others.
@@ -80,20 +144,26 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	if err != nil {
 		return err
 	}
-	described.IsBlocked, described.Certified = isBlocked, readHead(applied, certifiedIndex)
+	signedIndex, err := applied.FindLastSignedIndex()
+	if err != nil {
+		return err
+	}
+	// Under wire.EntryVersion1 a seal opened without a certificate.
+	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
+	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
 	described.CommitIndex = last
 	for distance := uint64(0); distance < last; distance = max(1, 2*distance) {
-		if head := readHead(applied, last-distance); head.Index != 0 {
+		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)
 		}
 	}
 	for _, other := range others {
-		for _, head := range []Head{other.getHead(), other.Certified} {
+		for _, head := range []Head{other.getHead(), other.Certified, other.Signed} {
 			if head.Index != 0 {
-				described.Compared = append(described.Compared, ComparedHead{head, hasHead(applied, head)})
+				described.Compared = append(described.Compared, applied.compareHead(head))
 			}
 		}
 	}
-	return applied.GetError()
+	return cmp.Or(applied.err, applied.GetError())
 }

@@ -74,6 +74,12 @@ func (s diskStore) InstallShard(shard cluster.Shard) (disk.Installation, error) 
 	return s.Store.InstallShard(shard)
 }
 
+// emptyStore stands for a data directory without a store. No step opens a shard that is not listed, or installs one without a copy.
+type emptyStore struct{ Store }
+
+func (emptyStore) Trust() disk.Trust           { return disk.TrustNone }
+func (emptyStore) ListShards() []cluster.Shard { return nil }
+
 // NewParticipant loads the node's manifest and key file.
 func NewParticipant(settings *config.Node, logger *slog.Logger) (*Participant, error) {
 	manifest, keys, err := settings.LoadCredentials()
@@ -102,13 +108,15 @@ func (p *Participant) getScope(shard cluster.Shard) replica.Scope {
 }
 
 // useStore fails if the node is running, because that holds the data directory's lock.
-func (p *Participant) useStore(use func(Store) error) error {
-	return p.useStoreAt(p.settings.DataDir, p.settings.AnchorFile, use)
+func (p *Participant) useStore(mode storage.OpenMode, use func(Store) error) error {
+	return p.useStoreAt(p.settings.DataDir, p.settings.AnchorFile, mode, use)
 }
 
-func (p *Participant) useStoreAt(dataDirectory, anchorFile string, use func(Store) error) error {
-	store, err := node.OpenClusterStore(p.manifest, storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Logger: p.logger})
-	if err != nil {
+func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.OpenMode, use func(Store) error) error {
+	store, err := node.OpenClusterStore(p.manifest, storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Mode: mode, Logger: p.logger})
+	if errors.Is(err, storage.ErrNoStore) {
+		return use(emptyStore{})
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(use(diskStore{store}), store.Close())

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // Report describes the logs of one stopped node. Its operator signs it.
@@ -32,6 +33,7 @@ type Log struct {
 	BaseIndex uint64        `json:"base_index"`
 	LastIndex uint64        `json:"last_index"`
 	LastTerm  uint64        `json:"last_term"`
+	Epoch     uint64        `json:"epoch"`
 	// CommitIndex is the last index that the replica knows to be committed.
 	CommitIndex uint64 `json:"commit_index"`
 	// Voters is the result of replica.ListStableVoters.
@@ -42,8 +44,13 @@ type Log struct {
 	// Heads holds the last applied head, and then earlier ones at doubling distances.
 	Heads []Head `json:"heads,omitempty"`
 	// Certified is the head up to which the replica may have released plain mask shares.
-	Certified Head           `json:"certified"`
-	Compared  []ComparedHead `json:"compared,omitempty"`
+	Certified Head `json:"certified"`
+	// Signed is the head at the result of ledger.FindLastSignedIndex.
+	Signed   Head           `json:"signed"`
+	Compared []ComparedHead `json:"compared,omitempty"`
+
+	// isRestored is that of the log's report.
+	isRestored bool
 }
 
 func (r *Report) getNodeID() cluster.NodeID { return cluster.NewNodeID(r.Operator, r.Node) }
@@ -56,14 +63,14 @@ func (r *Report) buildStatement() []byte {
 
 func (l *Log) convert() replica.Survivor {
 	return replica.Survivor{
-		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm,
+		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm, Epoch: l.Epoch,
 	}
 }
 
 // Inspect describes the logs in the node's data directory, and changes none of them. It compares them
 // with the heads in earlier, the reports of a first run.
 func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
-	err = p.useStore(func(store Store) (err error) {
+	err = p.useStore(storage.OpenExisting, func(store Store) (err error) {
 		report, err = p.InspectStore(store, earlier)
 		return err
 	})
@@ -99,7 +106,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	}
 	described := Log{
 		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
-		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm,
+		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch,
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {
@@ -135,6 +142,7 @@ func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, err
 			return nil, fmt.Errorf("node %s has two reports", report.getNodeID())
 		}
 		for _, log := range report.Logs {
+			log.isRestored = report.IsRestored
 			logs[log.Shard] = append(logs[log.Shard], log)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,5 +152,24 @@ func TestImagesWithAnchorsElectNoLeader(t *testing.T) {
 			violation = errors.New("the shard has a leader that lacks a signed payment")
 		}
 		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// Operator 2 ends before the source's log begins, and operator 3 has created an empty replica. Both are needed.
+func TestRecoveryReplacesLaggingAndEmptyReplicas(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[1].kill()
+		s.rebuildNode(s.nodes[0])
+		s.killAll()
+		for _, n := range s.nodes[2:] {
+			n.storage.wipe()
+		}
+		_, _, err := s.nodes[2].storage.OpenShard(0)
+		mustSucceed(err)
+		lagging := s.approvePlans(s.inspectNodes(nil))[0].LaggingNodes
+		s.require(slices.Equal(lagging, []string{"2.1"}), "the lagging nodes are %v, expected 2.1", lagging)
+		s.recoverFromLoss(1)
+		s.startInOrder(s.nodes[:4]...)
+		s.waitForRecovery(cluster.AllOperators.Without(5))
 	})
 }

@@ -45,10 +45,13 @@ func (l synchronousLog) Append(write disk.LogWrite, done func(error)) {
 	l.stored.Sync()
 }
 
-func (n *node) newParticipant() *recovery.Participant {
+func (n *node) newParticipant() *recovery.Participant { return n.newParticipantAt("") }
+
+// newParticipantAt returns a participant that writes its lists of dropped payments to dataDirectory.
+func (n *node) newParticipantAt(dataDirectory string) *recovery.Participant {
 	w, operator := n.world, n.id.Operator()
 	keys := &keyfile.Keys{Operator: operator, Identity: w.credentials.secrets[operator-1].Identity}
-	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number()}, w.credentials.manifest, keys, w.logger,
+	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number(), DataDir: dataDirectory}, w.credentials.manifest, keys, w.logger,
 		func() time.Time { return w.startTime.Add(w.now) })
 }
 
@@ -58,17 +61,24 @@ func (w *world) killAll() {
 	}
 }
 
-// runRecoveryTool follows the operator guide up to the start of the nodes, and returns the operators of the sources.
-func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
-	w.killAll()
-	var reports []*recovery.Report
+func (w *world) inspectNodes(earlier []*recovery.Report) (reports []*recovery.Report) {
 	for _, n := range w.nodes {
-		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, nil)))
+		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, earlier)))
 	}
-	var approvals []*recovery.Approval
+	return reports
+}
+
+func (w *world) approvePlans(reports []*recovery.Report) (approvals []*recovery.Approval) {
 	for _, n := range w.nodes[:cluster.Threshold] {
 		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0)))
 	}
+	return approvals
+}
+
+// runRecoveryTool follows the operator guide up to the start of the nodes, and returns the operators of the sources.
+func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
+	w.killAll()
+	approvals := w.approvePlans(w.inspectNodes(nil))
 	plans := approvals[0].Plans
 	if w.logger.Info("recovering", "plans", fmt.Sprintf("%+v", plans)); len(plans) != w.shardCount {
 		w.fail("plans are %+v, expected one for each of %d shards", plans, w.shardCount)

@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/shard"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// memoryStore holds shard 0.
+type memoryStore struct {
+	emptyStore
+	stored *memorydisk.Disk
+}
+
+func (memoryStore) ListShards() []cluster.Shard { return []cluster.Shard{0} }
+
+func (s memoryStore) OpenShard(cluster.Shard) (disk.Log, disk.State, error) {
+	return s.stored.Log(), s.stored.State(), nil
+}
+
+// newMemoryStore commits an entry for each character: one of version 1 for a capital, an empty one
+// of that term for a digit, and a current one otherwise.
+func newMemoryStore(operator cluster.Operator, description string) memoryStore {
+	write := shard.Bootstrap(operator)
+	for _, character := range description {
+		write.HardState.Commit++
+		entry := disk.Entry{Index: write.HardState.Commit, Term: 1, Data: wire.EncodeEntry(int64(character), nil)}
+		if unicode.IsUpper(character) {
+			entry.Data[0] = byte(wire.EntryVersion1)
+		} else if unicode.IsDigit(character) {
+			entry.Term, entry.Data = uint64(character-'0'), nil
+		}
+		write.Entries = append(write.Entries, entry)
+	}
+	stored := memorydisk.New()
+	stored.Log().Append(write, func(error) {})
+	stored.Sync()
+	return memoryStore{stored: stored}
+}
+
+// No replica is blocked, so only the compared heads can show a fork.
+func TestComparedHeadsShowAFork(t *testing.T) {
+	for _, test := range []struct {
+		name, logs, expectedKept string
+		mayLosePayments          bool
+	}{
+		{"both sides were upgraded", "AXab AXab AXab AYc AYc", "1.1 2.1 3.1", true},
+		{"one side was upgraded", "AXXa AXXa AXXa AYYY AY", "1.1 2.1 3.1", true},
+		{"no side was upgraded", "AX AX AX AY AY", "1.1 2.1 3.1", true},
+		{"only the terms differ", "a2 a2 a2 a2 a3", "1.1 2.1 3.1 4.1", false},
+		{"replicas lag since before the upgrade", "AXab AXa AXab AX A", "", false},
+	} {
+		p, reports := newParticipants(), []*Report(nil)
+		for range 2 {
+			earlier := reports
+			reports = nil
+			for i, description := range strings.Fields(test.logs) {
+				report, err := p[i].InspectStore(newMemoryStore(p[i].node.Operator(), description), earlier)
+				if err != nil {
+					t.Fatal(err)
+				}
+				reports = append(reports, report)
+			}
+		}
+		plan := new(ForkPlan)
+		approval, err := p[0].Approve(reports, 0)
+		if err == nil {
+			plan = cmp.Or(approval.Plans[0].Fork, plan)
+		}
+		if strings.Join(plan.Kept, " ") != test.expectedKept || plan.MayLosePayments != test.mayLosePayments {
+			t.Errorf("%+v: nodes %v are kept, MayLosePayments = %t, error = %v", test, plan.Kept, plan.MayLosePayments, err)
+		}
+	}
+}

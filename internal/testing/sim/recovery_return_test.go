@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
+// shard without them. Operator 5 keeps its data and stays down.
+func (s *scenario) recoverWithoutSigners(refusalCount int) (lost *payment) {
+	s.nodes[0].kill()
+	s.nodes[1].kill()
+	s.runFor(2 * time.Second)
+	lost = s.newValidPayment()
+	s.pay(lost, api.StatusSigned)
+	for range refusalCount {
+		refused := s.newValidPayment()
+		refused.body.Intent.Amount--
+		s.pay(refused, api.StatusRefused)
+	}
+	s.runFor(time.Second)
+	s.nodes[4].kill()
+	kept := s.nodes[4].storage.disks.clone()
+	s.recoverFromLoss(1, s.nodes[2:]...)
+	s.nodes[4].storage.restore(kept)
+	s.startInOrder(s.nodes[:4]...)
+	s.waitForRecovery(cluster.AllOperators.Without(5))
+	return lost
+}
+
+// expectDroppedPayment follows the guide for a fork, and requires operator 5 to list lost.
+func (s *scenario) expectDroppedPayment(t *testing.T, lost *payment) {
+	t.Helper()
+	s.killAll()
+	approvals := s.approvePlans(s.inspectNodes(s.inspectNodes(nil)))
+	var listed []byte
+	for _, n := range s.nodes {
+		for _, path := range must(n.newParticipantAt(t.TempDir()).ApplyToStore(stoppedStore{n.storage}, nil, approvals)).DroppedPaymentFiles {
+			listed = append(listed, must(os.ReadFile(path))...)
+		}
+	}
+	s.require(strings.Contains(string(listed), fmt.Sprintf("%q", lost.requestID)), "the dropped payments are %q, expected %s", listed, lost.requestID)
+	s.startInOrder(s.nodes...)
+	s.waitForRecovery(cluster.AllOperators)
+	s.require(!s.hasAlarm(alarm.HeadConflict, s.nodes...), "a conflict outlasted the recovery")
+}
+
+// The returning log is first shorter, and then longer, than the recovered one.
+func TestReplicaFromBeforeARecoveryHaltsAndListsItsPayments(t *testing.T) {
+	t.Parallel()
+	for _, refusalCount := range []int{0, 40} {
+		t.Run(fmt.Sprint(refusalCount), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				lost := s.recoverWithoutSigners(refusalCount)
+				s.startInOrder(s.nodes[4])
+				s.require(s.hasAlarm(alarm.ReplicaHalted, s.nodes[4]), "the returning replica has not halted")
+				s.require(!s.hasAlarm(alarm.ReplicaHalted, s.nodes[:4]...), "a recovered replica has halted")
+				s.expectDroppedPayment(t, lost)
+			})
+		})
+	}
+}
+
+// Operator 5 never starts, so no replica is blocked.
+func TestApproveDetectsDataFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		trust              disk.Trust
+		laterRecoveryCount int
+	}{"machine": {disk.TrustUnproven, 0}, "backup": {disk.TrustRestored, 0}, "backup after two recoveries": {disk.TrustRestored, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				lost, old := s.recoverWithoutSigners(0), s.nodes[4].storage
+				image := old.disks.clone()
+				for range test.laterRecoveryCount {
+					s.recoverFromLoss(1, s.nodes[1:]...)
+					s.startInOrder(s.nodes[:4]...)
+				}
+				s.killAll()
+				s.nodes[2].storage.wipe()
+				s.nodes[3].storage.wipe()
+				old.disks, old.trust = image, test.trust
+				_, err := s.nodes[0].newParticipant().Approve(s.inspectNodes(nil), 0)
+				s.require(err != nil && strings.Contains(err.Error(), "run inspect again"), "Approve = %v, expected a request for compared heads", err)
+				s.expectDroppedPayment(t, lost)
+			})
+		})
+	}
+}
