@@ -15,12 +15,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-// These bound a shard's unprocessed peer messages. Every protocol tolerates their loss.
+// These bound a shard's unprocessed messages from each operator, so that a dishonest one cannot displace
+// another's heads or complaints. Every protocol tolerates a loss of messages.
 const (
 	maxQueuedMessages     = 1 << 16
 	maxQueuedPayloadBytes = 32 << 20
-	// maxQueuedHeads applies to each operator instead of the other bounds. Otherwise a dishonest one could
-	// fill the inbox, and so cut the links on which package fork relies.
+	// maxQueuedHeads applies instead of the other bounds, so that a backlog does not cut the links on which package fork relies.
 	maxQueuedHeads = 1 << 10
 )
 
@@ -58,23 +58,25 @@ type inbox struct {
 	submissions []*coordinator.SubmittedRequest
 	calls       []func()
 	hasTick     bool
-	// payloadBytes is the sum of wire.MeasurePayload over messages.
-	payloadBytes int
-	headsCounts  [cluster.OperatorCount]int
+	usage       [cluster.OperatorCount]inboxUsage
 }
+
+// inboxUsage measures one operator's messages in an inbox. payloadBytes is their sum of wire.MeasurePayload.
+type inboxUsage struct{ messageCount, headsCount, payloadBytes int }
 
 // addMessage drops a message that exceeds a bound.
 func (i *inbox) addMessage(link peers.Link, message wire.Message) {
+	usage := &i.usage[link.Peer.Operator()-1]
 	//guard:reject I10 TestFullInboxTakesOtherOperatorsHeads
 	if _, isHeads := message.(*wire.Heads); isHeads {
-		if count := &i.headsCounts[link.Peer.Operator()-1]; *count < maxQueuedHeads {
-			i.messages, *count = append(i.messages, envelope{link, message}), *count+1
+		if usage.headsCount < maxQueuedHeads {
+			i.messages, usage.headsCount = append(i.messages, envelope{link, message}), usage.headsCount+1
 		}
 		return
 	}
 	//guard:require I7 TestInboxBoundsPayloadBytes TestInboxBoundsMessageCount
-	if total := i.payloadBytes + wire.MeasurePayload(message); len(i.messages) < maxQueuedMessages && total <= maxQueuedPayloadBytes {
-		i.messages, i.payloadBytes = append(i.messages, envelope{link, message}), total
+	if total := usage.payloadBytes + wire.MeasurePayload(message); usage.messageCount < maxQueuedMessages && total <= maxQueuedPayloadBytes {
+		i.messages, usage.messageCount, usage.payloadBytes = append(i.messages, envelope{link, message}), usage.messageCount+1, total
 	}
 }
 

@@ -18,7 +18,7 @@ func TestInboxBoundsPayloadBytes(t *testing.T) {
 		&wire.ChunkRequest{Cursor: wire.StreamCursor{Key: data}}, &wire.Chunk{Data: data}, &wire.Chunk{Next: wire.StreamCursor{Key: data}},
 	} {
 		for range 2 * fittingCount {
-			input.addMessage(peers.Link{}, message)
+			input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, message)
 		}
 		if len(input.messages) != fittingCount {
 			t.Errorf("the inbox holds %d messages of type %T, expected %d", len(input.messages), message, fittingCount)
@@ -30,7 +30,7 @@ func TestInboxBoundsPayloadBytes(t *testing.T) {
 func TestInboxBoundsMessageCount(t *testing.T) {
 	var input inbox
 	for range maxQueuedMessages + 1 {
-		input.addMessage(peers.Link{}, &wire.ReplicaMessage{})
+		input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, &wire.ReplicaMessage{})
 	}
 	if len(input.messages) != maxQueuedMessages {
 		t.Errorf("the inbox holds %d empty messages, expected %d", len(input.messages), maxQueuedMessages)
@@ -45,7 +45,25 @@ func TestFullInboxTakesOtherOperatorsHeads(t *testing.T) {
 		input.addMessage(dishonest, &wire.ReplicaMessage{})
 	}
 	input.addMessage(honest, &wire.Heads{})
-	if count := len(input.messages); count != maxQueuedMessages+1 || input.messages[count-1].link != honest {
-		t.Errorf("the inbox holds %d messages, expected %d of which the last is from %v", count, maxQueuedMessages+1, honest.Peer)
+	const expectedCount = maxQueuedMessages + maxQueuedHeads + 1
+	if count := len(input.messages); count != expectedCount || input.messages[count-1].link != honest {
+		t.Errorf("the inbox holds %d messages, expected %d of which the last is from %v", count, expectedCount, honest.Peer)
+	}
+}
+
+func TestOneOperatorsMessagesDisplaceNoComplaintOfAnother(t *testing.T) {
+	honest := peers.Link{Peer: cluster.NewNodeID(2, 1)}
+	for _, size := range []int{0, maxQueuedPayloadBytes / 4} {
+		var input inbox
+		message := &wire.ReplicaMessage{Data: make([]byte, size)}
+		for range maxQueuedMessages {
+			input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, message)
+		}
+		expectedCount := len(input.messages) + 1
+		input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 2)}, message)
+		input.addMessage(honest, &wire.DealingComplaint{KeyProposal: wire.KeyProposal{KeyMessage: wire.KeyMessage{Data: []byte{1}}}})
+		if count := len(input.messages); count != expectedCount || input.messages[count-1].link != honest {
+			t.Errorf("size %d: the inbox holds %d messages, expected %d of which the last is from %v", size, count, expectedCount, honest.Peer)
+		}
 	}
 }
