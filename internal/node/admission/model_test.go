@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,23 +58,26 @@ func (m *model) send(rate int, duration time.Duration, drawRequest func(*rand.Ra
 	r, random := new(results), rand.New(rand.NewPCG(uint64(rate), 0))
 	for end := time.Now().Add(duration); time.Now().Before(end); {
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(rate)))
-		request := drawRequest(random)
-		m.calls.Go(func() {
-			start, latencies := time.Now(), &r.rejected
-			if ticket, isAdmitted := m.queue.Admit(request, start.Add(time.Minute)); isAdmitted {
-				time.Sleep(time.Until(m.occupy(serviceTime)) + m.networkDelay)
-				if m.batchInterval > 0 {
-					time.Sleep(time.Until(time.Now().Truncate(m.batchInterval).Add(m.batchInterval)))
-				}
-				ticket.Release()
-				latencies = &r.served
-			}
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			*latencies = append(*latencies, time.Since(start))
-		})
+		m.startCall(r, drawRequest(random))
 	}
 	return r
+}
+
+func (m *model) startCall(r *results, request Request) {
+	m.calls.Go(func() {
+		start, latencies := time.Now(), &r.rejected
+		if ticket, isAdmitted := m.queue.Admit(request, start.Add(time.Minute)); isAdmitted {
+			time.Sleep(time.Until(m.occupy(serviceTime)) + m.networkDelay)
+			if m.batchInterval > 0 {
+				time.Sleep(time.Until(time.Now().Truncate(m.batchInterval).Add(m.batchInterval)))
+			}
+			ticket.Release()
+			latencies = &r.served
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		*latencies = append(*latencies, time.Since(start))
+	})
 }
 
 func drawSkewedRequest(random *rand.Rand) Request {
@@ -160,27 +162,6 @@ func TestHeavyMemberSparesOtherTenantsAndMembers(t *testing.T) {
 	})
 }
 
-func TestAdmittedFractionCountsOnlyAFullWindow(t *testing.T) {
-	runModel(t, 10*time.Millisecond, func(t *testing.T, m *model) {
-		for _, phase := range []struct {
-			name        string
-			rate        int
-			drawRequest func(*rand.Rand) Request
-			expected    float64
-		}{
-			{"one heavy tenant", 2 * modelCapacity, func(*rand.Rand) Request { return Request{Cost: 1} }, 1},
-			{"an overload", 2 * modelCapacity, drawSkewedRequest, 0.5},
-			{"the recovery", modelCapacity * 8 / 10, drawSkewedRequest, 1},
-		} {
-			m.send(phase.rate, 3*time.Second, phase.drawRequest)
-			if actual := m.queue.GetAdmittedFraction(); math.Abs(actual-phase.expected) > 0.05 {
-				t.Errorf("GetAdmittedFraction() = %.2f after %s, expected %.2f", actual, phase.name, phase.expected)
-			}
-		}
-		m.calls.Wait()
-	})
-}
-
 func TestEssentialCallsPassTheirTenantsOverload(t *testing.T) {
 	runModel(t, 10*time.Millisecond, func(t *testing.T, m *model) {
 		m.calls.Go(func() {
@@ -194,4 +175,35 @@ func TestEssentialCallsPassTheirTenantsOverload(t *testing.T) {
 			t.Errorf("%d essential calls were shed", len(essential.rejected))
 		}
 	})
+}
+
+// sendBursts sends size calls at once in each period, and returns how many were shed after the first settlingTime.
+func (m *model) sendBursts(size, tenantCount int, period, settlingTime time.Duration) (shedCount int) {
+	var unsettled, settled results
+	for start := time.Now(); time.Since(start) < settlingTime+2*time.Second; time.Sleep(period) {
+		r := &settled
+		if time.Since(start) < settlingTime {
+			r = &unsettled
+		}
+		for i := range size {
+			m.startCall(r, Request{Tenant: uint64(i % tenantCount), Member: uint64(i % 100), Cost: 1})
+		}
+	}
+	m.calls.Wait()
+	return len(settled.rejected)
+}
+
+func TestBurstsThatWereServedBeforeAnOverloadAreServedAfterIt(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		period, networkDelay := time.Duration(150+random.IntN(1100))*time.Millisecond, time.Duration(random.IntN(40))*time.Millisecond
+		size, tenantCount := int(period/serviceTime)*(60+random.IntN(25))/100, 1+random.IntN(4)
+		runModel(t, networkDelay, func(t *testing.T, m *model) {
+			shedBefore := m.sendBursts(size, tenantCount, period, 0)
+			overload := m.send(3*modelCapacity, time.Second, drawSkewedRequest)
+			if shedAfter := m.sendBursts(size, tenantCount, period, 2*time.Second); shedBefore+shedAfter > 0 || len(overload.rejected) == 0 {
+				t.Errorf("seed %d, %d calls every %v: shed %d before the overload, %d in it and %d after it", seed, size, period, shedBefore, len(overload.rejected), shedAfter)
+			}
+		})
+	}
 }

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // A period lasts until half a window of work has completed, and at least minPeriod, so a stall of any
 // length falls into one or two periods. A backlog must then fall from its peak by one unit for each
@@ -80,26 +77,21 @@ func (c *backlogClock) setRunning(now time.Time, isRunning bool) {
 	}
 }
 
-const (
-	fractionSampleCount = 1 << 10
-	fractionScale       = 1 << 30
-)
-
-// fractionMeter is an exponential moving average of boolean samples. Its zero value has the fraction 1.
-type fractionMeter struct {
-	// falseFraction has the unit 1/fractionScale.
-	falseFraction atomic.Int64
+// excessMeter estimates the backlog that shed calls would still form if they had waited. Shedding keeps the real
+// backlog short, so that one cannot show whether the load exceeds the capacity. This one falls whenever capacity
+// is unused, so it reaches zero under any load that the queue could serve in full.
+type excessMeter struct {
+	cost      float64
+	updatedAt time.Time
 }
 
-// addSample must not run concurrently with itself.
-func (m *fractionMeter) addSample(sample bool) {
-	falseFraction := m.falseFraction.Load() * (fractionSampleCount - 1) / fractionSampleCount
-	if !sample {
-		falseFraction += fractionScale / fractionSampleCount
-	}
-	m.falseFraction.Store(falseFraction)
+// addShedCost keeps at most one window, so that the length of an overload does not delay its end.
+func (m *excessMeter) addShedCost(now time.Time, cost, window int) {
+	m.cost, m.updatedAt = min(m.cost+float64(cost), float64(window)), now
 }
 
-func (m *fractionMeter) getFraction() float64 {
-	return 1 - float64(m.falseFraction.Load())/fractionScale
+// drainCost takes the part of the window that has been unused since the last call. A whole window completes in windowTime.
+func (m *excessMeter) drainCost(unusedCost int, windowTime time.Duration) {
+	now := time.Now()
+	m.cost, m.updatedAt = max(m.cost-float64(unusedCost)*float64(now.Sub(m.updatedAt))/float64(windowTime), 0), now
 }

@@ -8,10 +8,11 @@
 // A call is shed when it has waited for [MaxDelay], so a burst or the backlog of a stall is served in
 // full. A backlog that does not drain while calls complete is an overload. The limit on the delay is then
 // short, and a call that is expected to exceed it is shed on arrival. Both spare the tenants that send less
-// than their share.
+// than their share. The overload ends once the unused capacity could have served the calls that were shed.
 //
-// The window is not learned from latency, because a failover, a cold start and a distant quorum raise
-// latency as an overload does. journal/overload.md has the measurements.
+// The window must not depend on shedding, which would then sustain itself. It is not learned from latency either,
+// because a failover, a cold start and a distant quorum raise latency as an overload does.
+// journal/overload.md has the measurements.
 package admission
 
 import (
@@ -68,8 +69,7 @@ const (
 
 // Queue is a fair queue in front of one resource. Its methods are safe for concurrent use.
 type Queue struct {
-	config   Config
-	admitted fractionMeter
+	config Config
 
 	mutex sync.Mutex
 	// window is the latest result of Config.GetWindow.
@@ -82,6 +82,7 @@ type Queue struct {
 	fairRate                 rateMeter
 	backlogClock             backlogClock
 	overload                 overloadDetector
+	excess                   excessMeter
 	lastShedAt               time.Time
 	// memberCosts holds the running cost by Request.getMemberBucket. A collision only denies a member the idle share.
 	memberCosts [memberBucketCount]int
@@ -92,10 +93,13 @@ func NewQueue(config Config) *Queue {
 	return &Queue{config: config, tenants: make(map[uint64]*tenant)}
 }
 
-// lock also applies a change of the window.
+// lock also accounts for the time since the last call, and applies a change of the window.
 func (q *Queue) lock() {
 	window := q.config.GetWindow()
 	q.mutex.Lock()
+	if q.excess.cost > 0 {
+		q.excess.drainCost(q.getUnusedCost(), q.config.TargetDelay)
+	}
 	q.window = window
 	q.startWaiters()
 }
@@ -164,21 +168,21 @@ func (q *Queue) Wait(request Request, deadline time.Time) (ticket Ticket, isAdmi
 	}
 }
 
-// isOverloaded stays true for MaxDelay after the latest shed call, because shedding itself drains the backlog.
-func (q *Queue) isOverloaded(now time.Time) bool {
-	return q.config.TargetDelay > 0 && (q.overload.isOverloaded() || now.Sub(q.lastShedAt) < MaxDelay)
+// isOverloaded stays true until the shed calls could have been served, because shedding itself drains the backlog.
+func (q *Queue) isOverloaded() bool {
+	return q.config.TargetDelay > 0 && (q.overload.isOverloaded() || q.excess.cost > 0)
 }
 
 func (q *Queue) shedWaiter(w *waiter, deadline time.Time) bool {
 	q.lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
-	if len(w.started) > 0 || now.Before(deadline) && !q.isOverloaded(now) {
+	if len(w.started) > 0 || now.Before(deadline) && !q.isOverloaded() {
 		return false
 	}
 	q.removeWaiter(w)
 	q.updateTenant(w.member.tenant)
-	q.recordShed(now)
+	q.recordShed(now, w.cost)
 	return true
 }
 
@@ -186,24 +190,28 @@ func (q *Queue) shedWaiter(w *waiter, deadline time.Time) bool {
 func (q *Queue) shedOnArrival(t *tenant, request Request) bool {
 	now := time.Now()
 	allowedCost := q.fairRate.measure(q.backlogClock.getTime(now), q.ready.virtualTime) * q.config.TargetDelay.Seconds()
-	if !q.isOverloaded(now) || request.IsEssential || float64(t.estimateCostAhead(request)) <= allowedCost {
+	if !q.isOverloaded() || request.IsEssential || float64(t.estimateCostAhead(request)) <= allowedCost {
 		return false
 	}
-	q.recordShed(now)
+	q.recordShed(now, request.Cost)
 	return true
 }
 
-func (q *Queue) recordShed(now time.Time) {
+func (q *Queue) recordShed(now time.Time, cost int) {
 	q.lastShedAt = now
-	if q.runningCost >= q.window {
-		q.admitted.addSample(false)
+	if q.config.TargetDelay > 0 {
+		q.excess.addShedCost(now, cost, q.window)
 	}
 }
 
-// GetAdmittedFraction returns the fraction of about the last 1,000 calls that were admitted. It ignores
-// calls that were shed while the window had room, because they exceeded only their tenant's share. It takes
-// no lock, so Config.GetWindow may call it.
-func (q *Queue) GetAdmittedFraction() float64 { return q.admitted.getFraction() }
+// getUnusedCost returns the part of the window that a shed call could use now. A backlog shows that there is
+// none, even if only its tenant's share is full.
+func (q *Queue) getUnusedCost() int {
+	if q.waitingCost > 0 {
+		return 0
+	}
+	return max(q.window-q.runningCost, 0)
+}
 
 // isBelowShare reports whether t may start a call of a member in memberBucket.
 func (q *Queue) isBelowShare(t *tenant, memberBucket int) bool {
@@ -215,7 +223,6 @@ func (q *Queue) isBelowShare(t *tenant, memberBucket int) bool {
 }
 
 func (q *Queue) issueTicket(t *tenant, memberBucket, cost int) Ticket {
-	q.admitted.addSample(true)
 	q.runningCost += cost
 	t.runningCost += cost
 	q.memberCosts[memberBucket] += cost

@@ -36,7 +36,6 @@ type queues struct {
 	// Each call starts in one of these four. calls and basePayments share the CPUs, and are separate so
 	// that one chain's overload sheds no payment of the other. lists and heldPolls count calls.
 	calls, basePayments, lists, heldPolls *admission.Queue
-	solanaActivity, baseActivity          *activity
 	// shedding says whether tryShed is worth a call.
 	shedding *activity
 	// edits counts the large bodies that are being parsed, and pages the large responses being built.
@@ -48,19 +47,15 @@ type queues struct {
 }
 
 func (q *queues) initialize(backend Backend, coreCount int) {
-	q.solanaActivity, q.baseActivity, q.shedding = newActivity(), newActivity(), newActivity()
-	getWindow := func(own *admission.Queue, otherChain *activity) int {
-		delay := pipelineDelay
-		if fraction := own.GetAdmittedFraction(); fraction < 1 && otherChain.isRecent() {
-			delay = computeSharedDelay(fraction)
-		}
-		return coreCount * int((delay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
+	q.shedding = newActivity()
+	getWindow := func() int {
+		return coreCount * int((pipelineDelay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
 	}
 	q.calls = admission.NewQueue(admission.Config{TargetDelay: pipelineDelay, LendsIdleShare: true, GetWindow: func() int {
-		return getWindow(q.calls, q.baseActivity) + computeClearingCost(backend, api.ChainSolana, callCost, coreCount)
+		return getWindow() + computeClearingCost(backend, api.ChainSolana, callCost, coreCount)
 	}})
 	q.basePayments = admission.NewQueue(admission.Config{TargetDelay: pipelineDelay, GetWindow: func() int {
-		window := getWindow(q.basePayments, q.solanaActivity) + computeClearingCost(backend, api.ChainBase, basePaymentCost, coreCount)
+		window := getWindow() + computeClearingCost(backend, api.ChainBase, basePaymentCost, coreCount)
 		return basePaymentCost * min(window/basePaymentCost, backend.GetPaymentLimit(api.ChainBase))
 	}})
 	q.edits = newFixedQueue(admission.TenantsPerWindow)
@@ -74,14 +69,6 @@ func (q *queues) initialize(backend Backend, coreCount int) {
 // cores can sign during one such wait, so payments that never open cannot accumulate.
 func computeClearingCost(backend Backend, chain api.Chain, paymentCost, coreCount int) int {
 	return min(paymentCost*backend.CountClearingPayments(chain), coreCount*int(fork.Timeout.Microseconds()))
-}
-
-func (q *queues) recordPayment(queue *admission.Queue) {
-	if queue == q.basePayments {
-		q.baseActivity.recordEvent()
-	} else {
-		q.solanaActivity.recordEvent()
-	}
 }
 
 func newFixedQueue(window int) *admission.Queue {
@@ -123,7 +110,6 @@ func (s *Server) admit(c *call) error {
 	request := newAdmissionRequest(c, cost)
 	var paymentHash uint64
 	if c.routeIndex == paymentRoute {
-		s.queues.recordPayment(queue)
 		paymentHash = hashPayment(c)
 		request.IsRetry = s.queues.acceptedPayments.Remove(paymentHash)
 	}
@@ -161,7 +147,6 @@ func (s *Server) tryShed(c *call) bool {
 	if !queue.TryShed(newAdmissionRequest(c, cost)) {
 		return false
 	}
-	s.queues.recordPayment(queue)
 	s.queues.shedding.recordEvent()
 	return true
 }
