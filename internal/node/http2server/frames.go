@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -150,6 +152,9 @@ func (c *connection) openStreamLocked(frame *http2.MetaHeadersFrame) error {
 		c.reportIdleLocked(false)
 	}
 	c.server.callCount.Add(1)
+	if !frame.StreamEnded() && strings.EqualFold(stream.GetHeader("expect"), "100-continue") {
+		stream.writeHeadersLocked(http.StatusContinue, nil, false)
+	}
 	return stream.receiveLocked(nil, frame.StreamEnded())
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -117,16 +118,21 @@ type frameClient struct {
 	// answered and resets describe what has arrived, by stream ID. A GOAWAY counts as a reset of stream 0.
 	answered map[uint32]bool
 	resets   map[uint32]http2.ErrCode
+	// statuses holds the status of each header block, in order.
+	statuses []string
 }
 
 func newFrameClient(stopping context.Context, t *testing.T, server *Server, settings ...http2.Setting) *frameClient {
 	c := &frameClient{answered: map[uint32]bool{}, resets: map[uint32]http2.ErrCode{}}
 	c.socket, c.done = connect(stopping, t, server)
 	c.Framer = http2.NewFramer(c.socket, c.socket)
+	c.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	go func() {
 		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
 			c.mutex.Lock()
 			switch frame := frame.(type) {
+			case *http2.MetaHeadersFrame:
+				c.statuses = append(c.statuses, frame.PseudoValue("status"))
 			case *http2.DataFrame:
 				c.answered[frame.StreamID] = frame.StreamEnded()
 			case *http2.RSTStreamFrame:
@@ -166,6 +172,23 @@ func (c *frameClient) expectState(t *testing.T, id uint32, expected string) {
 	if actual != expected {
 		t.Errorf("stream %d is %s, expected %s", id, actual, expected)
 	}
+}
+
+func TestExpectedContinuePrecedesTheBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, expectation := newFrameClient(t.Context(), t, newTestServer(t, 10, newDelayedHandler(0))), hpack.HeaderField{Name: "expect", Value: "100-Continue"}
+		expectStatuses := func(expected ...string) {
+			if synctest.Wait(); !slices.Equal(c.statuses, expected) {
+				t.Errorf("the statuses are %v, expected %v", c.statuses, expected)
+			}
+		}
+		c.startCall(1, false, expectation)
+		expectStatuses("100")
+		_ = c.WriteData(1, true, []byte("{}"))
+		expectStatuses("100", "200")
+		c.startCall(3, true, expectation)
+		expectStatuses("100", "200", "200")
+	})
 }
 
 func expectEnd(t *testing.T, done <-chan struct{}, timeout time.Duration) {

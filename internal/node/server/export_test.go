@@ -53,3 +53,7 @@ func ListSeedMessages() [][]byte {
 }
 
 func (s *Server) CountWaitingCalls() int { return s.queues.calls.GetStatus().WaitingCost / callCost }
+
+func (s *Server) FillPages() (release func()) { return fillQueue(s.queues.pages) }
+
+func (s *Server) CountWaitingPages() int { return s.queues.pages.GetStatus().WaitingCost }

@@ -175,9 +175,12 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 		s.reply(from, id, c, undeliveredResponse)
 	case isLeader && (s.forwards.executionCount.Load() >= maxPeerCalls || s.tryShed(c)):
 		s.reply(from, id, c, s.markAsOwn(overloadedResponse))
+	case isLeader && !s.peerCalls.tryEnter():
+		s.reply(from, id, c, undeliveredResponse)
 	case isLeader:
 		s.forwards.executionCount.Add(1)
 		go func() {
+			defer s.peerCalls.leave()
 			defer s.forwards.executionCount.Add(-1)
 			s.reply(from, id, c, s.executeAsLeader(c))
 		}()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -27,7 +28,7 @@ func (s *Server) initializeHTTP() {
 	s.http = fasthttp.Server{
 		Handler:      s.serveHTTP,
 		ErrorHandler: s.serveMalformedRequest,
-		ConnState:    func(socket net.Conn, state fasthttp.ConnState) { setIdle(socket, state == fasthttp.StateIdle) },
+		ConnState:    handleConnectionState,
 		Logger:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 
 		ReadBufferSize: maxHeaderSize,
@@ -42,6 +43,18 @@ func (s *Server) initializeHTTP() {
 		NoDefaultServerHeader: true,
 		SecureErrorLogMessage: true,
 	}
+}
+
+func handleConnectionState(socket net.Conn, state fasthttp.ConnState) {
+	if setIdle(socket, state == fasthttp.StateIdle); state == fasthttp.StateActive {
+		renewWriteDeadline(socket)
+	}
+}
+
+// renewWriteDeadline must precede "100 Continue" and the answer to a malformed request. The library renews
+// the deadline only after a handler.
+func renewWriteDeadline(socket net.Conn) {
+	_ = socket.SetWriteDeadline(time.Now().Add(transferTimeout))
 }
 
 func setIdle(socket net.Conn, isIdle bool) {
@@ -61,14 +74,21 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	return s.http.Serve(tls.NewListener(listener, tlsConfig))
 }
 
-// Shutdown ends long polls, stops accepting connections, and waits for running calls until ctx ends.
+// Shutdown ends long polls, stops accepting connections, and waits for running calls, including forwarded
+// ones, until ctx ends. It then still waits for the calls that hold a snapshot, so that the store can be closed.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
+	defer func() { <-s.snapshots.close() }()
 	if err := s.http.ShutdownWithContext(ctx); err != nil && !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	s.http2.Close()
-	return nil
+	select {
+	case <-s.peerCalls.close():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
@@ -108,6 +128,7 @@ func (r largeResponse) Close() error {
 }
 
 func (s *Server) serveMalformedRequest(exchange *fasthttp.RequestCtx, err error) {
+	renewWriteDeadline(exchange.Conn())
 	answer := newProblemResponse(api.NewProblem(api.ProblemIncompleteRequest,
 		"the request is cut off, is not well-formed HTTP/1.1, or took more than %v to arrive", transferTimeout))
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {

@@ -113,6 +113,10 @@ func (s *Server) awaitChange(changed <-chan struct{}, holdEnd time.Time) {
 }
 
 func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
+	if !s.snapshots.tryEnter() {
+		return unavailableResponse
+	}
+	defer s.snapshots.leave()
 	caller, business := c.key, c.business
 	closeLister := func(lister *ledger.Lister) {
 		if err := lister.Close(); err != nil {

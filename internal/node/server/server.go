@@ -110,6 +110,8 @@ type Server struct {
 	// stopping ends at Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
+	// peerCalls counts the calls that this node runs for another, and snapshots the calls that may hold one.
+	peerCalls, snapshots gate
 }
 
 // New returns a server that handles peer messages at once, and HTTP after Serve.
