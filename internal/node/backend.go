@@ -136,8 +136,8 @@ func convertError(err error) error {
 	return err
 }
 
-func (b backend) WatchBusiness(id cluster.Shard, business string) <-chan struct{} {
-	return b.node.set.GetShards()[id].Watch(business)
+func (b backend) Watch(id cluster.Shard, topic ledger.Topic) <-chan struct{} {
+	return b.node.set.GetShards()[id].Watch(topic)
 }
 
 func (b backend) CheckReady() error { return b.node.checkReady() }

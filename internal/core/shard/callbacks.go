@@ -86,6 +86,7 @@ func (o observer) HandleOutcome(signature *[64]byte, outcome ledger.Outcome) {
 
 func (o observer) HandlePayment(payment *ledger.Payment) {
 	o.shardSigner.HandlePayment(payment)
+	o.shard.watchers.wake(payment.GetTopic())
 	if o.coordinator != nil {
 		o.coordinator.HandlePayment(payment)
 	}
@@ -101,7 +102,9 @@ func (o observer) HandleKeyBatch(batch *ledger.KeyBatch) {
 	}
 }
 
-func (o observer) HandleEvent(business string) { o.shard.watchers.wake(business) }
+func (o observer) HandleEvent(business string) {
+	o.shard.watchers.wake(ledger.Topic{Business: business})
+}
 
 func (o observer) HandleCheckpoint() {
 	//guard:require I10 sim.TestDivergedReplicaOffersNoCheckpoint group=offer

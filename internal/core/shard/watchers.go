@@ -3,43 +3,46 @@ package shard
 import (
 	"sync"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
 const (
-	// A business without events keeps its channel, so all are closed when there are maxWatchers, and
-	// every watcherLifetime. A watcher that wakes without an event watches again.
-	maxWatchers     = 1 << 14
+	// A topic without changes keeps its channel, so all are closed when there are maxWatchers, and
+	// every watcherLifetime. A watcher that wakes without a change watches again, so maxWatchers must
+	// be well above the number of long polls that a node holds.
+	maxWatchers     = 1 << 16
 	watcherLifetime = time.Minute
 )
 
 // watchers wakes long polls. It is safe for concurrent use.
 type watchers struct {
 	mutex     sync.Mutex
-	channels  map[string]chan struct{}
+	channels  map[ledger.Topic]chan struct{}
 	nextSweep time.Duration // used only by the event loop
 }
 
-// Watch returns a channel that is closed no later than the business's next event in this replica, or
+// Watch returns a channel that is closed no later than the topic's next change in this replica, or
 // the end of this node's leadership.
-func (s *Shard) Watch(business string) <-chan struct{} {
+func (s *Shard) Watch(topic ledger.Topic) <-chan struct{} {
 	w := &s.watchers
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.channels[business] == nil {
+	if w.channels[topic] == nil {
 		if w.channels == nil || len(w.channels) >= maxWatchers {
 			w.closeAll()
 		}
-		w.channels[business] = make(chan struct{})
+		w.channels[topic] = make(chan struct{})
 	}
-	return w.channels[business]
+	return w.channels[topic]
 }
 
-func (w *watchers) wake(business string) {
+func (w *watchers) wake(topic ledger.Topic) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if channel := w.channels[business]; channel != nil {
+	if channel := w.channels[topic]; channel != nil {
 		close(channel)
-		delete(w.channels, business)
+		delete(w.channels, topic)
 	}
 }
 
@@ -60,5 +63,5 @@ func (w *watchers) closeAll() {
 	for _, channel := range w.channels {
 		close(channel)
 	}
-	w.channels = make(map[string]chan struct{})
+	w.channels = make(map[ledger.Topic]chan struct{})
 }

@@ -40,6 +40,8 @@ type queues struct {
 	shedding *activity
 	// edits counts the large bodies that are being parsed, and pages the large responses being built.
 	edits, pages *admission.Queue
+	// creations counts the key batches of running wallet creations, and rotations the running agent rotations.
+	creations, rotations *admission.Queue
 	// acceptedPayments holds the payments whose next call counts as a retry.
 	acceptedPayments admission.RecentSet
 	// knownRoles holds the results of hashRole for which the ledger has found a role.
@@ -60,6 +62,8 @@ func (q *queues) initialize(backend Backend, coreCount int) {
 	}})
 	q.edits = newFixedQueue(admission.TenantsPerWindow)
 	q.pages = newFixedQueue(admission.TenantsPerWindow)
+	q.creations = newFixedQueue(maxRunningKeyBatches)
+	q.rotations = newFixedQueue(admission.TenantsPerWindow)
 	q.lists = newFixedQueue(maxRunningLists)
 	q.heldPolls = newFixedQueue(maxHeldPolls)
 }

@@ -53,6 +53,10 @@ func isLargeResult(result any) bool {
 	switch result := result.(type) {
 	case *api.Wallet:
 		return isLargeResult(&result.Policy)
+	case []api.Wallet:
+		for i := range result {
+			addressCount += len(result[i].Policy.Payees) + len(result[i].Policy.Agents)
+		}
 	case *api.WalletPolicy:
 		if result != nil {
 			addressCount = len(result.Payees) + len(result.Agents)

@@ -9,6 +9,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
+// minChangeTime is the time that a paced change has left when its turn comes. One that timed out after its turn
+// would take effect, and its retry would wait for its own penalty.
+const minChangeTime = callTimeout / 3
+
 // executeAsLeader admits and runs a call for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
 	if err := s.admit(c); errors.Is(err, errOverloaded) {
@@ -53,8 +57,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 			return wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 		}
 		c.ticket.Release()
-		// A change that timed out after its turn would take effect, and its retry would wait for its own penalty.
-		ticket, isAdmitted := s.queues.edits.Admit(newAdmissionRequest(c, 1), c.deadline.Add(-callTimeout/3))
+		ticket, isAdmitted := s.queues.edits.Admit(newAdmissionRequest(c, 1), c.deadline.Add(-minChangeTime))
 		if !isAdmitted {
 			return nil, api.NewProblem(api.ProblemOverloaded,
 				"business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
@@ -72,13 +75,14 @@ func (s *Server) submit(c *call) response {
 	if !request.IsCanonical() {
 		c.bodyBuffer = nil // The request retains the body.
 	}
-	outcome, err := s.config.Backend.Submit(s.deadlines.getContext(c.deadline), c.shard, request, s.isVerifiedInBatch(c, request))
+	outcome, err := s.submitPaced(c, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
 	describe := func() response { return s.describeOutcome(c, &outcome) }
 	// A small request, such as a freeze, can draw a large policy, for which queues.edits has not charged.
-	if !c.hasLargeBody() && (isLargeResult(outcome.BusinessPolicy) || isLargeResult(outcome.WalletPolicy)) {
+	// So can a repeated creation of any size.
+	if !c.hasLargeBody() && (isLargeResult(outcome.BusinessPolicy) || isLargeResult(outcome.WalletPolicy)) || isLargeResult(outcome.Wallets) {
 		return s.attachReceipt(c, &outcome, s.buildLargeResponse(c, describe))
 	}
 	return s.attachReceipt(c, &outcome, describe())

@@ -57,3 +57,7 @@ func (s *Server) CountWaitingCalls() int { return s.queues.calls.GetStatus().Wai
 func (s *Server) FillPages() (release func()) { return fillQueue(s.queues.pages) }
 
 func (s *Server) CountWaitingPages() int { return s.queues.pages.GetStatus().WaitingCost }
+
+func (s *Server) FillLists() (release func()) { return fillQueue(s.queues.lists) }
+
+const KeyBatchShare = maxRunningKeyBatches / admission.TenantsPerWindow

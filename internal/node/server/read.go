@@ -46,7 +46,7 @@ func (s *Server) read(c *call) response {
 	for holdEnd := time.Now().Add(c.hold); ; {
 		var changed <-chan struct{}
 		if time.Now().Before(holdEnd) && s.stopping.Err() == nil {
-			changed = s.config.Backend.WatchBusiness(c.shard, c.business)
+			changed = s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, RequestID: c.requestID})
 		}
 		if answer := s.readOnce(c, &r); answer.wait == 0 || changed == nil {
 			return answer
@@ -113,6 +113,13 @@ func (s *Server) awaitChange(changed <-chan struct{}, holdEnd time.Time) {
 }
 
 func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
+	if c.hold > 0 { // c.ticket pays only for the waiting, and each event of the business causes another read.
+		ticket, isAdmitted := s.queues.lists.Admit(newAdmissionRequest(c, 1), c.deadline)
+		if !isAdmitted {
+			return overloadedResponse
+		}
+		defer ticket.Release()
+	}
 	if !s.snapshots.tryEnter() {
 		return unavailableResponse
 	}

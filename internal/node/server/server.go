@@ -61,9 +61,9 @@ type Backend interface {
 	ReadReplica(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
 	// SignAuditHead signs api.AppendAuditStatement with the operator's identity key.
 	SignAuditHead(business string, head api.AuditHead) api.OperatorSignature
-	// WatchBusiness returns a channel that is closed at the business's next event or at a loss of
-	// leadership. The server calls it only after a caller has proved a role in that business.
-	WatchBusiness(shard cluster.Shard, business string) <-chan struct{}
+	// Watch returns a channel that is closed at the topic's next change or at a loss of
+	// leadership. The server calls it only after a caller has proved a role in its business.
+	Watch(shard cluster.Shard, topic ledger.Topic) <-chan struct{}
 	// CheckReady returns nil if the node is a caught-up voter that can sign, and otherwise the reason.
 	CheckReady() error
 	// GetStatus returns the body of GET /v1/status.

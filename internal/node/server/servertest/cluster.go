@@ -256,8 +256,10 @@ func (n *Node) SignAuditHead(business string, head api.AuditHead) api.OperatorSi
 	return api.OperatorSignature{Operator: int(operator), Signature: signature}
 }
 
-// WatchBusiness implements server.Backend.
-func (n *Node) WatchBusiness(cluster.Shard, string) <-chan struct{} { return n.cluster.shard.watch() }
+// Watch implements server.Backend.
+func (n *Node) Watch(_ cluster.Shard, topic ledger.Topic) <-chan struct{} {
+	return n.cluster.shard.watch(topic)
+}
 
 // CheckReady implements server.Backend.
 func (n *Node) CheckReady() error {

@@ -34,16 +34,16 @@ type shard struct {
 
 	corruptsRecords, withholdsReceipts atomic.Bool
 
-	mutex   sync.Mutex
-	ledger  *ledger.Ledger
-	changed chan struct{}
+	mutex    sync.Mutex
+	ledger   *ledger.Ledger
+	watchers map[ledger.Topic]chan struct{}
 	// outcome and newBatches collect what the ledger reports during one submit.
 	outcome    ledger.Outcome
 	newBatches []*ledger.KeyBatch
 }
 
 func newShard(platformKey [32]byte) *shard {
-	s := &shard{changed: make(chan struct{}), manifest: &cluster.Manifest{
+	s := &shard{watchers: make(map[ledger.Topic]chan struct{}), manifest: &cluster.Manifest{
 		Version: cluster.ManifestVersion, ShardCount: 1, PlatformKeys: [][32]byte{platformKey}, Base: cluster.NewDefaultBaseSettings(),
 	}}
 	for operator := range cluster.AllOperators.All() {
@@ -134,16 +134,28 @@ func (s *shard) read(read func(*ledger.Ledger)) {
 	read(s.ledger)
 }
 
-func (s *shard) watch() <-chan struct{} {
+func (s *shard) watch(topic ledger.Topic) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.changed
+	if s.watchers[topic] == nil {
+		s.watchers[topic] = make(chan struct{})
+	}
+	return s.watchers[topic]
 }
 
 func (s *shard) wakeWatchers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.HandleEvent("")
+	for topic := range s.watchers {
+		s.wakeTopic(topic)
+	}
+}
+
+func (s *shard) wakeTopic(topic ledger.Topic) {
+	if channel := s.watchers[topic]; channel != nil {
+		close(channel)
+		delete(s.watchers, topic)
+	}
 }
 
 // The methods below implement ledger.Observer.
@@ -152,7 +164,7 @@ func (s *shard) AwaitsRequest(*[64]byte) bool { return true }
 
 func (s *shard) HandleOutcome(_ *[64]byte, outcome ledger.Outcome) { s.outcome = outcome }
 
-func (s *shard) HandlePayment(*ledger.Payment) {}
+func (s *shard) HandlePayment(payment *ledger.Payment) { s.wakeTopic(payment.GetTopic()) }
 
 func (s *shard) HandleKeyBatch(batch *ledger.KeyBatch) {
 	if len(batch.Dealings) == 0 {
@@ -160,9 +172,6 @@ func (s *shard) HandleKeyBatch(batch *ledger.KeyBatch) {
 	}
 }
 
-func (s *shard) HandleEvent(string) {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
+func (s *shard) HandleEvent(business string) { s.wakeTopic(ledger.Topic{Business: business}) }
 
 func (s *shard) HandleCheckpoint() {}

@@ -1,0 +1,79 @@
+package server_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/server"
+)
+
+const otherBusinessPath = "/v1/businesses/other"
+
+func newSingleCreation(id string, policy api.WalletPolicy) api.CreateWalletsRequest {
+	return api.CreateWalletsRequest{Wallets: []api.NewWallet{{ID: id, Chain: api.ChainSolana, Policy: policy}}}
+}
+
+func TestBusinessRunsOneRotationAtATime(t *testing.T) {
+	f := newFixture(t, 0)
+	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
+	f.expect(200, admin, "POST", otherBusinessPath+"/wallets", newSingleCreation("travel", newWalletPolicy(1)))
+	const path = "/agent-rotations"
+	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], Wallets: []string{"travel"}}
+	runningCount, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
+	var calls sync.WaitGroup
+	calls.Go(func() { f.send(f.newRequest(secondAdmin, "POST", businessPath+path, rotation)) })
+	waitUntil(t, "the first rotation runs", func() bool { return runningCount.Load() == 1 })
+	f.expect(429, admin, "POST", businessPath+path, rotation, "too many agent rotations")
+	f.expect(403, agent, "POST", businessPath+path, rotation)
+	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
+	f.expect(200, admin, "POST", otherBusinessPath+path, rotation)
+	resume()
+	calls.Wait()
+	f.expect(200, admin, "POST", businessPath+path, rotation)
+}
+
+func TestBusinessHasBoundedUnfinishedCreations(t *testing.T) {
+	f := newFixture(t, 0)
+	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
+	runningCount, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
+	var calls sync.WaitGroup
+	for i := range server.KeyBatchShare {
+		calls.Go(func() {
+			f.send(f.newRequest(secondAdmin, "POST", businessPath+"/wallets", newSingleCreation(fmt.Sprint("wallet-", i), newWalletPolicy(1))))
+		})
+	}
+	waitUntil(t, "the creations run", func() bool { return runningCount.Load() == server.KeyBatchShare })
+	creation := newSingleCreation("last", newWalletPolicy(1))
+	f.expect(429, admin, "POST", businessPath+"/wallets", creation, "too many wallet creations")
+	f.expect(200, admin, "POST", otherBusinessPath+"/wallets", creation)
+	resume()
+	calls.Wait()
+	f.expect(200, admin, "POST", businessPath+"/wallets", creation)
+}
+
+func TestLargeAnswerToARepeatedCreationCountsAsAPage(t *testing.T) {
+	f := newFixture(t, 0)
+	policy := newWalletPolicy(2)
+	for i := range 400 {
+		policy.Payees = append(policy.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i), byte(i >> 8)}})
+	}
+	creation, release := newSingleCreation("travel", newWalletPolicy(1)), f.entry.Server.FillPages()
+	f.expect(200, admin, "POST", businessPath+"/wallets", creation)
+	f.expect(200, admin, "PUT", walletPath+"/policy", policy)
+	f.expect(429, admin, "POST", businessPath+"/wallets", creation, "overloaded")
+	release()
+	f.expect(200, admin, "POST", businessPath+"/wallets", creation)
+}
+
+func TestHeldPollOfEventsIsAdmittedForEachRead(t *testing.T) {
+	f := newFixture(t, 0)
+	var poll sync.WaitGroup
+	poll.Go(func() { f.expect(429, admin, "GET", businessPath+"/events?after=99&wait=9s", nil) })
+	waitUntil(t, "the leader holds the poll", func() bool { return f.entry.Server.CountHeldPolls() == 1 })
+	defer f.entry.Server.FillLists()()
+	f.pay(200, "order", api.Dollar)
+	poll.Wait()
+}
