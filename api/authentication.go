@@ -14,6 +14,10 @@ const (
 	HeaderSignature = "Cuvane-Signature"
 )
 
+// HeaderBodyHash optionally holds the SHA-256 hash of a request's body, in hex. With it, a node that is short of
+// memory can authenticate the sender before it reads a large body.
+const HeaderBodyHash = "Cuvane-Body-Hash"
+
 // HeaderLeader is set on a forwarded response to the URL of the node that answered it.
 const HeaderLeader = "Cuvane-Leader"
 
@@ -23,7 +27,11 @@ const MaxClockSkew = 5 * time.Minute
 // AppendSigningText appends the text that a caller signs. target is the path and query as sent, and
 // timestamp is Unix time in milliseconds.
 func AppendSigningText[Target string | []byte](text []byte, clusterID Hash, method string, target Target, timestamp int64, body []byte) []byte {
-	bodyHash := sha256.Sum256(body)
+	return AppendSigningTextWithHash(text, clusterID, method, target, timestamp, sha256.Sum256(body))
+}
+
+// AppendSigningTextWithHash is AppendSigningText for a body with the SHA-256 hash bodyHash.
+func AppendSigningTextWithHash[Target string | []byte](text []byte, clusterID Hash, method string, target Target, timestamp int64, bodyHash Hash) []byte {
 	text = append(text, "cuvane-v1\n"...)
 	text = append(hex.AppendEncode(text, clusterID[:]), '\n')
 	text = append(append(text, method...), '\n')

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"net/http"
@@ -94,12 +95,16 @@ func (c *Client) signCall(request *call, now time.Time) http.Header {
 	// No two accepted clocks differ by more than twice api.MaxClockSkew, whatever a node says.
 	timestamp := max(now.UnixMilli(), min(request.latestTimestamp, now.Add(2*api.MaxClockSkew).UnixMilli())+1)
 	text := api.AppendSigningText(nil, c.clusterID, request.method, request.target, timestamp, request.body)
-	return http.Header{
+	header := http.Header{
 		"Content-Type":      {"application/json"},
 		api.HeaderKey:       {c.publicKey.String()},
 		api.HeaderTimestamp: {strconv.FormatInt(timestamp, 10)},
 		api.HeaderSignature: {hex.EncodeToString(c.sign(text))},
 	}
+	if len(request.body) > api.MaxPaymentBodySize {
+		header.Set(api.HeaderBodyHash, api.Hash(sha256.Sum256(request.body)).String())
+	}
+	return header
 }
 
 // fetch runs a call and decodes its answer. An answer that fails verify counts as that node's

@@ -97,7 +97,7 @@ func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
 	request := httpRequest{
 		method: string(header.Method()), target: string(header.RequestURI()),
 		key: header.Peek(api.HeaderKey), timestamp: header.Peek(api.HeaderTimestamp), signature: header.Peek(api.HeaderSignature),
-		connection: exchange.Conn().(*tls.Conn).NetConn(),
+		bodyHash: header.Peek(api.HeaderBodyHash), connection: exchange.Conn().(*tls.Conn).NetConn(),
 	}
 	if request.body = exchange.RequestBodyStream(); request.body != nil {
 		request.contentLength = header.ContentLength()

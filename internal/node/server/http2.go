@@ -34,6 +34,7 @@ func (s *Server) serveHTTP2(stream *http2server.Stream) {
 			key:        []byte(stream.GetHeader(api.HeaderKey)),
 			timestamp:  []byte(stream.GetHeader(api.HeaderTimestamp)),
 			signature:  []byte(stream.GetHeader(api.HeaderSignature)),
+			bodyHash:   []byte(stream.GetHeader(api.HeaderBodyHash)),
 			connection: stream.Socket.(*tls.Conn).NetConn(),
 		})
 	}

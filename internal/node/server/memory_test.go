@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -48,6 +50,18 @@ func TestUnsignedBodiesAreBoundedAndSpareAuthenticatedConnections(t *testing.T) 
 
 	f.httpClient.CloseIdleConnections()
 	f.expect(429, admin, "PUT", walletPath+"/policy", largePolicy, "too many large bodies")
+	expectWithHash := func(status int, key ed25519.PrivateKey, signedBody, hashedBody string) {
+		f.httpClient.CloseIdleConnections()
+		request := f.newRequest(nil, "PUT", walletPath+"/policy", largePolicy)
+		f.sign(request, key, time.Now(), signedBody)
+		request.Header.Set(api.HeaderBodyHash, fmt.Sprintf("%x", sha256.Sum256([]byte(hashedBody))))
+		f.expectAnswer(status, request)
+	}
+	expectWithHash(429, roleless, largePolicy, largePolicy)
+	expectWithHash(429, admin, "other", largePolicy)
+	expectWithHash(401, admin, "other", "other")
+	expectWithHash(200, admin, largePolicy, largePolicy)
+	f.httpClient.CloseIdleConnections()
 	f.pay(200, "order", api.Dollar)
 	connections.closeAll()
 	waitUntil(t, "the memory is released", func() bool { return f.entry.Server.GetLargeBodyBytes() == 0 })

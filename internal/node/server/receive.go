@@ -10,14 +10,15 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 // httpRequest is all that the server needs from an HTTP library.
 type httpRequest struct {
 	method, target string
-	// key, timestamp and signature are the values of the authentication headers.
-	key, timestamp, signature []byte
+	// key, timestamp, signature and bodyHash are the values of the authentication headers.
+	key, timestamp, signature, bodyHash []byte
 	// contentLength is negative if it is unknown.
 	contentLength int
 	body          io.Reader
@@ -116,7 +117,7 @@ func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 	for len(body) != request.contentLength {
 		if len(body) == cap(body) {
 			size := min(max(2*cap(body), initialSize), maxSize+1)
-			if size > api.MaxPaymentBodySize+1 && !s.memory.reserveBody(c, request.connection, size-cap(body)) {
+			if size > api.MaxPaymentBodySize+1 && !s.reserveBody(c, request, size-cap(body)) {
 				return api.NewProblem(api.ProblemOverloaded, "the node is receiving too many large bodies: retry later")
 			}
 			body = append(make([]byte, 0, size), body...)
@@ -135,6 +136,31 @@ func (s *Server) readBody(c *call, request *httpRequest) *api.Problem {
 	}
 	c.body, c.bodyBuffer = body, body
 	return nil
+}
+
+// reserveBody is memoryBudgets.reserveBody. Anyone can fill the budget of unauthenticated connections, so it
+// then tries to authenticate this one from the request's headers.
+func (s *Server) reserveBody(c *call, request *httpRequest, size int) bool {
+	if s.memory.reserveBody(c, request.connection, size) {
+		return true
+	}
+	if connlimit.IsAuthenticated(request.connection) || !s.isSignedByChangeSender(c, request.bodyHash) {
+		return false
+	}
+	connlimit.MarkAuthenticated(request.connection)
+	return s.memory.reserveBody(c, request.connection, size)
+}
+
+// isSignedByChangeSender checks a call's signature and role before its body has arrived. It does not set
+// c.isVerified, because the body may differ from the announced hash.
+func (s *Server) isSignedByChangeSender(c *call, bodyHashHeader []byte) bool {
+	var bodyHash api.Hash
+	if decodeHexHeader(api.HeaderBodyHash, bodyHash[:], bodyHashHeader) != nil ||
+		!zip215.Verify(c.key, api.AppendSigningTextWithHash(nil, s.clusterID, c.method, c.target, c.timestamp, bodyHash), c.signature) {
+		return false
+	}
+	isSender, _ := s.isChangeSender(c, time.Now().Add(callTimeout)) // After an error, the client gets 429 and retries.
+	return isSender
 }
 
 // poll runs a read. A long poll alternates between a plain read, which finds the leader or fails

@@ -182,6 +182,7 @@ export class Connection {
     const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
     return {
       "Content-Type": "application/json",
+      "Cuvane-Body-Hash": bodyHash,
       "Cuvane-Key": this.publicKey,
       "Cuvane-Timestamp": timestamp,
       "Cuvane-Signature": sign(null, Buffer.from(text), this.#key).toString("hex"),
