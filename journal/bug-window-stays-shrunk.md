@@ -1,0 +1,14 @@
+# The admission window kept itself shrunk
+
+**Found by** a model that tested the node's front. After a 2 s outage with syncs of 30 ms, a leader shed 80% of 3,000 Solana payments a
+second for as long as anyone paid on Base.
+
+**Cause.** While both chains were in use, a queue's window shrank with the fraction of calls that it shed. If waiting, not the CPU, limits
+the rate, a smaller window sheds more, and a tenth of the window is a stable state.
+
+**Fix.** The window no longer depends on shedding. Shrinking only on saturated CPUs was rejected unbuilt: a backlog's 429s saturate them too.
+
+**Cost.** This undoes half of [chain isolation](chain-isolation.md). By those measurements, Solana's p99 beside a Base overload is about
+200 ms instead of 110, and Base signs a quarter more. Each chain keeps its own queue.
+
+**Test.** `server.TestSteadyLoadOnBothChainsIsServedAfterAnOutage`.
