@@ -579,6 +579,7 @@ components:
       description: >
         The Ed25519 signature, in hex, of six lines joined by a line feed: `cuvane-v1`, the cluster ID,
         the method, the path and query as sent, the timestamp, and the hex SHA-256 of the body.
+        With a body above 16 KiB, also send that hash in the optional header `Cuvane-Body-Hash`.
 
   parameters:
     business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}

@@ -110,10 +110,10 @@ func (l *Ledger) computeDeadline(p *Payment) int64 {
 	return deadline
 }
 
-// updateDeadlines computes the deadlines of w's reserved payments again, or of all if w is nil.
-func (l *Ledger) updateDeadlines(w *wallet) {
+// updateDeadlines computes the deadlines of the reserved payments of wallets again, or of all if wallets is nil.
+func (l *Ledger) updateDeadlines(wallets map[*wallet]bool) {
 	for i := range l.deadlines {
-		if p := l.deadlines[i].payment; w == nil || p.wallet == w {
+		if p := l.deadlines[i].payment; wallets == nil || wallets[p.wallet] {
 			p.deadline = l.computeDeadline(p)
 			l.deadlines[i].expiresAt = p.deadline
 		}
@@ -127,7 +127,7 @@ func (l *Ledger) handleAgentChange(w *wallet, previous *policy.Wallet) {
 	isUnchanged := slices.Equal(w.policy.Agents, previous.Agents) && maps.EqualFunc(w.policy.AgentExpiry, previous.AgentExpiry, time.Time.Equal)
 	if l.version >= wire.EntryVersion2 && w.openCount > 0 && !isUnchanged {
 		//guard:effect I5 TestRemovingAnAgentRefusesItsReservations
-		l.updateDeadlines(w)
+		l.updateDeadlines(map[*wallet]bool{w: true})
 		l.expireOverduePayments()
 	}
 }

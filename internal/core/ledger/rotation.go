@@ -72,16 +72,17 @@ func (e *environment) checkRotatedWallets(caller api.Key, b *business, rotation 
 // rotateAgent puts a rotation into effect. It visits the proposals and the reservations once, not once
 // for each wallet.
 func (l *Ledger) rotateAgent(b *business, change *api.Change) {
-	isRotated := make(map[string]bool)
+	isRotated, wallets := make(map[string]bool), make(map[*wallet]bool)
 	for _, id := range change.Rotation.Wallets {
-		if document := l.loadWallet(b, id).policy.DeriveRotated(change.Rotation); document != nil {
+		w := l.loadWallet(b, id)
+		if document := w.policy.DeriveRotated(change.Rotation); document != nil {
 			l.storeDerivedPolicy(b, id, document, change.ID)
-			isRotated[id] = true
+			isRotated[id], wallets[w] = true, true
 		}
 	}
 	l.removeProposals(b, func(p *proposal) bool { return p.kind == api.ChangeWalletPolicy && isRotated[p.wallet] })
 	//guard:effect I5 TestRotationReplacesTheKeyInOneChange
-	l.updateDeadlines(nil)
+	l.updateDeadlines(wallets)
 	l.expireOverduePayments()
 }
 
