@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -59,7 +60,7 @@ func (n *Node) checkCertificateHost(chain *tls.Certificate) error {
 
 // checkPEMBlocks detects a malformed or truncated block, which pem.Decode skips.
 func checkPEMBlocks(text []byte) error {
-	undecodedCount := bytes.Count(text, []byte("-----BEGIN"))
+	undecodedCount := strings.Count("\n"+string(text), "\n-----BEGIN")
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		undecodedCount--
 	}

@@ -86,7 +86,7 @@ func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
 		"lacks the leaf's issuer":   issueCertificate("other", "root", time.Hour),
 		`"CN=issuer" is valid only`: issueCertificate("issuer", "root", -time.Hour),
 	} {
-		if err := renewChain(slices.Concat([]byte("subject=issuer\n"), intermediate, []byte("# end\n"))); err != nil {
+		if err := renewChain(slices.Concat([]byte("subject=issuer\n"), intermediate, []byte("# -----BEGIN CERTIFICATE-----\n"))); err != nil {
 			t.Fatal(err)
 		}
 		good := n.certificate.Load()
