@@ -14,6 +14,10 @@ the same effect. Positions in the hash chain stay dense, so the format of export
 `sequence`, as the manual tells it to.
 
 **Cost.** One jump in the numbers, and 8 bytes in each later event. An entry that the source held uncommitted precedes the jump, so a consumer can still miss its event,
-but it sees the freeze. An operator that signs the largest nonce prevents later jumps in that shard.
+but it sees the freeze.
+
+**Open.** That event, and after a fork the kept side's events, can be missed (`sim.TestCursorSkipsNoEventOfUncommittedEntries`). No survivor knows whether such an entry was committed, and the cursor is the
+same either way, so any fix must repeat events. Two were designed and rejected. Rewriting the first uncommitted entry with a `Renumbering` forks every replica, archive and export that holds the original. Renumbering at
+read time gives one event two numbers, so consumers would count payments twice after the usual recovery, in which those entries were committed.
 
 **Tests.** `ledger.TestCursorOfLostEventsSkipsNoEventAfterRecovery`, `e2e.TestRecoveryFromBackups`, `e2e.TestRecoveryOfAForkThatSignedOnOneSide`.

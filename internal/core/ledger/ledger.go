@@ -58,6 +58,8 @@ type metadata struct {
 	freezeNonces  [cluster.OperatorCount]uint64
 	// walletCount counts the wallets that were created under wire.EntryVersion2 or later.
 	walletCount uint64
+	// sequenceOffset is the SequenceOffset of the next event.
+	sequenceOffset uint64
 }
 
 // Ledger is the state machine of one shard. It is not safe for concurrent use. After a disk error
@@ -218,7 +220,9 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 	data = append(append(data, byte(l.version)), l.head.Hash[:]...)
 	data = appendUvarints(data, l.head.Index, uint64(l.head.Time),
 		uint64(l.businessCount), uint64(l.lastPayment), uint64(l.lastKeyBatch))
-	if data = appendUvarints(data, l.freezeNonces[:]...); l.walletCount > 0 {
+	if data = appendUvarints(data, l.freezeNonces[:]...); l.sequenceOffset > 0 {
+		data = appendUvarints(data, l.walletCount, l.sequenceOffset)
+	} else if l.walletCount > 0 {
 		data = appendUvarints(data, l.walletCount)
 	}
 	return data
@@ -234,6 +238,9 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 	}
 	if d.Len() > 0 {
 		l.walletCount = d.ReadUvarint()
+	}
+	if d.Len() > 0 {
+		l.sequenceOffset = d.ReadUvarint()
 	}
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -15,16 +14,25 @@ import (
 const (
 	// minSequenceOffset excludes the nonces from before wire.EntryVersion3, which were log indexes.
 	minSequenceOffset = 1 << 48
-	// maxSequenceOffset keeps sequence numbers exact in a float64, whatever nonce an operator signs.
-	maxSequenceOffset = 1 << 52
+	// maxNonceTime and nonceDivisor keep the offset below (1 + 5/8)·2^52, whatever nonces the operators sign. That
+	// leaves 10^15 events before a sequence number is no longer exact in a float64.
+	maxNonceTime = 1 << 52
+	nonceDivisor = 8
 )
 
 // getSequenceOffset returns the SequenceOffset of the next event. It never decreases.
-func (m *metadata) getSequenceOffset() uint64 {
-	if nonce := slices.Max(m.freezeNonces[:]); m.version >= wire.EntryVersion3 && nonce >= minSequenceOffset {
-		return min(nonce, maxSequenceOffset)
+func (m *metadata) getSequenceOffset() uint64 { return m.sequenceOffset }
+
+// raiseSequenceOffset takes an operator's previous and new nonce. If a false time has put the offset ahead of
+// nonce, it grows with the time between the two, so that each operator can exhaust only its own part of the range.
+func (m *metadata) raiseSequenceOffset(previous, nonce uint64) {
+	switch previous, nonce = min(previous, maxNonceTime), min(nonce, maxNonceTime); {
+	case m.version < wire.EntryVersion3 || nonce < minSequenceOffset:
+	case nonce > m.sequenceOffset:
+		m.sequenceOffset = nonce
+	default:
+		m.sequenceOffset += (nonce - previous) / nonceDivisor
 	}
-	return 0
 }
 
 // acceptRecoveryNonce stores the nonce of signed and returns true, if it is new and its operator has signed statement.
@@ -34,6 +42,7 @@ func (l *Ledger) acceptRecoveryNonce(signed wire.FreezeAll, statement []byte) bo
 		!l.manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
 		return false
 	}
+	l.raiseSequenceOffset(l.freezeNonces[signed.Operator-1], signed.Nonce)
 	l.freezeNonces[signed.Operator-1] = signed.Nonce
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
@@ -22,14 +23,15 @@ func (f *fixture) readEventsAfter(cursor uint64) (events []api.Event, next uint6
 	return events, cursor
 }
 
-// Each ledger continues the same backup and is then lost. One consumer follows all of them.
-func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
-	var cursor uint64
+// followRecoveries returns the cursor of a consumer of several ledgers, each of which continues the same backup and is then lost.
+func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64) {
+	t.Helper()
 	for recoveryCount, paymentCount := range []int{5, 3, 1} {
 		f := newFixture(t)
+		prepareBackup(f)
 		survivingCount := f.GetAuditHead("acme").Count
 		if recoveryCount == 0 {
-			cursor = survivingCount
+			_, cursor = f.readEventsAfter(0)
 		} else {
 			f.apply(f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now).Add(time.Duration(recoveryCount)*time.Second))))
 		}
@@ -45,6 +47,22 @@ func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
 		expectEqual(t, "last cursor", last, cursor)
 		expectEqual(t, "last sequence of the first page", must(f.openLister(admin1.key).ListEvents(0, 1)).LastSequence, cursor)
 	}
+	return cursor
+}
+
+func TestLargestNonceDoesNotStopLaterJumps(t *testing.T) {
+	followRecoveries(t, func(f *fixture) { f.apply(f.signFreezeAll(1, 1, math.MaxUint64)) })
+
+	f := newFixture(t)
+	for operator := range cluster.AllOperators.All() {
+		f.apply(f.signFreezeAll(operator, operator, math.MaxUint64))
+	}
+	_, cursor := f.readEventsAfter(0)
+	expectEqual(t, "10^15 more events fit a float64", cursor+1e15 < 1<<53, true)
+}
+
+func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
+	cursor := followRecoveries(t, func(*fixture) {})
 
 	// The business itself was lost, and is created again.
 	f := newEmptyFixture(t, 1)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
@@ -94,4 +98,42 @@ func TestApproveDetectsDataFromBeforeARecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The isolated leader has appended a refusal. The others number another event alike, and are then lost.
+func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		listEvents := func(after uint64) (events []api.Event) {
+			s.read(0, func(state *ledger.Ledger, now int64) (ledger.Outcome, error) {
+				lister := must(state.OpenLister(s.credentials.admin.key, s.businesses[0].name, now))
+				defer lister.Close()
+				events = must(lister.ListEvents(after, 100)).Items
+				return ledger.Outcome{}, nil
+			}, func(response) {})
+			s.waitForCalls(completionTimeout)
+			return events
+		}
+		s.network.partition(s.nodes[:2], s.nodes[2:])
+		uncommitted := s.newValidPayment()
+		uncommitted.body.Intent.Amount--
+		s.nodes[0].process.set.Submit(0, s.signPayment(uncommitted), func(ledger.Outcome, error) {})
+		s.runFor(2 * time.Second)
+		s.nodes[0].kill()
+		s.nodes[1].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.runFor(time.Second)
+		seen := listEvents(0)
+
+		s.recoverFromLoss(1, s.nodes[2:]...)
+		s.network.heal()
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+		isRefusal := func(event api.Event) bool { return event.Payment != nil && event.Payment.RequestID == uncommitted.requestID }
+		s.require(slices.ContainsFunc(listEvents(0), isRefusal) && !slices.ContainsFunc(seen, isRefusal), "expected the refusal only on the recovered log")
+		var violation error
+		if !slices.ContainsFunc(listEvents(seen[len(seen)-1].Sequence), isRefusal) {
+			violation = errors.New("the cursor skips the refusal")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
