@@ -27,7 +27,13 @@ const (
 	// changeRecover makes one replica the only voter. Its body is a RecoveryPlan's source and the
 	// operators' signatures.
 	changeRecover
+	// changeExpand gives the only voter after a recovery at least three others. Its body is a sequence of
+	// bodies of changeEnterJoint.
+	changeExpand
 )
+
+// promotionBytes is the size of the body of a changeEnterJoint.
+const promotionBytes = 8 + ed25519.SignatureSize
 
 // contextField is the number of the field raftpb.ConfChangeV2.Context. The library requires a
 // membership entry to be a ConfChangeV2; ours has only this field, which holds the change.
@@ -88,6 +94,8 @@ func (m *membership) applyChange(scope Scope, at position, data []byte) (members
 		err = next.leaveJoint()
 	case changeRecover:
 		err = next.applyRecovery(scope, body)
+	case changeExpand:
+		err = next.applyExpansion(scope, body)
 	default:
 		err = fmt.Errorf("change has unknown kind %d", kind)
 	}
@@ -109,8 +117,8 @@ func (m *membership) applyGenesis(body []byte) error {
 }
 
 func (m *membership) enterJoint(scope Scope, body []byte) error {
-	if len(body) != 8+ed25519.SignatureSize {
-		return fmt.Errorf("promotion has %d bytes, expected %d", len(body), 8+ed25519.SignatureSize)
+	if len(body) != promotionBytes {
+		return fmt.Errorf("promotion has %d bytes, expected %d", len(body), promotionBytes)
 	}
 	id := ID(getWord(body, 0))
 	if !id.isValid() || m.hasVoter(id) || m.isJoint() || m.voters.count() == 0 {

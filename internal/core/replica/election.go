@@ -267,8 +267,8 @@ func (r *Replica) hasGrant(voter ID) bool {
 	return slices.ContainsFunc(r.grants, func(grant message) bool { return grant.from == voter })
 }
 
-// hasQuorum requires a majority of unmarked votes, or one more than a majority of any kind: of five voters,
-// three unmarked or any four. This is rule 4 of recoveryState.
+// hasQuorum requires a majority of unmarked votes, or votes of any kind that share two voters with every majority: of five
+// voters, three unmarked or any four, and of four voters any three. This is rule 4 of recoveryState.
 func (r *Replica) hasQuorum(voters voterSet) bool {
 	var total, unmarked int
 	for i := range r.grants {
@@ -280,5 +280,5 @@ func (r *Replica) hasQuorum(voters voterSet) bool {
 		}
 	}
 	majority := getMajority(voters.count())
-	return unmarked >= majority || total > majority || total == voters.count()
+	return unmarked >= majority || total+majority >= voters.count()+2 || total == voters.count()
 }

@@ -5,8 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // admitLearner starts to replicate to id. Each operator has at most one learner. A later replica on
@@ -34,11 +32,14 @@ func (r *Replica) handlePromote(m *message) error {
 	if f == nil || !f.isLearner || r.isChangePending || r.membership.isJoint() || m.index != r.membership.generations[m.from.getSlot()] {
 		return nil
 	}
-	change := encodeChange(changeEnterJoint, append(appendWords(nil, uint64(m.from)), m.payload...))
+	body := append(appendWords(nil, uint64(m.from)), m.payload...)
+	change := encodeChange(changeEnterJoint, body)
 	if _, err := r.membership.applyChange(r.getScope(), position{}, change); err != nil {
 		return err
 	}
-	if r.promotableUntil[m.from.getSlot()] = r.now + reportLifetime; r.isAwaitingLearners() {
+	if r.isOnlyVoter() {
+		r.promotionRequests[m.from.getSlot()] = promotionRequest{m.from, body, r.now + reportLifetime}
+		r.proposeExpansion()
 		return nil
 	}
 	// Other operators' learners are promoted first. Otherwise two voters that are both being replaced would
@@ -49,18 +50,6 @@ func (r *Replica) handlePromote(m *message) error {
 		r.proposeOrTransfer(change, removesSelf)
 	}
 	return nil
-}
-
-// isAwaitingLearners reports whether the only voter after an offline recovery has too few caught-up learners for a
-// working configuration. Promoting fewer would make the shard depend on each of them for no gain.
-func (r *Replica) isAwaitingLearners() bool {
-	voterCount := 1
-	for _, f := range r.followers {
-		if slot := f.id.getSlot(); slot != r.id.getSlot() && r.now < r.promotableUntil[slot] {
-			voterCount++
-		}
-	}
-	return r.membership.voters.count() == 1 && getMajority(voterCount) < cluster.Threshold
 }
 
 // proposeOrTransfer leaves a change that removes this replica to a successor. A leader that removed

@@ -88,8 +88,8 @@ type recoveryState struct {
 	reports [cluster.OperatorCount]report
 	// heardUntil holds the expiry of each other operator's latest report, a learner's included.
 	heardUntil [cluster.OperatorCount]time.Duration
-	// promotableUntil holds the expiry of each operator's latest valid request for a promotion.
-	promotableUntil [cluster.OperatorCount]time.Duration
+	// promotionRequests holds each operator's latest request to the only voter.
+	promotionRequests [cluster.OperatorCount]promotionRequest
 
 	mayBeRolledBack bool
 	// hasAdoptedTerm is set once enough reports have arrived. No Raft message is stepped before.
@@ -317,6 +317,10 @@ func (r *Replica) hasEnoughReports(voterCount int) bool {
 // supportsCandidate reports whether the replica may vote for a log that ends at last, its own
 // included. The library compares that log with the replica's own.
 func (r *Replica) supportsCandidate(last position) bool {
+	//guard:reject I8 sim.TestRecoveryFinishesAfterAPowerLossDuringTheExpansion
+	if r.findPendingExpansion() != 0 {
+		return false
+	}
 	if r.usesRaftRules() {
 		return true
 	}
@@ -351,9 +355,16 @@ func (r *Replica) isOnlyCandidate() bool {
 // Without a leader to announce it, replicas could otherwise wait for votes of a replaced voter.
 func (r *Replica) commitReportedChange(p *report) {
 	change := p.membership.changedAt
-	if change.index > r.node.BasicStatus().GetCommit() && change.index <= r.commitLimit && r.log.contains(change) {
+	if r.log.contains(change) {
+		r.commitWithoutLeader(p.from, change.index)
+	}
+}
+
+// commitWithoutLeader raises the commit index to index, on the word of the replica from.
+func (r *Replica) commitWithoutLeader(from ID, index uint64) {
+	if index > r.node.BasicStatus().GetCommit() && index <= r.commitLimit {
 		// A heartbeat is the library's only way to raise the commit index.
-		r.stepLibrary(&message{kind: kindHeartbeat, from: p.from, to: r.id, term: r.term, commit: change.index})
+		r.stepLibrary(&message{kind: kindHeartbeat, from: from, to: r.id, term: r.term, commit: index})
 		r.forgetLeader()
 	}
 }

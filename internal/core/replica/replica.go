@@ -269,6 +269,7 @@ func (r *Replica) Tick(now time.Duration) {
 	if r.role == raft.StateLeader {
 		r.tickLeader()
 	} else {
+		r.commitPendingExpansion()
 		r.tickElection()
 	}
 	r.pollPeers()

@@ -128,7 +128,9 @@ func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
 		s.network.heal()
 		s.startInOrder(s.nodes...)
 		s.waitForRecovery(cluster.AllOperators)
-		isRefusal := func(event api.Event) bool { return event.Payment != nil && event.Payment.RequestID == uncommitted.requestID }
+		isRefusal := func(event api.Event) bool {
+			return event.Payment != nil && event.Payment.RequestID == uncommitted.requestID
+		}
 		s.require(slices.ContainsFunc(listEvents(0), isRefusal) && !slices.ContainsFunc(seen, isRefusal), "expected the refusal only on the recovered log")
 		var violation error
 		if !slices.ContainsFunc(listEvents(seen[len(seen)-1].Sequence), isRefusal) {

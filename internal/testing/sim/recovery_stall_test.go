@@ -122,16 +122,49 @@ func TestRecoveryFinishesIfAnOperatorStopsDuringThePromotions(t *testing.T) {
 			return promoted != nil
 		})
 		promoted.kill()
-		var violation error
-		if s.runFor(recoveryTimeout); s.findLeader(0) == nil {
-			violation = errors.New("four operators run, but the shard has no leader")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.waitForRecovery(cluster.AllOperators.Without(promoted.id.Operator()))
+	})
+}
 
-		s.recoverFromLoss(1, promoted)
-		running := cluster.AllOperators.Without(promoted.id.Operator())
-		s.healOperators(running)
-		s.waitForRecovery(running)
+func TestFourVotersElectALeaderWithOneDownAndOneRebooted(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.recoverFromLoss(1, s.nodes[2:]...)
+		s.startInOrder(s.nodes[:4]...)
+		s.nodes[1].kill()
+		s.nodes[0].cutPower()
+		s.startInOrder(s.nodes[0], s.nodes[4])
+		s.waitForRecovery(cluster.AllOperators.Without(2))
+	})
+}
+
+// The source has announced the commit of the expansion, but has stored neither that nor the membership. It
+// restarts alone, while the new voters elect one of themselves.
+func TestRecoveryFinishesAfterAPowerLossDuringTheExpansion(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.recoverFromLoss(1, s.nodes[2:]...)
+		source := s.nodes[0]
+		s.startInOrder(source)
+		lastIndex := source.getStatus(0).LastIndex
+		var image diskImage
+		source.rewrite = func(sent *packet) []*packet {
+			if image == nil && must(source.storage.disks[0].Log().Load()).LastIndex > lastIndex {
+				image = source.storage.disks.clone()
+			}
+			return []*packet{sent}
+		}
+		for _, n := range s.nodes[1:] {
+			n.start()
+		}
+		s.waitUntil(recoveryTimeout, "operator 2 is a voter", func() bool { return s.nodes[1].getStatus(0).IsVoter })
+		source.cutPower()
+		source.storage.restore(image)
+		s.network.partition(s.nodes[:1], s.nodes[1:])
+		s.startInOrder(source)
+		status := source.getStatus(0)
+		s.require(status.Commit == lastIndex+1, "the source alone has committed index %d, expected the expansion at %d", status.Commit, lastIndex+1)
+		s.network.heal()
+		s.waitForRecovery(cluster.AllOperators)
+		s.checkAlarms()
 	})
 }
 
