@@ -128,8 +128,15 @@ func (l *logStore) linkFiles(directory string) error {
 	if err != nil {
 		return err
 	}
+	emptySegment := l.formatPath(l.cloneCatalog().EndPosition, segmentSuffix)
 	for _, name := range names {
-		if err := l.fileSystem.Link(filepath.Join(l.directory, name), filepath.Join(directory, name)); err != nil {
+		source, target := filepath.Join(l.directory, name), filepath.Join(directory, name)
+		if source == emptySegment { // The deletion of the shard will be written to that file.
+			err = replaceFile(l.fileSystem, target, func(io.Writer) error { return nil })
+		} else {
+			err = l.fileSystem.Link(source, target)
+		}
+		if err != nil {
 			return err
 		}
 	}
