@@ -255,7 +255,22 @@ func TestRequestsComplete(t *testing.T) {
 			f.answer(id, api.StatusRefused, api.ReasonExpired)
 		}
 	}
+	endAsUnknown := func(status api.Status, tolerated api.ReasonCode) func(*fixture) {
+		return func(f *fixture) {
+			f.answer(f.send(Request{Amount: 1, ToleratedReason: tolerated}), status, api.ReasonOutcomeUnknown)
+		}
+	}
 	runScenarios(t, []scenario{
+		{"a signing timeout after approval", "P5", "expired", nil, func(f *fixture) {
+			f.editWallet(func(policy *api.WalletPolicy) { policy.Approvals = []api.ApprovalTier{{Above: 0, Required: 1}} })
+			f.RecordOutage(f.now, f.now.Add(time.Minute))
+			id := f.hold(Request{Amount: 1})
+			f.advance(signingTimeout)
+			f.answer(id, api.StatusRefused, api.ReasonExpired)
+		}},
+		{"an unknown outcome after a recovery", "", "", nil, endAsUnknown(api.StatusFailed, api.ReasonOutcomeUnknown)},
+		{"an unknown outcome without a recovery", "P5", "outcome_unknown", nil, endAsUnknown(api.StatusFailed, "")},
+		{"an unknown outcome as a refusal", "P5", "outcome_unknown", nil, endAsUnknown(api.StatusRefused, api.ReasonOutcomeUnknown)},
 		{"exactly 2 s", "", "", nil, waitWithOutage(MaxWait, -2, -1)},
 		{"above 2 s", "P5", "without an outage", nil, waitWithOutage(MaxWait+1, -2, -1)},
 		{"2 s on each side of an outage", "", "", nil, waitWithOutage(10*time.Second, 2*time.Second, 8*time.Second)},

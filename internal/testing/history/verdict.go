@@ -114,7 +114,7 @@ func (r rules) countRequiredApprovals(amount api.Amount) (required int) {
 func (c *checker) isReasonJustified(r *record, rules rules, isSuperseded bool) bool {
 	reason := c.getReason(r.reason)
 	switch {
-	case r.reason == 0 || (r.state == StateFailed) != (reason == api.ReasonBadShare):
+	case r.reason == 0 || (r.state == StateFailed) != (reason == api.ReasonBadShare || reason == api.ReasonOutcomeUnknown):
 		return false
 	case r.reason == r.defect || r.reason == r.toleratedReason:
 		return true
@@ -130,7 +130,8 @@ func (c *checker) isReasonJustified(r *record, rules rules, isSuperseded bool) b
 
 func (c *checker) canHaveExpired(r *record) bool {
 	age := r.decidedAt.Sub(r.createdAt)
-	if age >= signingTimeout && c.overlapsOutage(r.sent, r.finalizedBy) {
+	// The signing timeout makes a payment that had waited for approval approved again.
+	if !r.wasPending && age >= signingTimeout && c.overlapsOutage(r.sent, r.finalizedBy) {
 		return true
 	}
 	return c.mayNeedApproval(r) && c.wallets[r.wallet].policies.containsFunc(r.sent, r.finalizedBy, func(policy *api.WalletPolicy) bool {
