@@ -23,6 +23,7 @@ var errViolation = errors.New("the run has violations")
 func newRunCommand() *cobra.Command {
 	var flags runFlags
 	var part, runID, startAt, reportPath, historyPath string
+	var clockOffset time.Duration
 	command := &cobra.Command{
 		Use:   "run WORKLOAD.json",
 		Short: "Run a workload, check its history against P1 to P5, and exit with 1 on a violation",
@@ -32,6 +33,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.ClockOffset = clockOffset
 			if options.Part, err = workload.ParsePart(part); err != nil {
 				return err
 			}
@@ -67,6 +69,9 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&startAt, "start-at", "", "begin the phases at `TIME`, in Unix seconds or RFC 3339")
 	command.Flags().StringVar(&reportPath, "report", "", "write the figures of each second and each hot wallet to `FILE`")
 	command.Flags().StringVar(&historyPath, "history", "", "write the record of all policies and payments to `FILE`, as JSON lines")
+	// Only the black-box driver runs a cluster whose clocks are all offset.
+	command.Flags().DurationVar(&clockOffset, "clock-offset", 0, "how far the nodes' clocks are ahead of this machine's")
+	command.Flags().Lookup("clock-offset").Hidden = true
 	return command
 }
 

@@ -39,7 +39,9 @@ type Options struct {
 	ClientCount    int
 	MaxConnections int
 	HedgeDelay     time.Duration
-	Logger         *slog.Logger
+	// ClockOffset is how far the clocks of ClusterFile's nodes are ahead of this machine's. TransportSDK ignores it.
+	ClockOffset time.Duration
+	Logger      *slog.Logger
 
 	// ClusterFile names running nodes, in the form of dev.json. Without it, Run starts a local cluster,
 	// which the remaining fields configure.
@@ -114,7 +116,7 @@ func Run(ctx context.Context, options Options) (outcome *Outcome, err error) {
 // makeCalls makes all calls of the run.
 func (r *run) makeCalls(ctx context.Context, population *workload.Population) (err error) {
 	r.generator, err = traffic.New(traffic.Config{
-		Population: population, Client: r.target.client, PlatformKey: &r.target.platformKey,
+		Population: population, Client: r.target.client, PlatformKey: &r.target.platformKey, ClockOffset: r.ClockOffset,
 		SDKClients: r.target.sdkClients, BusinessSuffix: r.target.newBusinessSuffix(r.Part.RunID), Logger: r.Logger,
 	})
 	if err != nil {

@@ -79,6 +79,7 @@ func (t *target) connect(ctx context.Context, options Options) error {
 	config := loadclient.Config{
 		ClusterID: description.ClusterID, RootCAs: roots, MaxConnections: options.MaxConnections, HedgeDelay: options.HedgeDelay,
 		UsesHTTP2: options.Transport == TransportHTTP2 || options.Transport == TransportSDK, ClientCount: options.ClientCount,
+		ClockOffset: options.ClockOffset,
 	}
 	for _, node := range description.Nodes {
 		config.Nodes = append(config.Nodes, api.Node{Operator: int(node.Operator), Number: int(node.Number), URL: node.URL})

@@ -23,10 +23,17 @@ var putStatusCodes = map[string]int{
 	"refused": http.StatusUnprocessableEntity, "failed": http.StatusUnprocessableEntity,
 }
 
+// retryProblemCodes has the code of each status that any call can get. No plan reaches a quota, and the recorder
+// sends whole requests with short headers, so quota_exceeded, 408 and 431 are violations.
+var retryProblemCodes = map[int]string{http.StatusTooManyRequests: "overloaded", http.StatusServiceUnavailable: "unavailable"}
+
 func (h *history) checkStatus(request *call, answer *attempt) {
 	switch {
 	case answer.Status == 0:
-	case !answer.isAnswer():
+	case retryProblemCodes[answer.Status] != "":
+		if code := decodeBody[problem](h, request, answer.Body).Code; code != retryProblemCodes[answer.Status] {
+			h.addViolation("API.problem_code", request, "status %d has the code %q: %s", answer.Status, code, answer.Body)
+		}
 		if answer.RetryAfter < 1 {
 			h.addViolation("API.retry_after", request, "status %d has no Retry-After", answer.Status)
 		}
@@ -69,6 +76,9 @@ func (h *history) checkEvents() {
 			if eventCounts[p]++; p == nil || !p.hasOutcome(*item.Payment) {
 				h.addViolation("API.event_content", page.call, "no client got the outcome %s", encodeJSON(item.Payment))
 			}
+		}
+		if last := page.value.LastSequence; last < sequence || last > sequence && len(page.value.Items) == 0 {
+			h.addViolation("API.last_sequence", page.call, "last_sequence is %d, but the events end at %d", last, sequence)
 		}
 	}
 	for _, p := range h.payments {

@@ -162,6 +162,7 @@ func (h *history) checkBudget(seen view[budget], payments []*paymentHistory) {
 	if days := h.listDays(seen.Start, seen.End); !slices.Contains(days, seen.value.Day) {
 		h.addViolation("P2.budget_day", seen.call, "day is %q, expected one of %v", seen.value.Day, days)
 	}
+	h.checkFrozenFlag(seen)
 	var low, high budget
 	for _, p := range payments {
 		if p.isSigned() && p.Day == seen.value.Day && p.sent <= seen.End {

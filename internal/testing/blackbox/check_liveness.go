@@ -130,8 +130,9 @@ func (h *history) isRefusalJustified(p *paymentHistory) bool {
 	case "signer_disagreement":
 		return h.isDeniedBy(p, p.Reason.Objector)
 	case "expired": // Outages must have left the cluster less than the latency limit to sign the payment.
-		start := p.getEarliestSeal()
-		return p.confirmed-start >= signingExpiry-clockTolerance && h.sumExcusedTime(start, p.confirmed) >= signingExpiry-latencyLimit
+		// One that had waited for approval is approved again instead, and no run lasts until its deadline.
+		hasWaited := slices.ContainsFunc(p.views, func(seen view[payment]) bool { return seen.value.isWaiting() })
+		return !hasWaited && p.confirmed-p.sent >= signingExpiry-clockTolerance && h.sumExcusedTime(p.sent, p.confirmed) >= signingExpiry-latencyLimit
 	case "duplicate_transaction":
 		hasBytes := func(s submission) bool { return bytes.Equal(s.Transaction, p.Transaction) }
 		return slices.ContainsFunc(p.wallet.reserving, func(other *paymentHistory) bool {

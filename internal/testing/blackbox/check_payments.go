@@ -112,9 +112,10 @@ func (h *history) checkViews(p *paymentHistory) {
 		if seen.call.Kind == putPayment && seen.Status != putStatusCodes[seen.value.Status] {
 			h.addViolation("API.payment_status", seen.call, "status %d for a payment that is %s", seen.Status, seen.value.Status)
 		}
-		if seen.value.isRefused() {
-			h.checkRefusalReceipt(seen)
+		if seen.value.Status == "approved" && seen.value.LatestTimestamp == 0 {
+			h.addViolation("API.latest_timestamp", seen.call, "an approved payment has no latest_timestamp")
 		}
+		h.checkPaymentReceipt(seen)
 	}
 }
 

@@ -73,6 +73,16 @@ func (h *history) checkPolicyViews() {
 	}
 }
 
+// checkFrozenFlag checks that a budget's business_frozen is that of a version that can have been in force during the read.
+func (h *history) checkFrozenFlag(seen view[budget]) {
+	for _, version := range h.policies[""].versions {
+		if version.content.Frozen == seen.value.BusinessFrozen && version.earliest <= seen.End && version.replaced >= seen.Start {
+			return
+		}
+	}
+	h.addViolation("P4.business_frozen", seen.call, "business_frozen is %v, unlike each version that can have been in force", seen.value.BusinessFrozen)
+}
+
 // getEarliestSeal returns the last time at which the payment is known to have been unsent or waiting for approval.
 func (p *paymentHistory) getEarliestSeal() time.Duration {
 	earliest := p.sent

@@ -72,13 +72,19 @@ func (h *history) checkAddresses() {
 	}
 }
 
-func (h *history) checkRefusalReceipt(seen view[payment]) {
+// checkPaymentReceipt checks the receipt of a refusal, and that of a read of a signed payment.
+func (h *history) checkPaymentReceipt(seen view[payment]) {
 	p := seen.value
-	descriptionHash := fmt.Sprintf("%x", sha256.Sum256(nil)) // The recorder sends no description.
-	h.checkReceipt(seen.call, seen.attempt, "refusal", h.business, p.Wallet, p.RequestID,
-		p.Intent.Asset, p.Intent.Payee, p.Intent.Amount.String(), descriptionHash,
-		strconv.Itoa(p.PolicyVersion.Business), strconv.Itoa(p.PolicyVersion.Wallet),
-		p.Reason.Code, p.Reason.Limit, p.Reason.Remaining, strconv.Itoa(p.Reason.Objector))
+	formatHash := func(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+	// The recorder sends no description and no withdrawal.
+	subject := strings.Join([]string{h.business, p.Wallet, p.RequestID, p.Intent.Asset, p.Intent.Payee, p.Intent.Amount.String(), formatHash(nil)}, "\n")
+	switch {
+	case p.isRefused():
+		h.checkReceipt(seen.call, seen.attempt, "refusal", subject, strconv.Itoa(p.PolicyVersion.Business), strconv.Itoa(p.PolicyVersion.Wallet),
+			p.Reason.Code, p.Reason.Limit, p.Reason.Remaining, strconv.Itoa(p.Reason.Objector))
+	case p.isSigned() && seen.call.Kind == getPayment:
+		h.checkReceipt(seen.call, seen.attempt, "seal", subject, "", formatHash(p.Transaction))
+	}
 }
 
 func (h *history) checkReceipt(request *call, answer *attempt, lines ...string) {

@@ -237,7 +237,14 @@ func listCorruptions() []corruption {
 				seen.Status = 409
 			}
 		}},
-		{"P3.bytes_signed_twice", "duplicate", signRefused("duplicate_transaction")},
+		{"P3.bytes_signed_twice", "duplicate", func(f *fixture) {
+			editPayment(f.findPayment(func(p *paymentHistory) bool {
+				isOriginal := func(other *paymentHistory) bool {
+					return other.isSigned() && slices.Equal(other.Transaction, p.Transaction)
+				}
+				return p.Reason.Code == "duplicate_transaction" && slices.ContainsFunc(p.wallet.reserving, isOriginal)
+			}), func(p *payment) { p.Status = "signed" })
+		}},
 		{"P3.nonce_reused", "two payments", func(f *fixture) {
 			for _, signed := range []*paymentHistory{f.findApproved(), f.findSigned(chainSolana)} {
 				editPayment(signed, func(p *payment) { p.Signature = make([]byte, 64) })
@@ -250,7 +257,14 @@ func listCorruptions() []corruption {
 				func(p *payment) { p.PolicyVersion.Wallet = 1 })
 		}},
 		{"P4.stale_version", "replaced during approval", func(f *fixture) {
-			edited := f.findPayment(func(p *paymentHistory) bool { return p.isSigned() && p.PolicyVersion != p.views[0].value.PolicyVersion })
+			edited := f.findPayment(func(p *paymentHistory) bool {
+				for walletID, number := range p.views[0].value.listVersions {
+					if p.isSigned() && f.policies[walletID].versions[number].replaced < p.getEarliestSeal() {
+						return true
+					}
+				}
+				return false
+			})
 			editPayment(edited, func(p *payment) { p.PolicyVersion = edited.views[0].value.PolicyVersion })
 		}},
 		{"P4.stale_version", "read", func(f *fixture) {
@@ -265,6 +279,7 @@ func listCorruptions() []corruption {
 			_, last := f.findVotes()
 			last.Attempts[0].Body = encodeJSON(f.policies[last.Wallet].versions[last.Version-1].content)
 		}},
+		{"P4.business_frozen", "after the freeze was lifted", editFinalRead(getWallet, func(w *wallet) { w.Budget.BusinessFrozen = true })},
 		{"P4.wrong_conflict", "next version", editAnswer(putPolicy, 202, func(a *attempt) { a.Status = 409 })},
 
 		{"P5.slow", "payment", setLatency(putPayment, 2001*time.Millisecond)},
@@ -275,6 +290,7 @@ func listCorruptions() []corruption {
 			c.Attempts = slices.Insert(c.Attempts, 0, &attempt{Start: c.Scheduled, End: c.Scheduled, Status: 429, RetryAfter: 1})
 		}},
 		{"P5.unanswered", "only 503", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 503 })},
+		{"P5.unanswered", "only 408", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
 		{"P5.unfinished", "failed", editSigned(chainSolana, func(p *payment) { p.Status = "failed" })},
 		{"P5.node_unready", "at the end", func(f *fixture) { f.statuses[4].Ready = false }},
 		{"P5.wrong_refusal", "objector without a rule", func(f *fixture) {
@@ -283,6 +299,12 @@ func listCorruptions() []corruption {
 
 		{"API.status", "401", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 401 })},
 		{"API.status", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
+		{"API.status", "408 for a whole request", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
+		{"API.status", "431 for short headers", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 431 })},
+		{"API.problem_code", "quota", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 429, encodeJSON(problem{"quota_exceeded"}) })},
+		{"API.latest_timestamp", "absent", func(f *fixture) { editPayment(f.findApproved(), func(p *payment) { p.LatestTimestamp = 0 }) }},
+		{"API.last_sequence", "too low", editEvents(func(page *eventPage, _ int) { page.LastSequence-- })},
+		{"API.last_sequence", "too high", editFinalRead(getEvents, func(page *eventPage) { page.LastSequence++ })},
 		{"API.payment_status", "200 for a refusal", editAnswer(putPayment, 422, func(a *attempt) { a.Status = 200 })},
 		{"API.retry_after", "absent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 429 })},
 		{"API.body", "two decimals", editAnswer(getBudget, 200, func(a *attempt) { a.Body = []byte(`{"signed":"1.00"}`) })},
@@ -296,6 +318,8 @@ func listCorruptions() []corruption {
 		{"API.receipt", "of another reason", func(f *fixture) {
 			editPayment(f.findRefused("per_payment_limit_exceeded"), func(p *payment) { p.Reason.Limit = "9.000000" })
 		}},
+		{"API.receipt", "absent from a signed payment", func(f *fixture) { getLastAnswer(f.findSigned(chainBase)).Receipt = "" }},
+		{"API.receipt", "of another transaction", editSigned(chainSolana, func(p *payment) { p.Transaction = []byte{1} })},
 		{"API.event_gap", "skipped number", editEvents(func(page *eventPage, index int) { page.Items[index].Sequence++ })},
 		{"API.event_count", "absent", editEvents(func(page *eventPage, index int) { page.Items = page.Items[:index] })},
 		{"API.event_count", "twice", editEvents(func(page *eventPage, index int) { page.Items[0].Payment = page.Items[index].Payment })},
@@ -406,7 +430,12 @@ func TestTimeIsExcusedOnlyWithoutQuorumInAnOutage(t *testing.T) {
 }
 
 func TestOnlyALongOutageExcusesAnExpiry(t *testing.T) {
-	for outageEnd, expected := range map[float64]bool{39: false, 37: true} {
+	for _, c := range []struct {
+		outageEnd     float64
+		hasWaited     bool
+		expectedRules []string
+	}{{39, false, nil}, {37, false, []string{"P5.slow", "P5.wrong_refusal"}}, {39, true, []string{"P5.wrong_refusal"}}} {
+		outageEnd := c.outageEnd
 		recorded := loadRecord()
 		f := &fixture{&history{checker: &checker{record: recorded}}, t}
 		expired := f.findPayment(func(p *paymentHistory) bool {
@@ -417,10 +446,16 @@ func TestOnlyALongOutageExcusesAnExpiry(t *testing.T) {
 		delayCall(put, 10*time.Second-put.Scheduled)
 		put.Attempts[0].End = 40 * time.Second
 		delayCall(expired.views[1].call, time.Minute)
+		if c.hasWaited {
+			hedge := *put.Attempts[0]
+			editBody(&hedge, func(p *payment) { p.Status = "approved" })
+			put.Attempts = append(put.Attempts, &hedge)
+		}
 		violations := must(checkRecord(recorded, addOutage(recorded, outageEnd, 3, [2]float64{10, outageEnd}))).Violations
 		for _, rule := range []string{"P5.slow", "P5.wrong_refusal"} {
+			expected := slices.Contains(c.expectedRules, rule)
 			if violated := strings.Contains(string(encodeJSON(violations[rule])), put.String()); violated != expected {
-				t.Errorf("outage until second %v: %s violated is %v, expected %v", outageEnd, rule, violated, expected)
+				t.Errorf("%+v: %s violated is %v, expected %v", c, rule, violated, expected)
 			}
 		}
 	}

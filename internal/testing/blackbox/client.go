@@ -118,12 +118,13 @@ func formatPublicKey(key ed25519.PrivateKey) string {
 	return hex.EncodeToString(key.Public().(ed25519.PublicKey))
 }
 
-func (c *client) getTime() time.Duration { return time.Since(c.Start) }
+func (c *client) getWallTime() time.Time { return time.Now().Add(c.clockOffset) }
+func (c *client) getTime() time.Duration { return c.getWallTime().Sub(c.Start) }
 
 func (c *client) signCall(key ed25519.PrivateKey, request call) call {
 	method, path := request.getRoute()
 	request.Key = formatPublicKey(key)
-	request.Timestamp = strconv.FormatInt(time.Now().UnixMilli(), 10)
+	request.Timestamp = strconv.FormatInt(c.getWallTime().UnixMilli(), 10)
 	text := fmt.Appendf(nil, "cuvane-v1\n%s\n%s\n%s\n%s\n%x", c.ClusterID, method, path, request.Timestamp, sha256.Sum256(request.Body))
 	request.Signature = hex.EncodeToString(ed25519.Sign(key, text))
 	return request

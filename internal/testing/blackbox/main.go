@@ -24,14 +24,14 @@ func main() {
 
 func newRecordCommand() *cobra.Command {
 	var seed uint64
-	var setupTime time.Duration
+	var setupTime, clockOffset time.Duration
 	var useHTTP2 bool
 	command := &cobra.Command{
 		Use:   "record DEV_JSON SCHEDULE RECORD",
 		Short: "Send a schedule's traffic to a cluster, and write each call to the new file RECORD",
 		Args:  cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			run := header{Seed: seed, Start: time.Now().Add(setupTime), HTTP2: useHTTP2}
+			run := header{Seed: seed, Start: time.Now().Add(clockOffset + setupTime), HTTP2: useHTTP2, clockOffset: clockOffset}
 			var err error
 			if run.Schedule, run.Plan, err = loadSchedule(args[1]); err != nil {
 				return err
@@ -45,6 +45,7 @@ func newRecordCommand() *cobra.Command {
 	}
 	command.Flags().Uint64Var(&seed, "seed", 1, "the seed of the traffic; each recorder of a cluster needs its own")
 	command.Flags().DurationVar(&setupTime, "setup-time", 15*time.Second, "the time until second 0 of the schedule, in which the wallets are created")
+	command.Flags().DurationVar(&clockOffset, "clock-offset", 0, "how far the recorder's clock is ahead of the machine's")
 	command.Flags().BoolVar(&useHTTP2, "http2", false, "send the calls over HTTP/2; the plan's connections_per_node then limits the streams")
 	return command
 }

@@ -97,9 +97,10 @@ type wallet struct {
 }
 
 type budget struct {
-	Day      string `json:"day"`
-	Signed   amount `json:"signed"`
-	Reserved amount `json:"reserved"`
+	Day            string `json:"day"`
+	Signed         amount `json:"signed"`
+	Reserved       amount `json:"reserved"`
+	BusinessFrozen bool   `json:"business_frozen"`
 }
 
 // A proof is an address proof or, with a level, a receipt.
@@ -139,11 +140,12 @@ type payment struct {
 		Business int `json:"business"`
 		Wallet   int `json:"wallet"`
 	} `json:"policy_version"`
-	Signature      []byte   `json:"signature"`
-	Day            string   `json:"day"`
-	Signers        []int    `json:"signers"`
-	ApprovalDigest string   `json:"approval_digest"`
-	ApprovedBy     []string `json:"approved_by"`
+	Signature       []byte   `json:"signature"`
+	Day             string   `json:"day"`
+	Signers         []int    `json:"signers"`
+	ApprovalDigest  string   `json:"approval_digest"`
+	ApprovedBy      []string `json:"approved_by"`
+	LatestTimestamp int64    `json:"latest_timestamp"`
 }
 
 func (p *payment) isSigned() bool  { return p.Status == "signed" }
@@ -160,9 +162,14 @@ type reason struct {
 	Objector  int    `json:"objector"`
 }
 
+type problem struct {
+	Code string `json:"code"`
+}
+
 type eventPage struct {
-	Items      []event `json:"items"`
-	NextCursor string  `json:"next_cursor"`
+	Items        []event `json:"items"`
+	NextCursor   string  `json:"next_cursor"`
+	LastSequence int     `json:"last_sequence"`
 }
 
 type event struct {

@@ -79,7 +79,7 @@ func (t *task) drawIntent() intent {
 
 // buildPayment returns a valid payment with the task's ID. Each variant has other bytes.
 func (t *task) buildPayment(transfer intent, variant string) sentPayment {
-	transaction, err := buildTransaction(t.Manifest.Base, t.wallet.chain, t.wallet.address, transfer, t.id+variant)
+	transaction, err := buildTransaction(t.Manifest.Base, t.wallet.chain, t.wallet.address, transfer, t.id+variant, t.getWallTime())
 	if err != nil {
 		panic(fmt.Errorf("build a transaction from address %q: %w", t.wallet.address, err))
 	}

@@ -41,6 +41,8 @@ type header struct {
 	ClusterID string    `json:"cluster_id"`
 	Manifest  manifest  `json:"manifest"`
 	Nodes     []node    `json:"nodes"`
+
+	clockOffset time.Duration // How far the recorder's clock, and so Start, is ahead of the machine's.
 }
 
 type node struct {
@@ -137,7 +139,11 @@ type attempt struct {
 
 // isAnswer reports whether the attempt tells the client the call's outcome.
 func (a *attempt) isAnswer() bool {
-	return a.Status != 0 && a.Status != http.StatusTooManyRequests && a.Status != http.StatusServiceUnavailable
+	switch a.Status {
+	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge, http.StatusServiceUnavailable:
+		return false
+	}
+	return true
 }
 
 // A probe is one GET /readyz.

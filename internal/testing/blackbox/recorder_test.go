@@ -137,12 +137,17 @@ func checkShortRun(t *testing.T, clusterFile string, seed uint64, isPaymentsOnly
 	if _, err := readRecord(bytes.NewReader(output.Bytes()[:bytes.LastIndex(output.Bytes(), []byte(`{"statuses"`))])); err == nil {
 		t.Error("readRecord accepted a record without its last line")
 	}
-	violations := must(checkRecord(must(readRecord(&output)), nil)).Violations
-	delete(violations, "P5.slow") // Latency on a shared test machine says nothing about the product.
-	if !isPaymentsOnly {
-		// On a slow machine, freezes and limits can rightly refuse every payment of so short a run.
-		delete(violations, "record.no_signature")
+	recorded := must(readRecord(&output))
+	// On a slow machine, freezes can rightly refuse all other payments, but none reaches the business of a last_cent.
+	for chain := range run.Plan.WalletCounts {
+		if !isPaymentsOnly && !slices.ContainsFunc(recorded.calls, func(c *call) bool {
+			return strings.Contains(c.Business, "last_cent") && bytes.Contains(c.Body, []byte(`"chain":"`+chain))
+		}) {
+			t.Errorf("seed %d starts no last_cent on %s", seed, chain)
+		}
 	}
+	violations := must(checkRecord(recorded, nil)).Violations
+	delete(violations, "P5.slow") // Latency on a shared test machine says nothing about the product.
 	if len(violations) > 0 {
 		t.Errorf("unexpected violations: %s", encodeJSON(violations))
 	}

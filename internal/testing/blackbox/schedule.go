@@ -9,7 +9,7 @@ import (
 )
 
 // A schedule describes one run. This command uses its plan, its duration and its outage marks. The
-// other fields are for whoever sets up the cluster and applies the faults.
+// other fields are for the driver, which sets up the cluster and applies the faults.
 type schedule struct {
 	Description      string         `json:"description"`
 	PlanFile         string         `json:"plan"` // Relative to the schedule's file.

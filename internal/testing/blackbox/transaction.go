@@ -44,7 +44,7 @@ func derivePayee(chain string, index int) string {
 
 // buildTransaction returns the bytes that make the transfer from the address source. Different
 // labels give different bytes. On Base, the label also selects one of the two formats.
-func buildTransaction(base baseToken, chain, source string, transfer intent, label string) ([]byte, error) {
+func buildTransaction(base baseToken, chain, source string, transfer intent, label string, now time.Time) ([]byte, error) {
 	nonce := crypto.Keccak256Hash([]byte("cuvane-nonce-v1\n" + label))
 	if chain == chainSolana {
 		return buildSolanaMessage(source, transfer, solana.Hash(nonce))
@@ -52,7 +52,7 @@ func buildTransaction(base baseToken, chain, source string, transfer intent, lab
 	contract := common.HexToAddress(base.Address)
 	if nonce[0]%2 == 0 {
 		return fmt.Appendf(nil, authorizationFormat, base.Name, base.Version, base.ChainID, contract.Hex(),
-			source, transfer.Payee, transfer.Amount, time.Now().Add(30*time.Minute).Unix(), nonce.Hex()), nil
+			source, transfer.Payee, transfer.Amount, now.Add(30*time.Minute).Unix(), nonce.Hex()), nil
 	}
 	data := slices.Concat(crypto.Keccak256([]byte("transfer(address,uint256)"))[:4],
 		common.HexToHash(transfer.Payee).Bytes(), common.BigToHash(big.NewInt(int64(transfer.Amount))).Bytes())

@@ -88,6 +88,26 @@ func TestPartitionIsSilentUntilItHeals(t *testing.T) {
 	}
 }
 
+func TestCutRouteLeavesTheOtherDirection(t *testing.T) {
+	network, first, second := connectNodes(t)
+	network.CutRoutes(func(from, _ cluster.NodeID) bool { return from == secondNode })
+	must(second.Write([]byte("a")))
+	must(first.Write([]byte("b")))
+	must(io.ReadFull(second, make([]byte, 1)))
+	requireSilence(t, first)
+}
+
+func TestPacketLossDelaysButKeepsTheData(t *testing.T) {
+	network, first, second := connectNodes(t)
+	network.SetLossRate(firstNode, 0.05)
+	start, data := time.Now(), make([]byte, 500*packetSize)
+	go func() { _, _ = first.Write(data) }()
+	must(io.ReadFull(second, make([]byte, len(data))))
+	if duration := time.Since(start); duration < retransmissionTimeout {
+		t.Errorf("the transfer took %v, expected a retransmission", duration)
+	}
+}
+
 func TestDelayAppliesToWhatANodeSends(t *testing.T) {
 	network, first, second := connectNodes(t)
 	network.SetDelay(secondNode, time.Hour)

@@ -25,6 +25,9 @@ import (
 // readyTimeout bounds how long a node may take to catch up.
 const readyTimeout = 2 * time.Minute
 
+// snapshotSuffix names the copy of a data directory. Its hard links need the same file system.
+const snapshotSuffix = ".snapshot"
+
 // Injector is a local cluster that is prepared for a list of faults. Nodes count from 1.
 type Injector struct {
 	*devcluster.Cluster
@@ -53,7 +56,11 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 	}
 	var proxyError error
 	if len(i.listNodes(workload.ActionPartition, workload.ActionDelay)) > 0 {
+		editConfig := options.EditConfig
 		options.EditConfig = func(id cluster.NodeID, node *config.Node) {
+			if editConfig != nil {
+				editConfig(id, node)
+			}
 			for j, peer := range node.Peers {
 				address, err := i.network.AddProxy(id, peer.GetID(), peer.Address)
 				node.Peers[j].Address, proxyError = address, errors.Join(proxyError, err)
@@ -62,8 +69,8 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 	}
 	skewedNodes := i.listNodes(workload.ActionSkewClock)
 	options.NodeCommand = func(id cluster.NodeID) []string {
-		if node := getNodeNumber(id); slices.Contains(skewedNodes, node) {
-			return append(slices.Clone(skewedNodeCommand), "--clock-file", i.getPath("clock", node))
+		if node := GetNodeNumber(id); slices.Contains(skewedNodes, node) {
+			return append(slices.Clone(skewedNodeCommand), "--clock-file", i.getClockPath(node))
 		}
 		return []string{options.Binary, "node"}
 	}
@@ -76,15 +83,15 @@ func Start(ctx context.Context, w *workload.Workload, options devcluster.Options
 	return i, nil
 }
 
-// getNodeNumber returns a node's position in devcluster.Description.Nodes, from 1.
-func getNodeNumber(id cluster.NodeID) int {
+// GetNodeNumber returns a node's position in devcluster.Description.Nodes, from 1.
+func GetNodeNumber(id cluster.NodeID) int {
 	return int(id.Number()-1)*cluster.OperatorCount + int(id.Operator())
 }
 
 func (i *Injector) getNode(node int) devcluster.Node { return i.Description().Nodes[node-1] }
 
-func (i *Injector) getPath(kind string, node int) string {
-	return filepath.Join(i.directory, fmt.Sprintf("%s-%d", kind, node))
+func (i *Injector) getClockPath(node int) string {
+	return filepath.Join(i.directory, fmt.Sprintf("clock-%d", node))
 }
 
 // listNodes returns the nodes that faults with one of the actions name.
@@ -114,7 +121,7 @@ func (i *Injector) handleExit(id cluster.NodeID, err error) {
 		i.expectedExits[id]--
 		return
 	}
-	i.isDown[getNodeNumber(id)] = true
+	i.isDown[GetNodeNumber(id)] = true
 	i.crashes = append(i.crashes, err)
 }
 
@@ -187,6 +194,18 @@ func (i *Injector) Recover(ctx context.Context, observers Observers) error {
 	return nil
 }
 
+// GetNetwork returns the proxies, which exist only if the workload has a partition or a delay.
+func (i *Injector) GetNetwork() *Network { return i.network }
+
+// ApplyFault applies one fault now, for a caller that has its own schedule and tracks no availability.
+func (i *Injector) ApplyFault(ctx context.Context, fault workload.Fault) error {
+	var operators []cluster.Operator
+	for _, node := range i.Description().Nodes {
+		operators = append(operators, node.Operator)
+	}
+	return i.apply(ctx, fault, Observers{Availability: NewAvailability(operators, nil), BeforeExit: func(int) {}})
+}
+
 func (i *Injector) apply(ctx context.Context, fault workload.Fault, observers Observers) error {
 	nodes := slices.Compact(slices.Sorted(slices.Values(fault.Nodes)))
 	switch fault.Action {
@@ -220,7 +239,7 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 		return nil
 	case workload.ActionSkewClock:
 		i.writeFlag(i.hasBadClock, node, fault.GetValue().Abs() >= api.MaxClockSkew)
-		return writeClockOffset(i.getPath("clock", node), fault.GetValue())
+		return writeClockOffset(i.getClockPath(node), fault.GetValue())
 	case workload.ActionWaitReady:
 		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()
@@ -253,7 +272,7 @@ func (i *Injector) applyToNode(ctx context.Context, fault workload.Fault, node i
 	case workload.ActionWipe:
 		return errors.Join(os.RemoveAll(description.DataDir), os.Mkdir(description.DataDir, 0o700))
 	case workload.ActionRestoreDisk:
-		return replaceDirectory(description.DataDir, i.getPath("snapshot", node))
+		return replaceDirectory(description.DataDir, description.DataDir+snapshotSuffix)
 	}
 	return nil
 }
@@ -268,7 +287,7 @@ func (i *Injector) snapshotDisk(ctx context.Context, node int, description devcl
 			return err
 		}
 	}
-	return replaceDirectory(i.getPath("snapshot", node), description.DataDir)
+	return replaceDirectory(description.DataDir+snapshotSuffix, description.DataDir)
 }
 
 func (i *Injector) expectExit(node int, id cluster.NodeID) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,11 @@ const (
 	// maxQueuedBytes and maxQueuedChunks bound each direction of a connection, like a TCP window.
 	maxQueuedBytes  = 16 << 20
 	maxQueuedChunks = 16 << 10
+
+	packetSize = 1448
+	// retransmissionTimeout is Linux's minimum. It doubles with each further loss of a packet.
+	retransmissionTimeout  = 200 * time.Millisecond
+	maxRetransmissionDelay = 2 * time.Minute
 )
 
 // Network carries the connections between nodes through one TCP proxy for each ordered pair.
@@ -30,16 +37,20 @@ type Network struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mutex    sync.Mutex
-	isolated map[cluster.NodeID]bool
-	delays   map[cluster.NodeID]time.Duration
-	changed  chan struct{} // closed and replaced when isolated changes
+	mutex     sync.Mutex
+	isCut     func(from, to cluster.NodeID) bool
+	lossRates map[cluster.NodeID]float64
+	delays    map[cluster.NodeID]time.Duration
+	changed   chan struct{} // closed and replaced when isCut changes
 }
 
 // NewNetwork returns a network without proxies, partition or delay.
 func NewNetwork() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, delays: map[cluster.NodeID]time.Duration{}, changed: make(chan struct{})}
+	return &Network{
+		ctx: ctx, cancel: cancel, isCut: func(_, _ cluster.NodeID) bool { return false }, changed: make(chan struct{}),
+		lossRates: map[cluster.NodeID]float64{}, delays: map[cluster.NodeID]time.Duration{},
+	}
 }
 
 // Close stops all proxies and closes their connections.
@@ -50,12 +61,15 @@ func (n *Network) Close() {
 
 // Partition separates the given nodes from all others, and replaces the last partition.
 func (n *Network) Partition(nodes []cluster.NodeID) {
+	n.CutRoutes(func(from, to cluster.NodeID) bool { return slices.Contains(nodes, from) != slices.Contains(nodes, to) })
+}
+
+// CutRoutes holds back the data of each direction for which isCut is true, and replaces the last partition.
+// A new connection needs both directions. The results of isCut must not change.
+func (n *Network) CutRoutes(isCut func(from, to cluster.NodeID) bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isolated = map[cluster.NodeID]bool{}
-	for _, node := range nodes {
-		n.isolated[node] = true
-	}
+	n.isCut = isCut
 	close(n.changed)
 	n.changed = make(chan struct{})
 }
@@ -67,17 +81,33 @@ func (n *Network) SetDelay(node cluster.NodeID, delay time.Duration) {
 	n.delays[node] = delay
 }
 
-func (n *Network) getDelay(node cluster.NodeID) time.Duration {
+// SetLossRate delays what a node sends as TCP does if that fraction of the packets is lost. rate must be below 1.
+func (n *Network) SetLossRate(node cluster.NodeID, rate float64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.delays[node]
+	n.lossRates[node] = rate
+}
+
+// drawDelay returns the time until all packets of size bytes from node have arrived.
+func (n *Network) drawDelay(node cluster.NodeID, size int) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var longest time.Duration
+	for ; size > 0 && n.lossRates[node] > 0; size -= packetSize {
+		var delay time.Duration
+		for delay < maxRetransmissionDelay && rand.Float64() < n.lossRates[node] {
+			delay = 2*delay + retransmissionTimeout
+		}
+		longest = max(longest, delay)
+	}
+	return n.delays[node] + longest
 }
 
 // waitUntilConnected returns false if ctx ends first.
-func (n *Network) waitUntilConnected(ctx context.Context, a, b cluster.NodeID) bool {
+func (n *Network) waitUntilConnected(ctx context.Context, from, to cluster.NodeID) bool {
 	for {
 		n.mutex.Lock()
-		isConnected, changed := n.isolated[a] == n.isolated[b], n.changed
+		isConnected, changed := !n.isCut(from, to), n.changed
 		n.mutex.Unlock()
 		if isConnected {
 			return true
@@ -119,7 +149,7 @@ func (n *Network) serve(source net.Conn, from, to cluster.NodeID, targetAddress 
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = source.Close() })
-	if !n.waitUntilConnected(ctx, from, to) {
+	if !n.waitUntilConnected(ctx, from, to) || !n.waitUntilConnected(ctx, to, from) {
 		return
 	}
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
@@ -153,7 +183,7 @@ func (n *Network) relay(ctx context.Context, destination, source net.Conn, from,
 				return
 			}
 			select {
-			case chunks <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(n.getDelay(from))}:
+			case chunks <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(n.drawDelay(from, size))}:
 			case <-ctx.Done():
 				return
 			}

@@ -105,7 +105,7 @@ type execution struct {
 func (c *Client) Do(ctx context.Context, call Call) (Response, error) {
 	now := time.Now()
 	e := &execution{client: c, call: call, startedAt: now, deadline: now.Add(call.Timeout), nextOperator: rand.IntN(cluster.OperatorCount)}
-	e.request = c.signRequest(&e.call, now)
+	e.request = c.signRequest(&e.call, now.Add(c.config.ClockOffset))
 	if e.request.timeout = call.Timeout; !call.IsSlow {
 		e.request.timeout = min(call.Timeout, attemptTimeout)
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	MaxConnections int
 	// HedgeDelay is how long a call waits for one node before it also asks another.
 	HedgeDelay time.Duration
+	// ClockOffset is added to the machine's time in each request's timestamp.
+	ClockOffset time.Duration
 }
 
 // Client calls a cluster. It is safe for concurrent use.

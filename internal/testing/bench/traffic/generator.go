@@ -41,7 +41,9 @@ type Config struct {
 	SDKClients []*client.Client
 	// BusinessSuffix ends each business ID, so that runs on one cluster do not collide.
 	BusinessSuffix string
-	Logger         *slog.Logger
+	// ClockOffset is how far the history's client time is ahead of the machine's.
+	ClockOffset time.Duration
+	Logger      *slog.Logger
 }
 
 // Generator runs one part of a workload. Call SetUp, Run, Drain and Resolve in that order.
@@ -100,7 +102,7 @@ func New(config Config) (*Generator, error) {
 
 // ConvertTime returns the history's client time for t. Unlike the wall clock, it never steps.
 func (g *Generator) ConvertTime(t time.Time) history.Time {
-	return history.Time(g.epoch.UnixNano()).Add(t.Sub(g.epoch))
+	return history.Time(g.epoch.UnixNano()).Add(g.ClockOffset + t.Sub(g.epoch))
 }
 
 func (g *Generator) getTime() history.Time { return g.ConvertTime(time.Now()) }

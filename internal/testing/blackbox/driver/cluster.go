@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/bench/faults"
+	"github.com/cuvane/cuvane/internal/testing/workload"
+)
+
+const clusterDirectoryName = "cluster"
+
+// A testCluster is a local cluster that is prepared for the steps of one schedule. Nodes count from 1.
+type testCluster struct {
+	*faults.Injector
+	// disks has the nodes that lose power or get a disk limit.
+	disks map[int]*diskImage
+	// clockOffset is that of a correct clock.
+	clockOffset time.Duration
+	// partition is the latest partition or heal.
+	partition      step
+	unpoweredNodes []int
+}
+
+func startCluster(ctx context.Context, s *schedule, o options) (*testCluster, error) {
+	c := &testCluster{disks: map[int]*diskImage{}}
+	clockNodes := s.listNodes("offset_clock")
+	if s.MidnightAt > 0 {
+		clockNodes = s.listAllNodes()
+	}
+	// These faults only make the injector prepare proxies and adjustable clocks.
+	preparation := &workload.Workload{Faults: []workload.Fault{
+		{Action: workload.ActionPartition, Nodes: s.listAllNodes()}, {Action: workload.ActionSkewClock, Nodes: clockNodes},
+	}}
+	var diskError, err error
+	c.Injector, err = faults.Start(ctx, preparation, devcluster.Options{
+		Directory: filepath.Join(o.outputDirectory, clusterDirectoryName), Binary: filepath.Join(o.binaryDirectory, "cuvane"),
+		ShardCount: o.shardCount, NodesPerOperator: s.NodesPerOperator,
+		EditConfig: func(id cluster.NodeID, settings *config.Node) {
+			if slices.Contains(s.plan.Deny.Operators, int(id.Operator())) {
+				settings.Deny.Payees = slices.Sorted(maps.Values(s.plan.Deny.Payees))
+			}
+			node := faults.GetNodeNumber(id)
+			if hasLimit := slices.Contains(s.listNodes("limit_disk"), node); hasLimit || slices.Contains(s.listNodes("power_loss"), node) {
+				c.disks[node] = &diskImage{directory: filepath.Join(o.outputDirectory, fmt.Sprintf("disk-%d", node))}
+				if diskError == nil {
+					diskError = c.disks[node].createForNode(settings, hasLimit)
+				}
+			}
+		},
+	}, []string{filepath.Join(o.binaryDirectory, "cuvane-bench"), "skewed-node"})
+	if diskError != nil {
+		err = fmt.Errorf("power_loss and limit_disk need Linux, root, loop devices and /dev/fuse: %w", diskError)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	return c, nil
+}
+
+// close also reports each node that ended without a step's doing.
+func (c *testCluster) close() (err error) {
+	if c.Injector != nil {
+		err = errors.Join(append(c.ListCrashes(), c.Close())...)
+	}
+	for _, image := range c.disks {
+		err = errors.Join(err, image.close())
+	}
+	return err
+}

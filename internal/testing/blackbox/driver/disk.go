@@ -1,0 +1,194 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+const (
+	// imageSize is the size of the sparse file that holds a disk.
+	imageSize = "32G"
+	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH of <linux/ext4.h>.
+	ext4Shutdown, ext4NoLogFlush = 0x8004587d, 2
+)
+
+// A diskImage is an ext4 file system on a loop device, which holds one node's data directory and anchor.
+type diskImage struct {
+	directory string
+	// device keeps the loop device attached. The kernel detaches it once it is neither open nor mounted.
+	device    *os.File
+	isMounted bool
+	// With a limit, the loop device reaches the image through server.
+	server  *fuse.Server
+	limiter *rate.Limiter
+}
+
+func runCommand(name string, arguments ...string) error {
+	_, err := readCommandOutput(name, arguments...)
+	return err
+}
+
+func readCommandOutput(name string, arguments ...string) (string, error) {
+	command := exec.Command(name, arguments...)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%v: %w: %s", command, err, output)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+func (d *diskImage) getMountPoint() string { return filepath.Join(d.directory, "mount") }
+
+// createForNode mounts a new disk, moves the node's data directory and anchor to it, and updates settings.
+func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
+	if err := d.attachDevice(hasLimit); err != nil {
+		return err
+	}
+	if err := d.mount(); err != nil {
+		return err
+	}
+	for _, path := range []*string{&settings.DataDir, &settings.AnchorFile} {
+		if err := runCommand("mv", *path, d.getMountPoint()); err != nil {
+			return err
+		}
+		*path = filepath.Join(d.getMountPoint(), filepath.Base(*path))
+	}
+	return d.sync()
+}
+
+func (d *diskImage) attachDevice(hasLimit bool) error {
+	const imageName = "ext4.img"
+	imageDirectory, limitedDirectory := filepath.Join(d.directory, "image"), filepath.Join(d.directory, "limited")
+	for _, path := range []string{imageDirectory, limitedDirectory, d.getMountPoint()} {
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return err
+		}
+	}
+	if err := runCommand("mkfs.ext4", "-q", "-T", "largefile", "-E", "lazy_itable_init=0,lazy_journal_init=1", filepath.Join(imageDirectory, imageName), imageSize); err != nil {
+		return err
+	}
+	if hasLimit {
+		if err := d.serveWithLimit(imageDirectory, limitedDirectory); err != nil {
+			return err
+		}
+		imageDirectory = limitedDirectory
+	}
+	// With direct I/O, each request to the device is one operation on the image.
+	path, err := readCommandOutput("losetup", "--find", "--show", "--direct-io=on", filepath.Join(imageDirectory, imageName))
+	if err != nil {
+		return err
+	}
+	d.device, err = os.Open(path)
+	return errors.Join(err, runCommand("losetup", "--detach", path))
+}
+
+// serveWithLimit shows the files of source at mountPoint, where d.limiter paces their reads, writes and syncs.
+func (d *diskImage) serveWithLimit(source, mountPoint string) error {
+	root, err := fs.NewLoopbackRoot(source)
+	if err != nil {
+		return err
+	}
+	d.limiter = rate.NewLimiter(rate.Inf, 1)
+	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
+	if d.server, err = fuse.NewServer(limitedFileSystem{fs.NewNodeFS(root, &fs.Options{}), d.limiter}, mountPoint, &mountOptions); err != nil {
+		return err
+	}
+	go d.server.Serve()
+	return d.server.WaitMount()
+}
+
+// setLimit allows operationRate operations a second, or any number if it is 0.
+func (d *diskImage) setLimit(operationRate int) {
+	limit := rate.Inf
+	if operationRate > 0 {
+		limit = rate.Limit(operationRate)
+	}
+	d.limiter.SetLimit(limit)
+}
+
+func (d *diskImage) mount() error {
+	err := runCommand("mount", "-t", "ext4", d.device.Name(), d.getMountPoint())
+	d.isMounted = err == nil
+	return err
+}
+
+func (d *diskImage) unmount() error {
+	err := runCommand("umount", d.getMountPoint())
+	d.isMounted = err != nil
+	return err
+}
+
+func (d *diskImage) sync() error { return runCommand("sync", "--file-system", d.getMountPoint()) }
+
+// dropUnsyncedWrites stops the file system without writing its cached data or its journal, and mounts it again.
+func (d *diskImage) dropUnsyncedWrites() error {
+	if err := errors.Join(d.shutDown(), d.unmount()); err != nil {
+		return err
+	}
+	return d.mount()
+}
+
+func (d *diskImage) shutDown() error {
+	// A child process that inherited the descriptor would keep the mount busy until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	root, err := os.Open(d.getMountPoint())
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush), root.Close())
+}
+
+// close keeps the image's file.
+func (d *diskImage) close() (err error) {
+	if d.isMounted {
+		err = d.unmount()
+	}
+	if d.device != nil {
+		err = errors.Join(err, d.device.Close())
+	}
+	if d.server != nil {
+		err = errors.Join(err, d.server.Unmount())
+	}
+	return err
+}
+
+type limitedFileSystem struct {
+	fuse.RawFileSystem
+	limiter *rate.Limiter
+}
+
+// waitForToken polls, so that the end of a limit also releases the operations that are waiting.
+func (f limitedFileSystem) waitForToken() {
+	for !f.limiter.Allow() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (f limitedFileSystem) Read(cancel <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	f.waitForToken()
+	return f.RawFileSystem.Read(cancel, input, buffer)
+}
+
+func (f limitedFileSystem) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	f.waitForToken()
+	return f.RawFileSystem.Write(cancel, input, data)
+}
+
+func (f limitedFileSystem) Fsync(cancel <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	f.waitForToken()
+	return f.RawFileSystem.Fsync(cancel, input)
+}

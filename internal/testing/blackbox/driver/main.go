@@ -1,0 +1,60 @@
+// Command driver runs a schedule of the black-box check on one machine. It starts a cluster, applies the
+// schedule's faults, and runs the recorders and the checker as separate programs, which share no code with it.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+type options struct {
+	// binaryDirectory holds cuvane, cuvane-bench and blackbox.
+	binaryDirectory, workloadDirectory, outputDirectory string
+	seed                                                uint64
+	shardCount                                          int
+	setupTime                                           time.Duration
+	usesHTTP2, skipsBackground                          bool
+	logger                                              *slog.Logger
+}
+
+func main() {
+	o := options{logger: slog.Default()}
+	command := &cobra.Command{
+		Use:          "driver SCHEDULE OUTPUT_DIRECTORY",
+		Short:        "Run a schedule on a new local cluster, check the records, and fail on a violation",
+		Args:         cobra.ExactArgs(2),
+		SilenceUsage: true,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			self, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			o.binaryDirectory = filepath.Dir(self)
+			if o.outputDirectory, err = filepath.Abs(arguments[1]); err != nil {
+				return err
+			}
+			return runSchedule(command.Context(), arguments[0], o)
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&o.seed, "seed", 1, "the first recorder's seed; the others count up from it")
+	flags.IntVar(&o.shardCount, "shards", cluster.DefaultShardCount, "the cluster's shard count")
+	flags.DurationVar(&o.setupTime, "setup-time", time.Minute, "the time until second 0 of the schedule, in which the wallets are created")
+	flags.BoolVar(&o.usesHTTP2, "http2", false, "let the recorders use HTTP/2")
+	flags.BoolVar(&o.skipsBackground, "no-background", false, "leave out the schedule's background workloads")
+	flags.StringVar(&o.workloadDirectory, "workloads", "workloads", "the `DIRECTORY` of the background workloads")
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command.ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}
