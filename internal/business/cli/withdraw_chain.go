@@ -48,7 +48,7 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 	withdrawal := &options.withdrawal
 	if withdrawal.Payee.Chain == api.ChainSolana {
 		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, options.rpcURL) }
-		return simulatingBuilder{options.solana, server}, server.CheckGenesisHash(s.ctx, manifest.Solana)
+		return simulatingBuilder{options.solana, server}, server.CheckBlockhashSource(s.ctx, manifest.Solana)
 	}
 	builder := s.client.NewBaseTransferBuilder(func(ctx context.Context, wallet api.Address) (client.BaseTransactionOptions, error) {
 		terms, err := server.PrepareBaseTransfer(ctx, manifest.Base, chain.NewWithdrawalTransfer(wallet, withdrawal), policy.GetWithdrawalLimits(withdrawal, 0).MaxFeeWei)

@@ -85,13 +85,10 @@ export class LocalSolana {
     const host = await startServer(context, createServer(), async (request, response) => {
       const { id, method, params } = (await json(request)) as { id: unknown; method: string; params: [string] };
       const value = methods[method]?.(params[0]);
-      response.end(
-        JSON.stringify({
-          jsonrpc: "2.0",
-          id,
-          result: method === "sendTransaction" ? "sent" : { context: { slot: 0 }, value },
-        }),
-      );
+      // A local validator's genesis hash is that of no public network.
+      const bareResults: Record<string, string> = { sendTransaction: "sent", getGenesisHash: "1".repeat(32) };
+      const result = bareResults[method] ?? { context: { slot: 0 }, value };
+      response.end(JSON.stringify({ jsonrpc: "2.0", id, result }));
     });
     return `http://${host}`;
   }
