@@ -79,7 +79,8 @@ func (r *Replicas) listJoins(now time.Duration, view *peers.View, targets []clus
 		// A replica that a draining node has lost goes straight to a sibling, or else it would be copied twice.
 		holder := view.GetPeer(voter)
 		isAbandoned := holder != nil && holder.IsResponsive && holder.Status.IsDraining && view.FindShardStatus(voter, shard) == nil
-		if view.FindShardStatus(r.self, shard) != nil || voter != r.self && holder != nil && !isAbandoned {
+		isRunning := holder != nil || isHeardByLeader(view, reported, voter)
+		if view.FindShardStatus(r.self, shard) != nil || voter != r.self && isRunning && !isAbandoned {
 			*since = 0
 			continue
 		}
@@ -101,6 +102,11 @@ func (r *Replicas) updateMoves(now time.Duration, view *peers.View, targets []cl
 		return status == nil || !status.IsCaughtUp || !slices.Contains(targets, move.To)
 	})
 	own := view.GetPeer(r.self).Status
+	targets = slices.DeleteFunc(slices.Clone(targets), func(target cluster.NodeID) bool {
+		return slices.ContainsFunc(own.Shards, func(status wire.ShardStatus) bool {
+			return view.GetShard(status.Shard).Voters[r.self.Operator()-1] == r.self && !CanReplaceVoter(view, status.Shard, target)
+		})
+	})
 	isReceiving := slices.ContainsFunc(own.Shards, func(status wire.ShardStatus) bool { return !status.IsCaughtUp && !status.IsReplaced })
 	if len(targets) == 0 || len(r.moves) == maxMoves || isReceiving && !own.IsDraining {
 		return

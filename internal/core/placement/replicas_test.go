@@ -79,12 +79,20 @@ func TestLargeClusterSettlesSoonAfterTheLoadStarts(t *testing.T) {
 	}
 }
 
+// removeFirstNode also removes the node from those that the others hear.
+func (m *model) removeFirstNode() {
+	m.nodes = m.nodes[1:]
+	for _, node := range m.nodes {
+		node.status.Responsive = node.status.Responsive[1:]
+	}
+}
+
 func TestOneSiblingTakesOverEachReplicaOfALostNode(t *testing.T) {
 	m := newModel(0, 4)
 	for shard := range m.leaders {
 		m.leaders[shard] = 2
 	}
-	m.nodes = m.nodes[1:]
+	m.removeFirstNode()
 	m.nodes[0].status.IsDraining = true
 	var joinCounts [testShardCount]int
 	for _, node := range m.nodes[:3] {
@@ -155,7 +163,8 @@ func TestUnbalancedPlacementIsNotCopied(t *testing.T) {
 func TestElectionsDoNotPostponeATakeover(t *testing.T) {
 	m := newModel(0, 2)
 	sibling := m.nodes[1]
-	survivors := m.nodes[1:]
+	m.removeFirstNode()
+	survivors := m.nodes
 	for shard := range m.leaders {
 		m.leaders[shard] = 5
 	}
@@ -170,5 +179,19 @@ func TestElectionsDoNotPostponeATakeover(t *testing.T) {
 		if joins, _ := sibling.replicas.Review(m.now, m.buildView()); len(joins) > 0 {
 			t.Fatalf("node %v takes over %d replicas of shards without a leader", sibling.id, len(joins))
 		}
+	}
+}
+
+func TestSiblingThatTheLeaderHearsIsNotReplaced(t *testing.T) {
+	m := newModel(0, 2)
+	m.nodes = m.nodes[1:]
+	for shard := range m.leaders {
+		m.leaders[shard] = 5
+	}
+	for range 3 {
+		if joins, _ := m.nodes[0].replicas.Review(m.now, m.buildView()); len(joins) > 0 {
+			t.Fatalf("node %v takes over %d replicas", m.nodes[0].id, len(joins))
+		}
+		m.now += takeoverDelay
 	}
 }

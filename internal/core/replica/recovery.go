@@ -105,6 +105,8 @@ type recoveryState struct {
 	// needsNewID is set if peers rely on something that this ID did and the disk does not record.
 	// The replica keeps its log, which is a valid Raft log, and joins again as a learner.
 	needsNewID bool
+	// isMoveDeferred is the argument of DeferMove.
+	isMoveDeferred bool
 	// isRemoved is set once peers confirm that a replica on another node has taken over.
 	isRemoved bool
 }
@@ -152,12 +154,19 @@ func (r *Replica) pollPeers() {
 		poll.to = newID(node, 0)
 		r.send(&poll, false)
 	}
-	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() {
+	if r.hasCaughtUp && isJoining && r.leader != 0 && !r.membership.isJoint() && !r.isPromotionDeferred() {
 		r.send(&message{
 			kind: kindPromote, to: r.leader, index: r.membership.generations[r.id.getSlot()],
 			payload: ed25519.Sign(r.config.Identity, r.membership.buildPromotion(r.getScope(), r.id)),
 		}, false)
 	}
+}
+
+// DeferMove keeps a caught-up learner from replacing a voter on another node, or allows that again.
+func (r *Replica) DeferMove(isDeferred bool) { r.isMoveDeferred = isDeferred }
+
+func (r *Replica) isPromotionDeferred() bool {
+	return r.isMoveDeferred && r.isOnOtherNode(r.membership.voters[r.id.getSlot()])
 }
 
 func (r *Replica) listPeerNodes() []cluster.NodeID {

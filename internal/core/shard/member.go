@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/signer"
@@ -236,6 +237,7 @@ func (m *member) advance() (hasMore bool, err error) {
 	if err := m.ledger.GetError(); err != nil {
 		return false, err // A hash that could not be read looks like a fork, and that block must not be stored.
 	}
+	m.replica.DeferMove(!m.status.IsVoter && !placement.CanReplaceVoter(m.set.Peers.GetView(), m.shard.id, m.set.config.Self))
 	if hasMore, err = m.replica.Advance(); err != nil {
 		return false, err
 	}

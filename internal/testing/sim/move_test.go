@@ -6,6 +6,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Operator 2 moves its replica while operators 4 and 5 are cut off, and then operators 1 and 3 lose their
@@ -33,4 +35,36 @@ func TestMoveAmongThreeOperatorsKeepsTheLog(t *testing.T) {
 		s.pay(s.newValidPayment(), api.StatusSigned)
 		s.finish()
 	})
+}
+
+func TestReplicaStaysUntilItsSuccessorCanServe(t *testing.T) {
+	t.Parallel()
+	for name, impair := range map[string]func(s *scenario, successor *node){
+		"missing link": func(s *scenario, successor *node) { s.network.partition([]*node{successor}, s.nodes[2:3]) },
+		"wrong clock":  func(_ *scenario, successor *node) { successor.clockOffset = 10 * time.Minute },
+		"no handover":  func(s *scenario, successor *node) { s.network.partition([]*node{successor}, s.nodes[1:2]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+				holder, successor := s.nodes[1], s.nodes[5]
+				s.nodes[3].kill()
+				s.nodes[4].kill()
+				impair(s, successor)
+				s.runFor(time.Second)
+				holder.setDraining(true)
+				s.runFor(2 * time.Second)
+				s.require(!successor.getStatus(0).IsHosted, "a move to node %v has begun", successor.id)
+
+				// This request stands for a move that began before the fault.
+				successor.process.set.HandleMessage(peers.Link{Peer: holder.id}, 0, &wire.MoveRequest{})
+				s.runFor(3 * time.Second)
+				s.require(successor.getStatus(0).IsHosted && !successor.getStatus(0).IsVoter, "expected node %v to be a learner", successor.id)
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.healAll()
+				s.require(successor.getStatus(0).IsVoter, "the move has not finished")
+			})
+		})
+	}
 }

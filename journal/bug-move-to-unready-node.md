@@ -1,0 +1,17 @@
+# Replicas moved to a node that could not serve them
+
+**Found by** a model that tested the operator tools.
+
+**How it showed.** With two operators down, a third added a node that lacked one link, or had a wrong clock. It became the voter of half the shards, which then signed nothing.
+
+**Cause.** A move needed only a responsive sibling that had caught up with the leader.
+
+**Fix.** A node replaces a working voter only if its clock is as good, and it has links to that voter and to every voter that this one hears. The old node checks that before
+it starts a move, and the new one before it asks for its promotion, because a copy can take minutes. A rebuild on the same node never waits.
+
+**What remains.** If the old node is lost in the moment between the promotion and its handover, its successor needs the heads of three other operators. With two down, it waits
+for one of them or for the old node. Admitting it sooner would let its operator count on both sides of a fork.
+
+**Cost.** A drain waits while a link is missing, also if another operator refuses it on purpose.
+
+**Test.** `sim.TestReplicaStaysUntilItsSuccessorCanServe`.
