@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
@@ -104,5 +106,19 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 			termCount += s.requireSigning(3*time.Second, 10*time.Second)
 		}
 		s.require(termCount == 0, "%d terms began without a fault", termCount)
+	})
+}
+
+func TestElectionWhileEveryRoundTripExceedsTheVoteLifetime(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.setLatency(225 * time.Millisecond)
+		s.nodes[0].kill()
+		violation := errors.New("four operators elected no leader in 10 s at a round trip of 450 ms")
+		for end := s.now + 10*time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
+			if s.findLeader(0) != nil {
+				violation = nil
+			}
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
