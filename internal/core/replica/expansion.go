@@ -75,6 +75,7 @@ func (r *Replica) findPendingExpansion() uint64 {
 // commitPendingExpansion is for a replica that does not lead.
 func (r *Replica) commitPendingExpansion() {
 	if index := r.findPendingExpansion(); index != 0 && index <= r.durableIndex && r.leader == 0 {
+		//guard:effect I8 sim.TestRecoveryFinishesAfterAPowerLossDuringTheExpansion group=expansion
 		r.commitWithoutLeader(newID(r.config.Self, 0), index) // The library takes no message from its own ID.
 	}
 }

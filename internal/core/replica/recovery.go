@@ -326,7 +326,7 @@ func (r *Replica) hasEnoughReports(voterCount int) bool {
 // supportsCandidate reports whether the replica may vote for a log that ends at last, its own
 // included. The library compares that log with the replica's own.
 func (r *Replica) supportsCandidate(last position) bool {
-	//guard:reject I8 sim.TestRecoveryFinishesAfterAPowerLossDuringTheExpansion
+	//guard:reject I8 sim.TestRecoveryFinishesAfterAPowerLossDuringTheExpansion group=expansion
 	if r.findPendingExpansion() != 0 {
 		return false
 	}
