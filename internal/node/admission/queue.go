@@ -41,6 +41,8 @@ type Config struct {
 	// A single member never exceeds one share. The tenant must also complete all its running cost within
 	// TargetDelay at its current rate, because on a saturated node more running calls would only take longer.
 	LendsIdleShare bool
+	// RetryInterval is the time that GetRetryDelay leaves between the retries of two shed calls.
+	RetryInterval time.Duration
 }
 
 // Request describes a call.
@@ -69,7 +71,8 @@ const (
 
 // Queue is a fair queue in front of one resource. Its methods are safe for concurrent use.
 type Queue struct {
-	config Config
+	config  Config
+	retries retrySchedule
 
 	mutex sync.Mutex
 	// window is the latest result of Config.GetWindow.
@@ -90,7 +93,7 @@ type Queue struct {
 
 // NewQueue returns an empty queue.
 func NewQueue(config Config) *Queue {
-	return &Queue{config: config, tenants: make(map[uint64]*tenant)}
+	return &Queue{config: config, retries: retrySchedule{epoch: time.Now().Add(-retryBurstTime)}, tenants: make(map[uint64]*tenant)}
 }
 
 // lock also accounts for the time since the last call, and applies a change of the window.
@@ -199,6 +202,9 @@ func (q *Queue) shedOnArrival(t *tenant, request Request) bool {
 
 func (q *Queue) recordShed(now time.Time, cost int) {
 	q.lastShedAt = now
+	if q.runningCost >= q.window { // A tenant that exceeds only its own share must not delay the retries of others.
+		q.retries.addRetry(now, q.config.RetryInterval)
+	}
 	if q.config.TargetDelay > 0 {
 		q.excess.addShedCost(now, cost, q.window)
 	}

@@ -18,6 +18,8 @@ const (
 	pipelineDelay        = 100 * time.Millisecond
 	roundTripsPerPayment = 4
 	maxHeldPolls         = 32768
+	// retryRatePerCore is about the rate of payments that a leader signs. More retries would only be shed again.
+	retryRatePerCore = 2000
 	// maxRunningLists bounds the calls that hold a snapshot or wait for one.
 	maxRunningLists = 256
 	// rolelessTenant is the one tenant of all keys that have no role in the business that they name.
@@ -53,10 +55,11 @@ func (q *queues) initialize(backend Backend, coreCount int) {
 	getWindow := func() int {
 		return coreCount * int((pipelineDelay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
 	}
-	q.calls = admission.NewQueue(admission.Config{TargetDelay: pipelineDelay, LendsIdleShare: true, GetWindow: func() int {
+	retryInterval := time.Second / time.Duration(coreCount*retryRatePerCore)
+	q.calls = admission.NewQueue(admission.Config{RetryInterval: retryInterval, TargetDelay: pipelineDelay, LendsIdleShare: true, GetWindow: func() int {
 		return getWindow() + computeClearingCost(backend, api.ChainSolana, callCost, coreCount)
 	}})
-	q.basePayments = admission.NewQueue(admission.Config{TargetDelay: pipelineDelay, GetWindow: func() int {
+	q.basePayments = admission.NewQueue(admission.Config{RetryInterval: retryInterval, TargetDelay: pipelineDelay, GetWindow: func() int {
 		window := getWindow() + computeClearingCost(backend, api.ChainBase, basePaymentCost, coreCount)
 		return basePaymentCost * min(window/basePaymentCost, backend.GetPaymentLimit(api.ChainBase))
 	}})
@@ -132,7 +135,7 @@ func (s *Server) admit(c *call) error {
 		}
 	}
 	if !isAdmitted {
-		s.queues.shedding.recordEvent()
+		s.queues.recordShed(c, queue)
 		return errOverloaded
 	}
 	if c.ticket = ticket; c.routeIndex == paymentRoute && !request.IsRetry {
@@ -151,8 +154,22 @@ func (s *Server) tryShed(c *call) bool {
 	if !queue.TryShed(newAdmissionRequest(c, cost)) {
 		return false
 	}
-	s.queues.shedding.recordEvent()
+	s.queues.recordShed(c, queue)
 	return true
+}
+
+// recordShed postpones only the retries of payments, so that an admin's change is not kept waiting by their backlog.
+func (q *queues) recordShed(c *call, queue *admission.Queue) {
+	if q.shedding.recordEvent(); c.routeIndex == paymentRoute {
+		c.retryAfter = queue.GetRetryDelay()
+	}
+}
+
+// newShedResponse answers a call that this node has shed as its leader.
+func (s *Server) newShedResponse(retryAfter time.Duration) response {
+	answer := s.markAsOwn(overloadedResponse)
+	answer.retryAfter = retryAfter
+	return answer
 }
 
 func hashPayment(c *call) uint64 { return maphash.String(tenantSeed, c.target) }

@@ -33,6 +33,8 @@ type call struct {
 	hold time.Duration
 	// ticket is the call's admission on the leader.
 	ticket admission.Ticket
+	// retryAfter is how long the caller should wait, if the leader has shed the call.
+	retryAfter time.Duration
 	// memoryTickets account for a large body and a large response.
 	memoryTickets []admission.Ticket
 

@@ -16,7 +16,7 @@ const minChangeTime = callTimeout / 3
 // executeAsLeader admits and runs a call for a shard that this node leads.
 func (s *Server) executeAsLeader(c *call) response {
 	if err := s.admit(c); errors.Is(err, errOverloaded) {
-		return s.markAsOwn(overloadedResponse)
+		return s.newShedResponse(c.retryAfter)
 	} else if err != nil {
 		return s.markAsOwn(s.newErrorResponse(c, err))
 	}

@@ -174,7 +174,7 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 	case !isLeader && (!mayRelay || leader == 0 || leader == from):
 		s.reply(from, id, c, undeliveredResponse)
 	case isLeader && (s.forwards.executionCount.Load() >= maxPeerCalls || s.tryShed(c)):
-		s.reply(from, id, c, s.markAsOwn(overloadedResponse))
+		s.reply(from, id, c, s.newShedResponse(c.retryAfter))
 	case isLeader && !s.peerCalls.tryEnter():
 		s.reply(from, id, c, undeliveredResponse)
 	case isLeader:

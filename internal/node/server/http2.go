@@ -2,7 +2,9 @@ package server
 
 import (
 	"crypto/tls"
+	"math"
 	"net"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/http2server"
@@ -13,7 +15,10 @@ const maxHTTP2Calls = 65536
 
 // initializeHTTP2 makes the HTTP/1.1 server hand over each connection whose client chose HTTP/2.
 func (s *Server) initializeHTTP2() {
-	s.http2Overload = &http2server.Rejection{Status: overloadedResponse.status, Headers: s.listHeaders(&overloadedResponse), Body: overloadedResponse.body}
+	for seconds := range s.http2Overloads {
+		answer := s.newShedResponse(time.Duration(seconds) * time.Second)
+		s.http2Overloads[seconds] = http2server.Rejection{Status: answer.status, Headers: s.listHeaders(&answer), Body: answer.body}
+	}
 	s.http2 = http2server.New(http2server.Config{
 		Handler: s.serveHTTP2, Reject: s.rejectHTTP2, SetIdle: setIdle,
 		MaxHeaderSize: maxHeaderSize, MaxCalls: maxHTTP2Calls, TransferTimeout: transferTimeout, IdleTimeout: idleTimeout,
@@ -60,5 +65,5 @@ func (s *Server) rejectHTTP2(stream *http2server.Stream, body []byte) *http2serv
 		return nil
 	}
 	s.metrics.record(c.routeIndex, overloadedResponse.status, 0)
-	return s.http2Overload
+	return &s.http2Overloads[int(math.Ceil(c.retryAfter.Seconds()))]
 }

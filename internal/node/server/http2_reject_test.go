@@ -2,6 +2,7 @@ package server
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,35 @@ func TestReaderShedsOnlyNewPaymentsOfABacklog(t *testing.T) {
 		expectShed("PUT", "/unknown", false)
 		backend.leader = cluster.NewNodeID(2, 1)
 		expectShed("PUT", payments+"new", false)
+		time.Sleep(admission.MaxDelay)
+	})
+}
+
+func TestRetryAfterOfAPaymentGrowsWithTheShedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const target = "/v1/businesses/acme/wallets/travel/payments/order"
+		self := cluster.NewNodeID(1, 1)
+		backend := &leaderBackend{leader: self}
+		s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: self, Backend: backend, Logger: slog.New(slog.DiscardHandler)})
+		s.queues.initialize(backend, 1)
+		defer s.FillWindow()()
+		c := &call{business: "acme", wallet: "travel", target: target}
+		request := newAdmissionRequest(c, callCost)
+		s.queues.calls.Wait(request, time.Now())
+		go s.queues.calls.Wait(request, time.Now().Add(time.Second))
+		synctest.Wait()
+		for _, expected := range []string{"1", "2", "5", "8", "8"} {
+			var answer response
+			for range 3*retryRatePerCore - 2 {
+				answer = s.executeAsLeader(c)
+			}
+			rejection := s.rejectHTTP2(&http2server.Stream{Method: "PUT", Target: target}, nil)
+			for _, headers := range [][]http2server.Header{s.listHeaders(&answer), rejection.Headers} {
+				if !slices.Contains(headers, http2server.Header{Name: "Retry-After", Value: expected}) {
+					t.Errorf("the headers are %v, expected Retry-After %s", headers, expected)
+				}
+			}
+		}
 		time.Sleep(admission.MaxDelay)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
@@ -95,8 +96,8 @@ type Server struct {
 	clusterID api.Hash
 	http      httpServer
 	http2     *http2server.Server
-	// http2Overload is overloadedResponse.
-	http2Overload *http2server.Rejection
+	// http2Overloads holds the answers to shed calls, by their Retry-After in seconds.
+	http2Overloads [admission.MaxRetryDelay/time.Second + 1]http2server.Rejection
 
 	queues   queues
 	verifier batchVerifier
