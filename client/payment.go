@@ -39,8 +39,9 @@ func (c *Client) DecidePayment(
 	request := c.newCall(http.MethodPost, paymentPath+"/approvals", business, wallet, requestID).
 		withBody(api.DecisionRequest{Decision: decision, Intent: intent}, api.MaxPaymentBodySize)
 	payment, err := fetch[api.Payment](ctx, c, request, nil)
-	// A stop must work from any clock. An approval must not override a decision that its sender has not seen.
-	if conflict, _ := errors.AsType[*api.Problem](err); conflict != nil && conflict.LatestTimestamp != 0 && decision != api.DecisionApprove {
+	// A stop must work from any clock, but one that was only delayed stays void. An approval must not override
+	// a decision that its sender has not seen.
+	if conflict, _ := errors.AsType[*api.Problem](err); conflict != nil && conflict.LatestTimestamp > time.Now().UnixMilli() && decision != api.DecisionApprove {
 		repeated := *request
 		repeated.latestTimestamp = conflict.LatestTimestamp
 		return fetch[api.Payment](ctx, c, &repeated, nil)

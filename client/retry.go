@@ -185,13 +185,19 @@ func (e *execution) startAttempt(ctx context.Context) {
 		e.request, e.signedAt = e.request.retry, time.Time{}
 	}
 	next := &attempt{node: target, startedAt: time.Now(), request: e.request, budget: e.budget}
-	if !e.request.isPublic && next.startedAt.Sub(e.signedAt) > resignInterval {
+	if !e.request.isPublic && e.request.needsSignature(e.signedAt, next.startedAt) {
 		e.header, e.signedAt = c.signCall(e.request, next.startedAt), next.startedAt
 	}
 	e.running, e.tried = append(e.running, next), append(e.tried, target)
 	e.setClass(classFailover)
 	e.timer.Reset(c.hedgeDelay)
 	go e.runAttempt(ctx, next, e.header)
+}
+
+// needsSignature reports whether an attempt at now must be signed, if the last signature is from signedAt. Only
+// reads and payments are signed again. A decision or a change would overtake those made since the call began.
+func (c *call) needsSignature(signedAt, now time.Time) bool {
+	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict) && now.Sub(signedAt) > resignInterval
 }
 
 // runAttempt lets an attempt that loses to a hedge run to its end, because canceling it closes an HTTP/1.1

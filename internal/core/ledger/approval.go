@@ -39,8 +39,8 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 	isOrdered := l.version >= wire.EntryVersion3 && request.Kind == wire.DecidePayment
 	//guard:reject I3 TestApprovals only=isAwaiting
 	if !p.Phase.isAwaiting() {
-		if isOrdered && p.Phase == PhaseSigning { // The payment may wait for approvers again.
-			a.problem = l.orderDecision(p, request)
+		if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
+			l.recordLateDecision(p, request)
 		}
 		return a
 	}
@@ -48,9 +48,10 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 	if problem := l.checkNotRejected(request); problem != nil {
 		return answer{problem: problem}
 	}
+	defer l.updateDecisionSize(p)
 	if isOrdered {
 		if request.Decision == api.DecisionApprove && !hasCaller(r.Approvals, request.Key) {
-			if problem := p.checkApprovalLimits(request); problem != nil {
+			if problem := l.checkApprovalLimits(p, request); problem != nil {
 				return answer{problem: problem}
 			}
 		}

@@ -69,3 +69,17 @@ func TestOutageWhileSigningKeepsTheApprovals(t *testing.T) {
 	f.advance(24 * time.Hour)
 	f.expect(f.getPayment("a"), "expired")
 }
+
+func TestStopDuringSigningPreventsAReturnToApproved(t *testing.T) {
+	for _, stopPayment := range []func(*fixture) Outcome{
+		func(f *fixture) Outcome { return f.decide(approver1, "a", api.DecisionRetract) },
+		func(f *fixture) Outcome { return f.decide(approver2, "a", api.DecisionReject) },
+		func(f *fixture) Outcome { return f.call(admin1, "DELETE", "/wallets/w/payments/a", nil) },
+	} {
+		f, putAuthorization := newApprovedBasePayment(t)
+		putAuthorization(5 * time.Second)
+		f.expect(stopPayment(f), "signing")
+		f.advance(5 * time.Second)
+		f.expect(f.getPayment("a"), "expired")
+	}
+}

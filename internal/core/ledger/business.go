@@ -24,6 +24,7 @@ type business struct {
 	// The fields below are not stored. Open computes the sum and the counts again from the open payments.
 	reserved                 api.Amount
 	openCount, awaitingCount int
+	decisionSize             int
 	isDirty                  bool
 	// unflushedEvents are the last events, as slices of store.eventArena.
 	unflushedEvents [][]byte

@@ -17,22 +17,56 @@ const (
 	maxApprovalCount = 100
 	// maxRetractionBytes bounds the retractions and retracted approvals that a record keeps for auditors.
 	maxRetractionBytes = 64 << 10
+	// maxDecisionBytesPerShard bounds what an entry writes when it ends all reservations. Businesses share it by hasFairShare.
+	maxDecisionBytesPerShard = 256 << 20
 )
 
-// checkApprovalLimits returns a problem if p has no room for request, an approval by a further key.
-func (p *Payment) checkApprovalLimits(request *wire.Request) *api.Problem {
-	body := request.GetSignedCall().Body
-	isCounted, size := map[string]bool{}, 0
-	for _, call := range p.record.Approvals {
-		if !isCounted[string(call.Body)] {
-			isCounted[string(call.Body)], size = true, size+len(call.Body)
+// measureCalls returns about the stored size of calls, and the part of it that their distinct bodies take.
+func measureCalls(calls []wire.SignedCall) (size, bodySize int) {
+	isCounted := map[string]bool{}
+	for _, call := range calls {
+		if size += len(call.Key) + len(call.Signature) + len(call.Target); !isCounted[string(call.Body)] {
+			isCounted[string(call.Body)], bodySize = true, bodySize+len(call.Body)
 		}
 	}
+	return size + bodySize, bodySize
+}
+
+// updateDecisionSize must follow each change to the decisions of an attached payment.
+func (l *Ledger) updateDecisionSize(p *Payment) {
+	r, total := &p.record, 0
+	if p.Phase.isReserved() && len(r.Approvals)+len(r.Retractions) > 0 {
+		for _, calls := range [...][]wire.SignedCall{r.Approvals, r.Retractions, r.RetractedApprovals} {
+			size, _ := measureCalls(calls)
+			total += size
+		}
+	}
+	l.setDecisionSize(p, total)
+}
+
+func (l *Ledger) setDecisionSize(p *Payment, size int) {
+	l.decisionSize += size - p.decisionSize
+	p.business.decisionSize += size - p.decisionSize
+	p.decisionSize = size
+}
+
+func (l *Ledger) hasDecisionQuota(b *business) bool {
+	const unit = api.MaxPaymentBodySize
+	return hasFairShare(b.decisionSize/unit, l.decisionSize/unit, maxDecisionBytesPerShard/unit)
+}
+
+// checkApprovalLimits returns a problem if p has no room for request, an approval by a further key.
+func (l *Ledger) checkApprovalLimits(p *Payment, request *wire.Request) *api.Problem {
+	_, bodySize := measureCalls(append(slices.Clip(p.record.Approvals), request.GetSignedCall()))
 	switch {
+	//guard:reject I7 TestDecisionsOfAShardAreBounded
+	case !l.hasDecisionQuota(p.business):
+		return newQuotaExceeded(decisionPollInterval, "the decisions on the waiting payments of business %q have %d bytes, its share of %d in a shard: "+
+			"complete or cancel some of them", p.business.id, p.business.decisionSize, maxDecisionBytesPerShard)
 	//guard:reject I7 TestApprovalsOfAPaymentAreBounded
-	case !isCounted[string(body)] && size+len(body) > maxApprovalBodyBytes:
-		return api.NewProblem(api.ProblemTooLarge, "the distinct approval bodies of payment %q have %d of at most %d bytes, and this one has %d: "+
-			"send it without white space, or have a padded approval retracted", request.RequestID, size, maxApprovalBodyBytes, len(body))
+	case bodySize > maxApprovalBodyBytes:
+		return api.NewProblem(api.ProblemTooLarge, "the distinct approval bodies of payment %q would have %d bytes, expected at most %d: "+
+			"send it without white space, or have a padded approval retracted", request.RequestID, bodySize, maxApprovalBodyBytes)
 	//guard:reject I7 TestApprovalsOfAPaymentAreBounded
 	case p.Phase == PhasePendingApproval && p.approvalCount >= maxApprovalCount:
 		return api.NewProblem(api.ProblemTooLarge, "payment %q has lost its approval %d times: cancel it, and submit it under a new request ID",

@@ -80,13 +80,13 @@ func (l *Ledger) orderDecision(p *Payment, request *wire.Request) *api.Problem {
 	p.decisions = slices.DeleteFunc(p.decisions, func(t decisionTimes) bool { return t.getExpiry() <= now })
 	l.markPaymentDirty(p)
 	hasEffect := request.Decision == api.DecisionReject || hasApproved != (request.Decision == api.DecisionApprove)
-	isStop := hasEffect && request.Decision != api.DecisionApprove && p.Phase.isAwaiting()
+	isStop := hasEffect && request.Decision != api.DecisionApprove
 	switch times := p.findDecisionTimes(request.Key); {
 	//guard:reject I7 TestRecentDecidersAreBounded
 	case times == nil && len(p.decisions) >= maxRecentDeciders && !isStop:
 		return newQuotaExceeded(p.decisions[0].getExpiry()-now, "%d keys have decided on payment %q in the last minutes", maxRecentDeciders, request.RequestID)
 	//guard:reject I1 TestDecisionsOfOneClockTakeEffectInTheirOrder
-	case times != nil && hasEffect && p.Phase.isAwaiting() && times.isVoid(request.Decision, request.Timestamp, now):
+	case times != nil && hasEffect && times.isVoid(request.Decision, request.Timestamp, now):
 		problem := api.NewProblem(api.ProblemVersionConflict, "key %s decided on payment %q as of %d, and %s %d is not later: decide again",
 			request.Key, request.RequestID, times.latestTimestamp, api.HeaderTimestamp, request.Timestamp)
 		problem.LatestTimestamp = times.latestTimestamp
@@ -94,6 +94,21 @@ func (l *Ledger) orderDecision(p *Payment, request *wire.Request) *api.Problem {
 	}
 	p.addDecisionTime(request.Key, request.Decision, request.Timestamp, now)
 	return nil
+}
+
+// recordLateDecision takes a decision or a cancellation that finds p signing. It changes no verdict, but p may
+// not be sealed: a retraction must then void a late approval too, and p must not survive a late stop.
+func (l *Ledger) recordLateDecision(p *Payment, request *wire.Request) {
+	times := p.findDecisionTimes(request.Key)
+	switch {
+	case request.Kind == wire.DecidePayment && times != nil && times.isVoid(request.Decision, request.Timestamp, l.head.Time):
+	case request.Decision != api.DecisionApprove:
+		//guard:effect I1 TestStopDuringSigningPreventsAReturnToApproved
+		p.hasLateStop = true
+	case times != nil || len(p.decisions) < maxRecentDeciders:
+		p.addDecisionTime(request.Key, request.Decision, request.Timestamp, l.head.Time)
+	}
+	l.markPaymentDirty(p)
 }
 
 // deriveDecisionTimes runs at the switch to entry version 3, and takes the order from the stored calls.
@@ -120,15 +135,17 @@ type callOrder struct {
 	conflictTimestamp int64
 	// approvalCount is the number of times that approvers have moved the payment to PhaseApproved.
 	approvalCount uint64
-	decisions     []decisionTimes
+	// hasLateStop says that a retraction, a rejection or a cancellation found the payment signing.
+	hasLateStop bool
+	decisions   []decisionTimes
 }
 
 func (o *callOrder) hasCallOrder() bool {
-	return o.conflictTimestamp != 0 || o.approvalCount != 0 || len(o.decisions) != 0
+	return o.conflictTimestamp != 0 || o.approvalCount != 0 || o.hasLateStop || len(o.decisions) != 0
 }
 
 func (o *callOrder) appendCallOrder(data []byte) []byte {
-	data = appendUvarints(data, uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
+	data = appendUvarints(wire.AppendBool(data, o.hasLateStop), uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
 	for _, t := range o.decisions {
 		data = appendUvarints(append(data, t.approver[:]...),
 			uint64(t.latestTimestamp), uint64(t.retractionTimestamp), uint64(t.voidTimestamp), uint64(t.signedAt))
@@ -137,7 +154,7 @@ func (o *callOrder) appendCallOrder(data []byte) []byte {
 }
 
 func (o *callOrder) readCallOrder(d *wire.Decoder) {
-	o.conflictTimestamp, o.approvalCount = int64(d.ReadUvarint()), d.ReadUvarint()
+	o.hasLateStop, o.conflictTimestamp, o.approvalCount = d.ReadBool(), int64(d.ReadUvarint()), d.ReadUvarint()
 	o.decisions = make([]decisionTimes, d.ReadCount(len(api.Key{})))
 	for i := range o.decisions {
 		t := &o.decisions[i]

@@ -131,3 +131,20 @@ func TestRecentDecidersAreBounded(t *testing.T) {
 	f.advance(2 * api.MaxClockSkew)
 	f.expect(f.decide(late, "a", api.DecisionApprove), "approved")
 }
+
+func TestDecisionsOfAShardAreBounded(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("a", 300)
+	f.decideWithPadding(approver1, api.DecisionApprove, 15000)
+	f.decideWithPadding(approver2, api.DecisionRetract, 15000)
+	f.check(f.Flush())
+	b := f.loadBusiness("acme")
+	expectEqual(t, "size in units of 15,000 bytes", b.decisionSize/15000, 2)
+	expectEqual(t, "size after a restart", openLedger(f.state, &recorder{}, 0).decisionSize, b.decisionSize)
+
+	const otherSize = maxDecisionBytesPerShard / 2
+	f.mirror, f.decisionSize, b.decisionSize = nil, f.decisionSize+otherSize, b.decisionSize+otherSize
+	f.expect(f.decide(approver2, "a", api.DecisionApprove), "quota_exceeded")
+	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
+	expectEqual(t, "size after the retraction", f.decisionSize, otherSize)
+}

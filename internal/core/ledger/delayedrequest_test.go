@@ -28,6 +28,9 @@ func TestBytesThatExpireInTransitKeepANewRequestID(t *testing.T) {
 	delayed := f.sign(agent1, "PUT", "/wallets/w/payments/b", newBody(10*time.Second))
 	f.advance(12 * time.Second)
 	f.expect(f.submit(delayed), "invalid_request")
+	f.editWallet(func(p *api.WalletPolicy) { p.Frozen = true })
+	f.expect(f.submit(delayed), "invalid_request")
+	f.editWallet(func(p *api.WalletPolicy) { p.Frozen = false })
 	f.expect(f.put(agent1, "b", newBody(10*time.Second)), "signing")
 	f.expect(f.put(agent1, "c", newBody(-time.Minute)), "transaction_invalid")
 }

@@ -135,7 +135,7 @@ func (l *Ledger) hasSigningQuota() bool {
 func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api.Problem {
 	switch {
 	//guard:reject I7 TestQuotasGive429AndLeaveNoRecord
-	case v.refusal != nil && !l.hasRefusalQuota(w, now):
+	case v.refusal != nil && !l.hasRefusalQuota(w, now) && !l.mayHaveLostPayments(b):
 		return newQuotaExceeded(policy.GetNextMidnight(now)-now,
 			"wallet %q has used its %d refusals for this UTC day, so this payment was not recorded; it is not allowed now: %s",
 			w.id, MaxRefusalsPerDay, v.refusal.Code)

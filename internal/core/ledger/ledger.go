@@ -76,6 +76,7 @@ type Ledger struct {
 	deadlines     deadlineHeap
 	rejections    rejectionTable
 	awaitingCount int // the open payments that are pending approval or approved
+	decisionSize  int // the bytes of the signed decisions that reserved payments hold
 
 	// The objects that change with each payment are encoded once per Flush, not once per change.
 	dirtyBusinesses []*business

@@ -27,6 +27,7 @@ type modelPayment struct {
 	approvers                   []api.Key
 	expiresAt, approvalDeadline int64
 	sealedAt                    int64
+	hasLateStop                 bool
 }
 
 func (p *modelPayment) isAwaiting() bool {
@@ -54,7 +55,7 @@ func (m *model) findPayment(walletID, requestID string) *modelPayment {
 func (m *model) setTime(now int64) {
 	m.now = now
 	for _, p := range m.payments {
-		if p.isReserved() && now >= p.expiresAt && now < p.approvalDeadline {
+		if p.isReserved() && now >= p.expiresAt && now < p.approvalDeadline && !p.hasLateStop {
 			p.state, p.expiresAt = "approved", p.approvalDeadline
 		} else if p.isReserved() && now >= p.expiresAt {
 			p.state = "expired"
@@ -186,6 +187,7 @@ func (m *model) applyDecision(r *wire.Request) string {
 	case r.Kind == wire.DecidePayment && !slices.Contains(m.business.Approvers, r.Key):
 		return "forbidden"
 	case !p.isAwaiting():
+		p.hasLateStop = p.hasLateStop || r.Decision != api.DecisionApprove
 	case r.Kind == wire.CancelPayment:
 		p.state = "canceled"
 	case r.Decision == api.DecisionReject:

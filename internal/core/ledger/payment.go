@@ -68,6 +68,8 @@ type Payment struct {
 	approvalDeadline       int64
 	requestKey, payloadKey indexKey
 	heapIndex              int
+	// decisionSize is the payment's part of the sums of that name in its business and its ledger.
+	decisionSize int
 	// dirtyPosition is the index in Ledger.dirtyPayments plus one, or zero.
 	dirtyPosition       int
 	isStored, isIndexed bool

@@ -125,7 +125,8 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 		return answer{problem: problem}
 	}
 	if p := s.approved; p != nil {
-		if reason := l.checkNotExpired(s.wallet, request); reason != nil {
+		if w := s.wallet; l.findPastExpiry(w, request) != 0 {
+			_, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), w.policy.GetChainLimits(l.head.Time))
 			return answer{payment: p, reason: reason}
 		}
 		l.detachPayment(p)
@@ -135,14 +136,14 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 	}
 	b, w, now := s.business, s.wallet, l.head.Time
 	v := l.evaluate(s.makeCandidate(request), now)
-	if v.refusal != nil && v.refusal.Code == api.ReasonTransactionInvalid && l.hasExpiredInTransit(w, request) {
+	if v.refusal != nil && l.findPastExpiry(w, request) > request.Timestamp && !l.mayHaveLostPayments(b) {
 		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
 			"the transaction has expired since the request's %s %d; send fresh bytes with the same request ID", api.HeaderTimestamp, request.Timestamp)}
 	}
 	if problem := l.checkQuotas(b, w, &v, now); problem != nil {
 		return answer{problem: problem}
 	}
-	if v.refusal != nil {
+	if v.refusal != nil && !l.mayHaveLostPayments(b) {
 		w.refusalCount.Add(1, now)
 	}
 	p := &Payment{business: b, wallet: w, requestKey: s.requestKey, record: PaymentRecord{
@@ -153,26 +154,20 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 	return answer{payment: p}
 }
 
-// checkNotExpired returns the reason against the transaction of request if its only fault is that its validity
-// has ended. A delay can cause that, so it does not end an approved payment.
-func (l *Ledger) checkNotExpired(w *wallet, request *wire.Request) *api.Reason {
+// findPastExpiry returns the time at which the transaction of request expired, if that is its only fault, and
+// otherwise zero. An outage can cause that fault, so it costs neither an approval nor, if the transaction was
+// valid at the request's timestamp, a new request ID.
+func (l *Ledger) findPastExpiry(w *wallet, request *wire.Request) int64 {
 	if l.version < wire.EntryVersion3 {
-		return nil
+		return 0
 	}
-	transfer, limits := w.makeTransfer(&request.Intent), w.policy.GetChainLimits(l.head.Time)
-	_, reason := w.chain.Check(request.Transaction, transfer, limits)
-	limits.Now, limits.MaxValidity = 0, time.Duration(l.head.Time)*time.Millisecond
-	if _, otherReason := w.chain.Check(request.Transaction, transfer, limits); otherReason != nil {
-		return nil
+	limits := w.policy.GetChainLimits(0)
+	limits.MaxValidity = time.Duration(l.head.Time) * time.Millisecond
+	accepted, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), limits)
+	if reason != nil {
+		return 0
 	}
-	return reason
-}
-
-// hasExpiredInTransit reports whether the transaction of request was valid at the request's timestamp, and
-// has only expired since. An outage can cause that, so it does not use up a new request ID.
-func (l *Ledger) hasExpiredInTransit(w *wallet, request *wire.Request) bool {
-	_, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), w.policy.GetChainLimits(request.Timestamp))
-	return reason == nil && l.checkNotExpired(w, request) != nil
+	return accepted.ValidUntil
 }
 
 func (l *Ledger) setRequest(p *Payment, request *wire.Request, compactTransaction []byte) {

@@ -76,7 +76,10 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	r, w, now := &p.record, p.wallet, l.head.Time
 	r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
 	r.PolicyVersion = getPolicyVersion(p.business, w)
-	if p.ID == 0 { // No evaluation has reached its bytes.
+	charged := r.Intent
+	if p.ID == 0 { // No evaluation has reached its amount or its bytes.
+		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
+		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(w.spending.GetDayTotal(now), w.policy.DailyCap))
 		c := candidate{business: p.business, wallet: w, intent: &r.Intent, requestID: r.RequestID, transaction: p.transaction}
 		transfer, limits := w.makeTransfer(&r.Intent), w.policy.GetChainLimits(now)
 		if r.Withdrawal != nil {
@@ -89,6 +92,6 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	}
 	if r.usesBudget() {
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.chargePayment(p)
+		l.chargePayment(p, &charged)
 	}
 }

@@ -95,3 +95,23 @@ func TestLostRequestIDsEndWithAnUnknownOutcome(t *testing.T) {
 	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
 	f.expect(f.reserve("frozen", 1), "business_frozen")
 }
+
+func TestUnknownOutcomesExceedNoWalletsDailyCap(t *testing.T) {
+	f := newFixture(t)
+	f.recoverAfter(time.Hour)
+	for _, requestID := range []string{"first", "second"} {
+		f.expectUnknownOutcome(f.reserve(requestID, 1<<62))
+		f.expectBudget(1000, 0)
+		expectEqual(t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), 1000)
+	}
+}
+
+func TestRefusalQuotaDoesNotStopAReconciliation(t *testing.T) {
+	f := newFixture(t)
+	f.mirror = nil
+	f.loadWallet(f.loadBusiness("acme"), "w").refusalCount.Add(MaxRefusalsPerDay, f.now)
+	f.recoverAfter(time.Second)
+	f.expect(f.submitAsLeader(f.signPayment(agent1, "lost", "lost", 1)), "reconciliation_required")
+	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "ok")
+	f.expectUnknownOutcome(f.submitAsLeader(f.signPayment(agent1, "lost", "lost", 1)))
+}

@@ -26,6 +26,7 @@ func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 		p.isIndexed = true
 	}
 	l.countPayment(p, 1)
+	l.updateDecisionSize(p)
 	if phase.isReserved() && p.record.usesBudget() {
 		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
 		p.wallet.reservations.Add(&p.record.Intent)
@@ -51,6 +52,7 @@ func (l *Ledger) detachPayment(p *Payment) {
 // p again with the same keys.
 func (l *Ledger) releasePayment(p *Payment) {
 	l.countPayment(p, -1)
+	l.setDecisionSize(p, 0)
 	if p.Phase.isReserved() && p.record.usesBudget() {
 		p.wallet.reservations.Remove(&p.record.Intent)
 		p.wallet.reservations.Fees -= p.fee
@@ -162,7 +164,7 @@ func (l *Ledger) refuseOverduePayment(p *Payment) {
 		}
 	}
 	// An outage must not cost a payment its approvals. No round of the ended evaluation can be sealed any more.
-	if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && p.approvalDeadline > l.head.Time {
+	if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && p.approvalDeadline > l.head.Time && !p.hasLateStop {
 		p.record.Status, p.record.ExpiresAt = api.StatusApproved, p.approvalDeadline
 		l.enterPhase(p, PhaseApproved)
 		l.expireIfOverdue(p)

@@ -42,6 +42,10 @@ func (l *Ledger) retractApproval(p *Payment, request *wire.Request) {
 	if l.version >= wire.EntryVersion3 {
 		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord
 		r.trimRetractions(request.Key)
+		//guard:reject I7 TestDecisionsOfAShardAreBounded
+		if !l.hasDecisionQuota(p.business) {
+			r.Retractions, r.RetractedApprovals = nil, nil
+		}
 	}
 	l.markPaymentDirty(p)
 	if p.Phase == PhaseApproved && !p.recountApprovals(p.wallet.policy.CountRequiredApprovals(r.Intent.Amount)) {

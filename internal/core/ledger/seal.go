@@ -43,13 +43,13 @@ func (l *Ledger) applySeal(seal *wire.Seal) {
 	//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
 	p.SealIndex = l.head.Index
 	if p.record.usesBudget() {
-		l.chargePayment(p)
+		l.chargePayment(p, &p.record.Intent)
 	}
 	l.enterPhase(p, PhaseSealed)
 }
 
-func (l *Ledger) chargePayment(p *Payment) {
-	b, w, intent, now := p.business, p.wallet, &p.record.Intent, l.head.Time
+func (l *Ledger) chargePayment(p *Payment, intent *api.Intent) {
+	b, w, now := p.business, p.wallet, l.head.Time
 	if w.spending.NeedsPayeeTotal(w.policy, &intent.Payee, now) {
 		total, key := l.loadPayeeTotal(w, intent.Payee)
 		//guard:effect I4 TestPayeeCapCountsEarlierPaymentsToManyPayees

@@ -207,8 +207,9 @@ export class Client {
     try {
       return await send();
     } catch (error) {
-      // A stop must work from any clock. An approval must not override a decision that its sender has not seen.
-      if (error instanceof ProblemError && error.latest_timestamp && decision !== "approve") {
+      // A stop must work from any clock, but one that was only delayed stays void. An approval must not override
+      // a decision that its sender has not seen.
+      if (error instanceof ProblemError && (error.latest_timestamp ?? 0) > Date.now() && decision !== "approve") {
         return send(error.latest_timestamp);
       }
       throw error;

@@ -195,7 +195,9 @@ class Execution<T> {
       this.#request = { ...this.call, target: retryTarget, holdMs: 0 };
       this.#signedAt = -Infinity;
     }
-    if (route !== undefined && now - this.#signedAt > RESIGN_INTERVAL_MS) {
+    // A decision or a change is signed once. A new timestamp would overtake those made since the call began.
+    const maySign = this.#signedAt === -Infinity || !this.call.isMutation || this.call.resolvesConflict === true;
+    if (route !== undefined && maySign && now - this.#signedAt > RESIGN_INTERVAL_MS) {
       this.#headers = route.signRequest(this.#request);
       this.#signedAt = now;
     }

@@ -119,3 +119,15 @@ test("a long poll and an upload leave a hung node within 2 s", async (context) =
   await advanceClock(2000);
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
 });
+
+test("only reads and payments are signed again during an outage", async (context) => {
+  const { startCall, advanceClock } = createSimulation(context, () => respondAfter(100, { ...OK, status: 502 }));
+  const signers = [{}, { isMutation: true, resolvesConflict: true }, { isMutation: true }].map((overrides) => {
+    const signRequest = context.mock.fn(() => ({}));
+    startCall({ ...overrides, holdMs: 90_000, route: { shard: 0, signRequest } });
+    return signRequest;
+  });
+  await advanceClock(90_000);
+  const signatureCounts = signers.map(({ mock }) => mock.callCount());
+  assert.deepEqual(signatureCounts, [2, 2, 1]);
+});

@@ -228,6 +228,13 @@ test("an approved payment and a stop follow a clock that is ahead, and an approv
   await assert.rejects(agent.decidePayment(business, approved, "approve"), { code: "version_conflict" });
   await agent.decidePayment(business, approved, "retract");
   await agent.decidePayment(business, approved, "reject");
+
+  let delayedTimestamp: number | undefined;
+  proxies.intercept = ({ timestamp }) =>
+    (delayedTimestamp ??= timestamp) === timestamp
+      ? { status: 409, body: JSON.stringify({ ...conflict, latest_timestamp: Date.now() }) }
+      : { status: 200, body: JSON.stringify(approved) };
+  await assert.rejects(agent.decidePayment(business, approved, "reject"), { code: "version_conflict" });
 });
 
 test("an outage that outlasts an authorization leads to fresh bytes", async (context) => {
