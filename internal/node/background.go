@@ -1,7 +1,8 @@
 package node
 
-// wakeBackgroundWorkers wakes a worker for each queued task of key generation or of a checkpoint. These
-// tasks have low-priority threads for half of the cores.
+// wakeBackgroundWorkers wakes a worker for each queued task of key generation, of a checkpoint or of an ECDSA
+// channel's setup. These tasks have workers for half of the cores. Calls wait for them, so their threads keep the
+// normal priority: a lower one would let other processes starve them.
 func (s *scheduler) wakeBackgroundWorkers() {
 	for range s.background.Len() - len(s.backgroundWakeups) {
 		select {
@@ -13,7 +14,6 @@ func (s *scheduler) wakeBackgroundWorkers() {
 }
 
 func (s *scheduler) runBackgroundWorker() {
-	lowerThreadPriority()
 	for {
 		select {
 		case <-s.backgroundWakeups:

@@ -79,8 +79,8 @@ func (p *ecdsaProtocol) applyBans() {
 	}
 }
 
-// prepare asks for the engine to be created. It only sets a flag, because its caller runs on a low-priority
-// thread, which must not hold the mutex.
+// prepare asks for the engine to be created. It only sets a flag, because its caller runs on a background
+// worker, which must not hold the mutex.
 func (p *ecdsaProtocol) prepare() { p.isNeeded.Store(true) }
 
 // finishInput keeps the messages of one connection from reaching the engine during the next.
