@@ -39,7 +39,7 @@ func (c *Coordinator) startRound(p *payment) {
 	budget, hedgeCost := &c.service.hedgeBudgets[p.getScheme()], time.Duration(0)
 	if len(p.rounds) > 0 {
 		latest := p.rounds[len(p.rounds)-1]
-		blamed, areSlow := c.blameSigners(latest)
+		blamed, areSlow := c.blameSigners(p, latest)
 		hedgeCost = c.computeHedgeCost(p.getScheme(), latest, areSlow)
 		if !budget.canAfford(hedgeCost, c.now) {
 			return // the deadline has passed, so the next tick tries again

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -172,16 +173,24 @@ func (c *Coordinator) findCompatibleRanks(id scheme.ID, ranks []uint32) []uint32
 
 // blameSigners returns the signers for which a round has timed out. One signer of an interactive scheme holds
 // up all three, so if some of those without a reply have turned slow since its start, it returns only these.
-func (c *Coordinator) blameSigners(r *round) (blamed cluster.OperatorSet, areSlow bool) {
+// Otherwise it returns only those that have not reported p's evaluation as applied, if there are any.
+func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.OperatorSet, areSlow bool) {
+	var lagging cluster.OperatorSet
 	for i, node := range r.signers {
-		if r.replies[i] == nil {
-			blamed = blamed.With(node.Operator())
+		if r.replies[i] != nil {
+			continue
+		}
+		blamed = blamed.With(node.Operator())
+		if p.getScheme().IsInteractive() && node != c.service.config.Self {
+			if reported := c.service.config.Peers.GetView().FindShardStatus(node, c.config.Shard); reported == nil || reported.Applied < p.evaluation.Index {
+				lagging = lagging.With(node.Operator())
+			}
 		}
 	}
 	if slow := blamed & c.getRanking().slow; slow != 0 && !r.hasSlowSigner {
 		return slow, true
 	}
-	return blamed, false
+	return cmp.Or(lagging, blamed), false
 }
 
 // recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all payments, and for p

@@ -39,7 +39,10 @@ func runScenario(t *testing.T, seed uint64, scenario func(*world)) *world {
 }
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomFaults -first-seed N -seeds 1 -log
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, runRandomFaults) }
+
+// runSeeds runs scenario with count seeds, and logs the sum of their coverage.
+func runSeeds(t *testing.T, count uint64, scenario func(*world)) {
 	var mutex sync.Mutex
 	coverage := map[string]int{}
 	t.Cleanup(func() {
@@ -47,10 +50,10 @@ func TestRandomFaults(t *testing.T) {
 			t.Logf("%9d %s", coverage[name], name)
 		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			w := runScenario(t, seed, runRandomFaults)
+			w := runScenario(t, seed, scenario)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range w.coverage {

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// A signer that lacks the payment's entry holds up the other two, so none of the three replies.
+func TestBaseRoundsAvoidSignersWhoseLogIsStuck(t *testing.T) {
+	runSeeds(t, limitUnderRace(8), func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		if w.drawPercent(50) {
+			w.signPayments(1)
+			w.runFor(w.drawDuration(time.Second))
+		}
+		w.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+		hasOmittedLeader := false
+		inspectRounds := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+			hasOmittedLeader = hasOmittedLeader || !request.Signers.Contains(leader.id.Operator())
+		})
+		for _, n := range w.nodes {
+			n.rewrite = func(sent *packet) []*packet {
+				if sent.to == followers[0].id || sent.to == followers[1].id {
+					return dropMessages[*wire.ReplicaMessage](sent)
+				}
+				return inspectRounds(sent)
+			}
+		}
+		if w.signPayments(8); hasOmittedLeader {
+			w.fail("the leader blamed itself for a round that waited for another signer's log")
+		}
+	})
+}
