@@ -85,8 +85,7 @@ func drawSkewedRequest(random *rand.Rand) Request {
 }
 
 func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
-	// A slight overload sheds few calls, so those that time out in the queue are a larger fraction of them.
-	for rate, shedPercentile := range map[int]int{modelCapacity * 12 / 10: 95, 3 * modelCapacity: 99} {
+	for _, rate := range []int{modelCapacity * 12 / 10, 3 * modelCapacity} {
 		runModel(t, 10*time.Millisecond, func(t *testing.T, m *model) {
 			onset := m.send(rate, 2*time.Second, drawSkewedRequest)
 			settled := m.send(rate, 2*time.Second, drawSkewedRequest)
@@ -96,9 +95,9 @@ func TestOverloadKeepsTheRateAndEndsAtOnce(t *testing.T) {
 			if longest := getPercentile(append(onset.served, onset.rejected...), 100); longest > MaxDelay+200*time.Millisecond {
 				t.Errorf("rate %d: a call waited %v at the onset", rate, longest)
 			}
-			latency, shedLatency := getPercentile(settled.served, 99), getPercentile(settled.rejected, shedPercentile)
+			latency, shedLatency := getPercentile(settled.served, 99), getPercentile(settled.rejected, 99)
 			if len(settled.served) < 2*modelCapacity*95/100 || latency > 400*time.Millisecond || shedLatency > 0 {
-				t.Errorf("rate %d: served %d calls in 2 s with p99 %v, and shed with p%d %v", rate, len(settled.served), latency, shedPercentile, shedLatency)
+				t.Errorf("rate %d: served %d calls in 2 s with p99 %v, and shed with p99 %v", rate, len(settled.served), latency, shedLatency)
 			}
 			if longest, limit := getPercentile(settled.rejected, 100), 2*m.queue.config.TargetDelay; longest > limit {
 				t.Errorf("rate %d: a call was shed after %v, expected at most %v", rate, longest, limit)

@@ -20,15 +20,16 @@ type tenant struct {
 	ready   schedule[*member]
 }
 
-// estimateCostAhead returns how much of the tenant's backlog would start before a new call: each other
-// member gets as much as the call's own, but no more than it has queued.
+// estimateCostAhead returns how much of the tenant's cost would start before a new call: each other member
+// gets as much as the call's own. In an overload new calls replace those that start, so the limit is one whole
+// backlog for each turn of the call's member.
 func (t *tenant) estimateCostAhead(request Request) int {
 	var ownCost int
-	otherCount := len(t.members)
+	otherCount, turnCount := len(t.members), 1
 	if m := t.members[request.Member]; m != nil {
-		ownCost, otherCount = m.waitingCost, otherCount-1
+		ownCost, otherCount, turnCount = m.waitingCost, otherCount-1, 1+m.waiters.Len()
 	}
-	return min(ownCost+otherCount*(ownCost+request.Cost), t.waitingCost)
+	return min(ownCost+otherCount*(ownCost+request.Cost), turnCount*t.waitingCost)
 }
 
 type member struct {
