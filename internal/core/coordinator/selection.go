@@ -183,6 +183,7 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 		blamed = blamed.With(node.Operator())
 		if p.getScheme().IsInteractive() && node != c.service.config.Self {
 			if reported := c.service.config.Peers.GetView().FindShardStatus(node, c.config.Shard); reported == nil || reported.Applied < p.evaluation.Index {
+				//guard:effect I7 sim.TestBaseRoundsAvoidSignersWhoseLogIsStuck
 				lagging = lagging.With(node.Operator())
 			}
 		}

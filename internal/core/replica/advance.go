@@ -176,6 +176,7 @@ func (r *Replica) queueResponses(responses []*raftpb.Message, hasWrite bool) {
 	})
 	r.isAckRequested = false
 	//guard:require I8 sim.TestNothingIsAppliedBeforeThreeDisksHaveIt expect=entry is not durable
+	//guard:require I8 sim.TestRandomFaults expect=entry is not durable
 	if len(r.writes) == 0 {
 		r.deliverResponses(responses)
 		return

@@ -125,6 +125,8 @@ func (n *testNode) advance() {
 			c.fail("replicas %v and %v both lead term %d", other, n.status.ID, n.status.Term)
 		}
 		c.leaders[n.status.Term] = n.status.ID
+		// A leader with a slow disk tells its followers of a commit before it applies the entry itself.
+		c.readFloor = max(c.readFloor, n.status.Commit)
 	}
 	if n.status.IsRemoved {
 		n.wipe()
@@ -244,7 +246,7 @@ func (n *testNode) requestRead() {
 func (n *testNode) HandleReadIndex(id, index uint64) {
 	c := n.cluster
 	if c.readCount++; !c.hasDishonestPeers && index < c.readFloors[id] {
-		c.fail("node %v got read index %d after index %d was applied", n.id, index, c.readFloors[id])
+		c.fail("node %v got read index %d after a leader had committed index %d", n.id, index, c.readFloors[id])
 	}
 }
 

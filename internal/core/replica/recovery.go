@@ -281,6 +281,7 @@ const (
 // but cannot be elected would block every election.
 func (r *Replica) usesRaftRules() bool {
 	//guard:require I8 sim.TestRolledBackNodeElectsNoLeader expect=replicas disagree
+	//guard:require I8 sim.TestRandomRollbacksBetweenPartitions expect=replicas disagree
 	return !r.mayBeRolledBack || r.config.Trust == disk.TrustProven && r.leaderlessTicks >= trustAnchorTicks
 }
 

@@ -173,6 +173,7 @@ func (s *Shard) startFetch(now time.Duration) error {
 	reported, m := s.set.Peers.GetView().GetShard(s.id), s.member
 	// A restarted replica first replays its log, because the checkpoint must extend all that it had applied
 	// before the restart.
+	//guard:reject I8 sim.TestRestartedReplicaReplaysItsLogBeforeAFetch only=initialCommit
 	if !reported.HasVoters || now < s.refetchAt || m != nil && m.status.Applied < m.initialCommit {
 		return nil
 	}
@@ -213,12 +214,17 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		s.nextFetchWarning = now + fetchWarningInterval
 		s.set.config.Logger.Warn("could not fetch a checkpoint", "shard", s.id, "reason", fetcher.GetFailure())
 	}
-	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk. One
-	// that has applied more entries must compare a checkpoint with those too, so it fetches again.
+	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk.
 	//guard:reject I1 sim.TestForgedCheckpointIsNotInstalled only=Failed
 	//guard:reject I8 sim.TestReplicaThatOvertakesItsCheckpointDoesNotInstallIt only=NeedsRebuild
 	if state == checkpoint.Failed || m != nil &&
-		(!m.status.NeedsRebuild || m.status.IsHalted || m.status.LastIndex >= fetcher.GetIndex() || m.ledger.GetHead().Index != s.extensionIndex) {
+		(!m.status.NeedsRebuild || m.status.IsHalted || m.status.LastIndex >= fetcher.GetIndex()) {
+		fetcher.Abort()
+		return err
+	}
+	// One that has applied more entries must compare a checkpoint with those too, so it fetches again.
+	//guard:reject I8 sim.TestReplicaThatAppliesEntriesDuringAFetchFetchesAgain
+	if m != nil && m.ledger.GetHead().Index != s.extensionIndex {
 		fetcher.Abort()
 		return err
 	}

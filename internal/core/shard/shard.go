@@ -203,6 +203,11 @@ func (s *Shard) Run() error {
 	startedAt := s.set.config.Clock.GetMonotonicTime()
 	hasMore, err := s.process(startedAt, &s.taken)
 	if err != nil {
+		if s.member != nil { // The pass may have answered calls from entries that it applied before the error.
+			s.mutex.Lock()
+			s.status.Applied = s.member.ledger.GetHead().Index
+			s.mutex.Unlock()
+		}
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
 	s.taken.reset()

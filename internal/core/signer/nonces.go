@@ -88,6 +88,7 @@ func (s *nonceStore) take(link peers.Link, id uint64) *frost.Nonce {
 	nonce := window.nonces[id-window.firstID]
 	//guard:effect I6 TestNonceLeavesOnceAndOnlyOnItsLink
 	//guard:effect I6 sim.TestLeaderCannotReuseCommitment group=nonce expect=nonce reuse
+	//guard:effect I6 sim.TestRandomLinkFaults group=random-nonce expect=nonce reuse
 	window.nonces[id-window.firstID] = nil
 	return nonce
 }

@@ -143,6 +143,7 @@ func (s *session) prepareSigning(task *Task) error {
 	s.nonce = *task.Nonce
 	//guard:effect I6 TestSignConsumesNonce
 	//guard:effect I6 sim.TestLeaderCannotReuseCommitment group=nonce expect=nonce reuse
+	//guard:effect I6 sim.TestRandomLinkFaults group=random-nonce expect=nonce reuse
 	*task.Nonce = Nonce{}
 	if err := s.setPublicInputs(task); err != nil {
 		return err

@@ -191,16 +191,17 @@ func TestStuckBaseRoundsAreReplacedInTime(t *testing.T) {
 			w.schedule(100*time.Millisecond, func() { signer.rewrite = nil })
 		},
 	} {
-		t.Run(name, func(t *testing.T) { checkStuckRounds(t, maxStockBytes, injectFault) })
+		t.Run(name, func(t *testing.T) { checkStuckRounds(t, maxStockBytes, true, injectFault) })
 		if !isRaceBuild { // These runs take a minute under the race detector.
-			t.Run(name+" without stock", func(t *testing.T) { checkStuckRounds(t, 0, injectFault) })
+			// A wiped node's new connection ends its rounds before they time out.
+			t.Run(name+" without stock", func(t *testing.T) { checkStuckRounds(t, 0, name != "wipe", injectFault) })
 		}
 	}
 }
 
 // checkStuckRounds calls injectFault for two followers at the first round of a burst. Without stock, the burst
 // has more rounds than the hedge budget covers.
-func checkStuckRounds(t *testing.T, stockBytes int, injectFault func(w *world, signer *node)) {
+func checkStuckRounds(t *testing.T, stockBytes int, allowsHedges bool, injectFault func(w *world, signer *node)) {
 	const burstSize = 128
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
@@ -218,7 +219,12 @@ func checkStuckRounds(t *testing.T, stockBytes int, injectFault func(w *world, s
 			})
 		})
 		start, link := w.now, leader.process.links[followers[0]]
+		hedges := &leader.process.set.Coordinators.Counters.Hedges
+		initialHedgeCount := hedges.Load()
 		w.signPayments(burstSize)
+		if count := hedges.Load() - initialHedgeCount; count > 0 && !allowsHedges {
+			w.fail("%d rounds were replaced only after their timeout, expected none", count)
+		}
 		// A closed link restarts its rounds without a hedge, which would hide that the hedges are missing.
 		if link.isClosed && w.now-start >= deadLinkTimeout {
 			w.fail("signing took %v, expected less than the dead link timeout of %v", w.now-start, deadLinkTimeout)

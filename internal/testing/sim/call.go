@@ -98,10 +98,10 @@ func (c *call) startAttempt() {
 			default:
 				answeredAt := w.now
 				w.schedule(w.drawClientLatency(), func() {
-					// The monitor cannot see what a replica applied in the pass in which its disk failed.
-					if !leader.hasFailed || answeredAt < leader.lastPassAt {
-						c.finish(outcome, sent)
+					if leader.hasFailed && answeredAt == leader.lastPassAt {
+						w.coverage["answer of a pass whose disk failed"]++
 					}
+					c.finish(outcome, sent)
 				})
 			}
 		})

@@ -126,8 +126,7 @@ func (m *monitor) checkShare(key roundKey, reply *wire.SignReply) {
 	w.fail("nonce reuse: node %v sent a second share from one nonce, for payment %q", key.signer, evaluation.Request.RequestID)
 }
 
-// inspectReplicas runs after each pass of an event loop. If the pass ended in a disk
-// error, the replica may have applied more than its status shows.
+// inspectReplicas runs after each pass of an event loop.
 func (m *monitor) inspectReplicas(p *process) {
 	if p.isDishonest || m.references == nil {
 		return
@@ -141,10 +140,8 @@ func (m *monitor) inspectReplicas(p *process) {
 		}
 		p.appliedIndexes[id] = applied
 	}
-	if !p.hasFailed {
-		for _, sent := range m.maskShares {
-			m.checkMaskShare(sent)
-		}
+	for _, sent := range m.maskShares {
+		m.checkMaskShare(sent)
 	}
 	m.maskShares = m.maskShares[:0]
 }

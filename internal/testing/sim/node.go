@@ -22,8 +22,10 @@ type node struct {
 	// process is nil while the node is down.
 	process     *process
 	clockOffset time.Duration
-	bans        cluster.OperatorSet
-	isDraining  bool
+	// passDelay is added to the wait before each pass of a shard.
+	passDelay  time.Duration
+	bans       cluster.OperatorSet
+	isDraining bool
 	// denyRule, if set, names a local rule that denies every payment.
 	denyRule string
 
@@ -206,7 +208,7 @@ func (p *process) MeasureLossRate() float64 { return 0 }
 
 // ScheduleShard implements shard.Driver.
 func (p *process) ScheduleShard(scheduled *shard.Shard) {
-	p.schedule(p.world.drawDuration(p.world.schedulingDelay), func() {
+	p.schedule(p.passDelay+p.world.drawDuration(p.world.schedulingDelay), func() {
 		err := scheduled.Run()
 		if err != nil && !errors.Is(err, errDiskFull) && !p.isDishonest {
 			p.world.fail("node %v stopped: %v", p.id, err)

@@ -95,9 +95,26 @@ func (w *world) runOutage() {
 	w.healOperators(healed)
 	w.isolated = cluster.AllOperators &^ healed
 	w.network.partition(w.listNodes(healed), w.listNodes(w.isolated))
+	w.endOutage(healed, start)
+}
+
+// endOutage waits until three of the healed operators have caught up, and records the outage since start.
+func (w *world) endOutage(healed cluster.OperatorSet, start history.Time) {
+	w.requireCatchUp(healed, w.now+recoveryTimeout)
 	w.waitUntil(recoveryTimeout, "three healed operators are caught-up voters", func() bool { return w.listCaughtUp(healed).Len() >= cluster.Threshold })
 	w.logger.Info("the outage has ended")
 	w.history.RecordOutage(start, w.getTime())
+}
+
+// requireCatchUp fails the run unless all of operators are caught-up voters at once by deadline. It returns immediately.
+func (w *world) requireCatchUp(operators cluster.OperatorSet, deadline time.Duration) {
+	switch lagging := operators &^ w.listCaughtUp(operators); {
+	case lagging == 0:
+	case w.now >= deadline:
+		w.fail("operators %s have not caught up %v after they were healed", formatOperators(lagging), recoveryTimeout)
+	default:
+		w.schedule(5*time.Millisecond, func() { w.requireCatchUp(operators, deadline) })
+	}
 }
 
 // needsCheckpoint reports whether one of operators can catch up only from a checkpoint, because none

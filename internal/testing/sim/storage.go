@@ -114,6 +114,7 @@ func (s *storage) ListShards() (ids []cluster.Shard) {
 }
 
 func (s *storage) InstallShard(id cluster.Shard) (disk.Installation, error) {
+	s.node.world.coverage["checkpoint fetch"]++
 	return memorydisk.NewInstallation(func(installed *memorydisk.Disk) {
 		s.node.world.coverage["checkpoint installed"]++
 		s.disks[id] = installed

@@ -64,6 +64,18 @@ func (d *Disk) FlushState() {
 	d.flushBatches(len(d.unflushed))
 }
 
+// ArchiveLog makes the state durable and drops the durable entries up to index, which must exist.
+func (d *Disk) ArchiveLog(index uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if index <= d.logState.BaseIndex {
+		return
+	}
+	d.flushBatches(len(d.unflushed))
+	count := index - d.logState.BaseIndex
+	d.logState.BaseIndex, d.logState.BaseTerm, d.entries = index, d.entries[count-1].Term, d.entries[count:]
+}
+
 // Fail makes every append and commit return err until the next Crash, as a full disk would.
 func (d *Disk) Fail(err error) {
 	d.mutex.Lock()

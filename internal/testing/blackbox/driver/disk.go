@@ -102,7 +102,7 @@ func (d *diskImage) serveWithLimit(source, mountPoint string) error {
 		return err
 	}
 	d.limiter = rate.NewLimiter(rate.Inf, 1)
-	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
+	mountOptions := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
 	if d.server, err = fuse.NewServer(limitedFileSystem{fs.NewNodeFS(root, &fs.Options{}), d.limiter}, mountPoint, &mountOptions); err != nil {
 		return err
 	}

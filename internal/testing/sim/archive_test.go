@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
+var archiveSeedCount = flag.Uint64("archive-seeds", limitUnderRace(12), "number of seeds of TestRandomFaultsWithArchiving")
+
+// archiveLog archives a shard's log as a node does: up to index, and as far as the replica and its stored state allow.
+func (n *node) archiveLog(id cluster.Shard, index uint64) {
+	p, stored := n.process, n.storage.disks[id]
+	p.set.GetShards()[id].ReleaseLog(index, func(releasedIndex uint64) {
+		p.schedule(n.world.drawDuration(n.world.syncLatency), func() {
+			if stored == nil || stored != n.storage.disks[id] {
+				return
+			}
+			if last := min(releasedIndex, must(ledger.ReadAppliedIndex(stored.State()))); last > must(stored.Log().Load()).BaseIndex {
+				n.world.coverage["log archived"]++
+				stored.ArchiveLog(last)
+			}
+		})
+	})
+}
+
+// archiveContinuously lets all nodes archive with a log_retention of zero, at random intervals up to maxInterval.
+func (w *world) archiveContinuously(maxInterval time.Duration) {
+	for _, n := range w.nodes {
+		for id := range cluster.Shard(w.shardCount) {
+			if status := n.getStatus(id); status.IsTrusted() && n.isResponsive() {
+				n.archiveLog(id, min(status.Applied, n.process.set.GetArchivableIndex(id, false)))
+			}
+		}
+	}
+	w.schedule(w.drawDuration(maxInterval), func() { w.archiveContinuously(maxInterval) })
+}
+
+func TestRandomFaultsWithArchiving(t *testing.T) {
+	runSeeds(t, *archiveSeedCount, func(w *world) {
+		w.createCluster(w.drawSettings())
+		w.archiveContinuously(drawItem(w, 20*time.Millisecond, 500*time.Millisecond))
+		w.runFaultsToCompletion(w.startWorkload())
+	})
+}
