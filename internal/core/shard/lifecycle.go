@@ -216,7 +216,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	}
 	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk.
 	//guard:reject I1 sim.TestForgedCheckpointIsNotInstalled only=Failed
-	//guard:reject I8 sim.TestReplicaThatOvertakesItsCheckpointDoesNotInstallIt only=NeedsRebuild
+	//guard:reject I8 sim.TestReplicaThatOvertakesItsCheckpointDoesNotInstallIt only=NeedsRebuild group=overtake
 	if state == checkpoint.Failed || m != nil &&
 		(!m.status.NeedsRebuild || m.status.IsHalted || m.status.LastIndex >= fetcher.GetIndex()) {
 		fetcher.Abort()
@@ -224,6 +224,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	}
 	// One that has applied more entries must compare a checkpoint with those too, so it fetches again.
 	//guard:reject I8 sim.TestReplicaThatAppliesEntriesDuringAFetchFetchesAgain
+	//guard:reject I8 sim.TestReplicaThatOvertakesItsCheckpointDoesNotInstallIt group=overtake
 	if m != nil && m.ledger.GetHead().Index != s.extensionIndex {
 		fetcher.Abort()
 		return err

@@ -55,7 +55,8 @@ func TestRestartedReplicaReplaysItsLogBeforeAFetch(t *testing.T) {
 		lagging.start()
 		s.waitUntil(recoveryTimeout, "the replica needs a checkpoint", func() bool { return lagging.getStatus(0).NeedsRebuild })
 		s.require(lagging.getStatus(0).Applied < applied, "the replay ended before the replica needed a checkpoint")
+		s.waitUntil(recoveryTimeout, "the replay has ended", func() bool { return lagging.getStatus(0).Applied >= applied })
+		s.require(s.coverage["checkpoint fetch"] == 0, "the fetch began before the replay reached index %d", applied)
 		s.waitUntil(recoveryTimeout, "the fetch has begun", func() bool { return s.coverage["checkpoint fetch"] > 0 })
-		s.require(lagging.getStatus(0).Applied >= applied, "the fetch began at index %d, expected %d", lagging.getStatus(0).Applied, applied)
 	})
 }
