@@ -95,3 +95,15 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 		l.chargePayment(p, &charged)
 	}
 }
+
+// failLostWithdrawal uses up the request ID of a withdrawal that is authorized while mayHaveLostPayments. It takes
+// no transaction, because a client may be unable to build one once the lost transaction has moved the funds.
+func (l *Ledger) failLostWithdrawal(b *business, w *wallet, change *api.Change) {
+	request := &wire.Request{Key: change.SentBy[len(change.SentBy)-1], RequestID: change.RequestID}
+	l.applyVerdict(l.newWithdrawalPayment(b, w, change.Withdrawal, request), request, &verdict{})
+}
+
+// isLostWithdrawal reports whether failLostWithdrawal made p.
+func (p *Payment) isLostWithdrawal() bool {
+	return p.record.Status == api.StatusFailed && len(p.transaction) == 0
+}

@@ -53,6 +53,11 @@ func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chai
 }
 
 func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
+	//guard:reject I3 TestAuthorizationAloneEndsALostWithdrawal
+	if l.mayHaveLostPayments(b) {
+		l.failLostWithdrawal(b, w, change)
+		return
+	}
 	data := appendUvarints(policy.AppendWithdrawal(nil, change.Withdrawal),
 		b.policy.Version, w.policy.Version, uint64(l.head.Time+api.WithdrawalLifetime.Milliseconds()))
 	l.set(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, change.RequestID)), data)
@@ -118,7 +123,7 @@ func (l *Ledger) resolveWithdrawal(request *wire.Request) (resolvedRequest, *api
 	s := resolvedRequest{business: b, wallet: w, requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID)}
 	if p := l.findPayment(b, w, s.requestKey); p != nil {
 		//guard:reject I3 TestWithdrawalIsSignedOnce TestWithdrawalAndPaymentShareRequestIDs
-		if p.record.Withdrawal == nil || !bytes.Equal(p.transaction, request.Transaction) {
+		if p.record.Withdrawal == nil || !p.isLostWithdrawal() && !bytes.Equal(p.transaction, request.Transaction) {
 			return s, nil, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict,
 				"request ID %q has another transaction, and its status is %s", request.RequestID, p.record.Status)}
 		}
@@ -133,7 +138,7 @@ func (l *Ledger) resolveWithdrawal(request *wire.Request) (resolvedRequest, *api
 }
 
 // CheckWithdrawalTransaction tells an admin whether a wire.SignWithdrawal with request's fields would be
-// refused, and changes nothing. A withdrawal that has a payment is not evaluated again, so it is allowed.
+// refused, and changes nothing. A withdrawal that has a payment is not evaluated again: it keeps that verdict.
 func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*api.CheckResult, error) {
 	now = l.startRead(now)
 	defer l.useClusterTime(now)()
@@ -147,6 +152,8 @@ func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*
 		if v := l.checkTransfer(s.makeCandidate(request), transfer, l.getWithdrawalLimits(withdrawal, now)); v.refusal != nil {
 			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.chain, request.Transaction, transfer)
 		}
+	} else if a.payment.record.Refusal != nil {
+		result.Allowed, result.Reason = false, a.payment.Describe().Reason
 	}
 	return result, l.err
 }
@@ -163,13 +170,18 @@ func (l *Ledger) applyWithdrawalTransaction(request *wire.Request) answer {
 		return answer{problem: problem}
 	}
 	l.delete(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)))
-	p := &Payment{business: b, wallet: w, requestKey: s.requestKey, record: PaymentRecord{
-		Wallet: w.id, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: now,
-	}}
 	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.address, withdrawal), l.getWithdrawalLimits(withdrawal, now))
-	l.setRequest(p, request, nil)
+	p := l.newWithdrawalPayment(b, w, withdrawal, request)
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}
+}
+
+func (l *Ledger) newWithdrawalPayment(b *business, w *wallet, withdrawal *api.Withdrawal, request *wire.Request) *Payment {
+	p := &Payment{business: b, wallet: w, requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID), record: PaymentRecord{
+		Wallet: w.id, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: l.head.Time,
+	}}
+	l.setRequest(p, request, nil)
+	return p
 }
 
 // usesBudget reports whether the payment counts against the caps, which bound only what agents spend.
