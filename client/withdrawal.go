@@ -47,6 +47,7 @@ func newTransfer(ctx context.Context, wallet api.Address, intent api.Intent) cha
 //
 // Calling it again with the same arguments, as any admin, returns the stored transaction and signature.
 // Bytes that the cluster would refuse give an [*InvalidTransactionError], and keep the authorization.
+// If a freeze or an edit cancels the authorization meanwhile, the error is a forbidden problem, and another call is a new vote.
 // Any other fault after the authorization gives [ErrOutcomeUnknown].
 func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
 	if err := w.client.AuthorizeWithdrawal(ctx, w.business, w.id, requestID, withdrawal); err != nil {
@@ -56,7 +57,9 @@ func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.
 	if err == nil && !payment.Status.IsFinal() {
 		err = fmt.Errorf("its status is %s", payment.Status)
 	}
-	if err != nil {
+	if getProblemCode(err) == api.ProblemForbidden {
+		return nil, err
+	} else if err != nil {
 		return nil, wrapErrorAfterEffect(fmt.Errorf("withdrawal %q is authorized, and this call has no signature for it: %w", requestID, err))
 	}
 	return reportVerdict(payment, nil)

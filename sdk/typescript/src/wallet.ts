@@ -145,7 +145,8 @@ export class Wallet {
    * Votes for a withdrawal, with an admin's key. Below the quorum it throws PendingChangeError. Otherwise
    * it builds fresh bytes and returns their signed payment. Another call with the same arguments, as any
    * admin, returns the stored transaction and signature. Bytes that the cluster would refuse throw
-   * InvalidTransactionError, and keep the authorization. Any other fault after it is an OutcomeUnknownError.
+   * InvalidTransactionError, and keep the authorization. If a freeze or an edit cancels it meanwhile, the error is
+   * `forbidden`, and another call is a new vote. Any other fault after it is an OutcomeUnknownError.
    */
   async withdraw(
     requestId: string,
@@ -156,7 +157,9 @@ export class Wallet {
     await this.#client.authorizeWithdrawal(this.business, this.id, requestId, withdrawal, options);
     const request = { wallet: this, requestId, ...describeWithdrawal(withdrawal) };
     const context = `withdrawal "${requestId}" is authorized, and this call has no signature for it: `;
-    return withUnknownOutcome(this.#signWithdrawal(request, build, options), context);
+    return this.#signWithdrawal(request, build, options).catch((error: unknown) => {
+      throw isProblem(error, "forbidden") ? error : wrapErrorAfterEffect(error, context);
+    });
   }
 
   /** Resolves once a payment is approved or signed, and throws RefusedError if it is rejected or expires. */
@@ -289,7 +292,7 @@ export class Wallet {
       if (result.status === "signed") {
         return result;
       }
-      payment = await this.#pollDecision(request.requestId, options);
+      payment = await withUnknownOutcome(this.#pollDecision(request.requestId, options));
     }
   }
 

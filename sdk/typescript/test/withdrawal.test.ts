@@ -150,3 +150,18 @@ test("a builder's error names the authorization, and a withdrawal is no payment 
     code: "request_id_conflict",
   });
 });
+
+test("a freeze that cancels a running withdrawal is no unknown outcome", async () => {
+  const { admin, business } = await createFixture(cluster, "solana");
+  const wallet = await admin.openWallet(business, "buyer");
+  const build = createTransferBuilder({
+    getBlockhash: async () => {
+      await admin.freezeWallet(business, "buyer");
+      return new LocalSolana().svm.latestBlockhash();
+    },
+  });
+  await assert.rejects(wallet.withdraw("exit", { asset: "USDC", payee, units: "1" }, build), {
+    name: "ProblemError",
+    code: "forbidden",
+  });
+});
