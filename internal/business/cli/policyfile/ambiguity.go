@@ -55,12 +55,39 @@ func (p *payeeRows) checkUnambiguous(selected []row, conditions map[int]string) 
 	causes := p.listAmbiguousCells(selected, conditions)
 	for _, r := range p.titles {
 		if hasExclusionRemark(r.getText()) {
-			causes = append(causes, fmt.Sprintf("line %d is %.80q", r.line, r.getText()))
+			causes.add(ambiguityKind{reason: "title"}, "line %d is %.80q", r.line, r.getText())
 		}
 	}
 	for _, r := range p.remarks {
-		causes = append(causes, fmt.Sprintf("line %d is the remark %.80q", r.line, r.getText()))
+		causes.add(ambiguityKind{reason: "remark", hasExclusion: hasExclusionRemark(r.getText())}, "line %d is the remark %.80q", r.line, r.getText())
 	}
+	return causes.buildError()
+}
+
+type ambiguityKind struct {
+	column       int
+	reason       string
+	hasExclusion bool
+}
+
+// An ambiguityList reports the first cause of each kind before the second of any, so that many harmless
+// values of one kind hide no other kind.
+type ambiguityList struct {
+	counts map[ambiguityKind]int
+	// causesByRank[n] holds each kind's cause with index n.
+	causesByRank [][]string
+}
+
+func (a *ambiguityList) add(kind ambiguityKind, format string, arguments ...any) {
+	rank := a.counts[kind]
+	if a.counts[kind]++; rank == len(a.causesByRank) {
+		a.causesByRank = append(a.causesByRank, nil)
+	}
+	a.causesByRank[rank] = append(a.causesByRank[rank], fmt.Sprintf(format, arguments...))
+}
+
+func (a *ambiguityList) buildError() error {
+	causes := slices.Concat(a.causesByRank...)
 	if len(causes) == 0 {
 		return nil
 	}
@@ -71,15 +98,15 @@ func (p *payeeRows) checkUnambiguous(selected []row, conditions map[int]string) 
 }
 
 // listAmbiguousCells describes the first cell of each unknown column, and each label that has unexpected text.
-func (p *payeeRows) listAmbiguousCells(selected []row, conditions map[int]string) (causes []string) {
-	isHandled := map[int]bool{0: p.header.getCell(0) == "" && p.hasRowNumbers(selected)}
-	isHandled[p.addressColumn] = !hasExclusionRemark(p.header.getCell(p.addressColumn))
+func (p *payeeRows) listAmbiguousCells(selected []row, conditions map[int]string) *ambiguityList {
+	causes := &ambiguityList{counts: make(map[ambiguityKind]int)}
+	isHandled := map[int]bool{0: strings.TrimPrefix(p.header.getCell(0), "#") == "" && p.hasRowNumbers(selected)}
 	for column := range conditions {
 		isHandled[column] = true
 	}
 	for index, r := range slices.Concat([]row{p.header}, selected) {
 		for column, cell := range r.cells {
-			if cell == "" || isHandled[column] {
+			if cell == "" || isHandled[column] || index > 0 && column == p.addressColumn {
 				continue
 			}
 			var reason string
@@ -88,11 +115,12 @@ func (p *payeeRows) listAmbiguousCells(selected []row, conditions map[int]string
 				reason, isHandled[column] = `has no header such as "name"`, true
 			case index > 0:
 				reason = explainUnexpectedLabel(name, norm.NFKC.String(cell), r.getCell(p.addressColumn))
-			case !labelHeader.MatchString(name):
-				reason, isHandled[column] = "is not a known header", true
+			default:
+				reason = p.explainUnexpectedHeader(column)
+				isHandled[column] = reason != ""
 			}
 			if reason != "" {
-				causes = append(causes, fmt.Sprintf("line %d, column %d is %.60q, which %s", r.line, column+1, cell, reason))
+				causes.add(ambiguityKind{column, reason, hasExclusionRemark(cell)}, "line %d, column %d is %.60q, which %s", r.line, column+1, cell, reason)
 			}
 		}
 	}

@@ -46,6 +46,12 @@ func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
 func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 	for rows, expected := range map[string]string{
 		"Gesperrt,,\nCloud,$B,yes":                            `line 3: "Gesperrt" has no valid address`,
+		"Blocked suppliers,,do not pay\nCloud,$B,yes":         "line 3: ",
+		"Cloud, Inc.,$B,yes":                                  "line 3: the 4 cells",
+		"Cloud, Inc.,$B":                                      "line 3: the 3 cells",
+		"Cloud,$B,,yes":                                       "line 3: the 4 cells",
+		"Cloud;$B;yes":                                        "line 3: the 1 cells",
+		"Cloud\t$B\tyes":                                      "line 3: the 1 cells",
 		"Gesperrt,seit Mai,\nCloud,$B,yes":                    "line 3: ",
 		"Cloud,$B,yes.":                                       "only in punctuation",
 		",,Gesperrt\nCloud,$B,yes":                            "line 3: ",
@@ -68,6 +74,7 @@ func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 func TestDeclaredHeaderNeitherDropsNorAddsAWallet(t *testing.T) {
 	for text, expected := range map[string]string{
 		"sep=,\r\nTeam\r\nb-1\r\nb-2":    "[b-1 b-2] <nil>",
+		"Team\r\r\nsales\r\r\nlegal":     "[sales legal] <nil>",
 		"# export\nid\nb-1\nb-2":         "[b-1 b-2] <nil>",
 		"# export\nCost center\nb-1":     "[b-1] <nil>",
 		"Team\n\nb-1\n# later\nb-2":      "[b-1 b-2] <nil>",
@@ -81,5 +88,42 @@ func TestDeclaredHeaderNeitherDropsNorAddsAWallet(t *testing.T) {
 		if actual := fmt.Sprint(policyfile.ParseWalletIDs(text, new(true))); !strings.Contains(actual, expected) {
 			t.Errorf("%q: got %s, expected %s", text, actual, expected)
 		}
+	}
+}
+
+func TestQualifiedHeaderNeedsAcceptAll(t *testing.T) {
+	for _, header := range []string{
+		"Name,ID,Polygon address", "Name,ID,Wallet (Arbitrum only)", "Name,ID,Old address (compromised)", "Name,ID,Adresse (gesperrt)",
+		"Name,ID,Blocklist", "Name,ID,Refund address", "Payee,ID,Ethereum address", "Payee,ID,Wallet ID", "Name,Address,ETH wallet", "Name,Label,Address",
+	} {
+		text := expandPayees(header + "\nAcme,Main Street,$B\n")
+		if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
+			t.Errorf("%q: got %v and error %v, expected ErrAmbiguousRows", header, payees, err)
+		}
+		if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{AcceptsAll: true}); len(payees) != 1 {
+			t.Errorf("%q with AcceptsAll: got %v and error %v, expected one payee", header, payees, err)
+		}
+	}
+}
+
+func TestWhereAcceptsRegularTables(t *testing.T) {
+	for _, text := range []string{
+		"#,Address,Status\n1,$A,blocked\n2,$B,active",
+		"Name,Address,Status\nAcme,$A,blocked,\nCloud,$B,active,",
+		"Name,Address,Status\nAcme,$A\nCloud,$B,active",
+		"Name,Address,Status\r\r\nAcme,,blocked\r\r\nCloud,$B,active\r\r\n",
+	} {
+		payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
+		if len(payees) != 1 || payees[0].String() != basePayee {
+			t.Errorf("%q: got %v and error %v, expected %s", text, payees, err, basePayee)
+		}
+	}
+}
+
+func TestHarmlessAmbiguitiesHideNoOtherKind(t *testing.T) {
+	text := "Name,Network,Address\n" + strings.Repeat("Acme (UK) Ltd,Solana,$A\n", 20) + "Cloud do not pay,Polygon,$B"
+	_, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{})
+	if err == nil || !strings.Contains(err.Error(), "do not pay") || !strings.Contains(err.Error(), "Polygon") {
+		t.Errorf("got error %v, expected the last row's name and network in it", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -12,6 +13,9 @@ import (
 
 // baseHashPrefix starts a comment, so that the document keeps exactly the API's keys.
 const baseHashPrefix = "# base_hash: "
+
+// objectItemSeparator stands between the path of a list and an item that is an object, such as an approval tier.
+const objectItemSeparator = "//"
 
 var baseHashComment = regexp.MustCompile(baseHashPrefix + `(\w+)`)
 
@@ -52,10 +56,24 @@ func IsBasedOnPrevious[P Policy](previous, current, edited *P) (bool, error) {
 			if editedSettings[path] == currentSettings[path] {
 				return false, nil
 			}
-			undoesChange = undoesChange || editedSettings[path] == previousSettings[path]
+			undoesChange = undoesChange || editedSettings[path] == previousSettings[path] && !isEditedItem(path, previousSettings, currentSettings, editedSettings)
 		}
 	}
 	return undoesChange && !maps.Equal(editedSettings, previousSettings), nil
+}
+
+// isEditedItem reports whether path is an object that current added to a list, and edited has a new object in that list.
+func isEditedItem(path string, previous, current, edited map[string]any) bool {
+	listPath, _, isObject := strings.Cut(path, objectItemSeparator)
+	if !isObject || current[path] == nil {
+		return false
+	}
+	for editedPath := range edited {
+		if previous[editedPath] == nil && current[editedPath] == nil && strings.HasPrefix(editedPath, listPath+objectItemSeparator) {
+			return true
+		}
+	}
+	return false
 }
 
 // flattenValue stores each scalar of a decoded JSON value under its path. A list counts as a set of items.
@@ -70,7 +88,11 @@ func flattenValue(settings map[string]any, path string, value any) {
 		}
 	case []any:
 		for _, item := range value {
-			settings[fmt.Sprintf("%s/%v", path, item)] = true
+			separator := "/"
+			if _, isObject := item.(map[string]any); isObject {
+				separator = objectItemSeparator
+			}
+			settings[path+separator+fmt.Sprint(item)] = true
 		}
 	default:
 		settings[path] = value

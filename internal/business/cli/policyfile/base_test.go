@@ -45,3 +45,24 @@ func TestContentShowsTheBaseOfAnEditOfTheSameValue(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, err)
 }
+
+func TestCorrectionOfTheLatestTierIsNotStale(t *testing.T) {
+	previous, current, corrected := newWalletPolicy(5, 100), newWalletPolicy(5, 100), newWalletPolicy(5, 100)
+	current.Approvals, corrected.Approvals = []api.ApprovalTier{{Above: 400, Required: 1}}, []api.ApprovalTier{{Above: 40, Required: 1}}
+	for edited, expected := range map[*api.WalletPolicy]bool{corrected: false, newWalletPolicy(6, 100): true} {
+		if actual, err := policyfile.IsBasedOnPrevious(previous, current, edited); actual != expected || err != nil {
+			t.Errorf("approvals %v: got %t and error %v, expected %t", edited.Approvals, actual, err, expected)
+		}
+	}
+}
+
+func TestReplacementOfTheLatestKeyIsNotStale(t *testing.T) {
+	isStale, err := policyfile.IsBasedOnPrevious(newWalletPolicy(5, 100, 1), newWalletPolicy(5, 100, 1, 2), newWalletPolicy(5, 100, 1, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if isStale {
+		err = fmt.Errorf("got %t for a file that replaces the agent of the latest edit, expected false", isStale)
+	}
+	knownbug.ExpectFailure(t, err)
+}

@@ -12,7 +12,7 @@ const (
 	partyWords = `vendor|supplier|payee|recipient|beneficiary|merchant|company|business|organi[sz]ation|` +
 		`lieferant|firma|empfänger|fournisseur|société|proveedor|empresa|fornitore|fornecedor|leverancier`
 	labelWords   = `name|label|id|number|no\.?|e-?mail|address|chain|network|nom|nombre|nome|naam`
-	addressWords = `ad+resse?|wallet|account|solana|sol|base|evm|usdc|crypto|pub(lic)?|key|pay(ment|out)?|to|deposit|receiving|destination`
+	addressWords = `ad+resse?|wallet|account|solana|sol|base|evm|usdc|crypto|blockchain|pub(lic)?|key|pay(ment|out)?|to|deposit|receiving|destination`
 	headerAdvice = `give the payees' column, and no other, the header "payee"`
 )
 
@@ -26,6 +26,9 @@ var (
 	// labelHeader matches the header of a column that only identifies a payee. Any other column might
 	// exclude rows, so a word that is missing here causes an error and never a payment.
 	labelHeader = regexp.MustCompile(`(?i)^((` + partyWords + `)|((` + partyWords + `|legal|full|first|last|contact|refund)[ _-]?)?(` + labelWords + `))s?$`)
+	placeholder = regexp.MustCompile(`(?i)^(\PL*|tb[acd]|n/?a|none|pending|unknown|missing)$`)
+	tagHeader   = regexp.MustCompile(`(?i)labels?$`)
+	nameHeader  = regexp.MustCompile(`(?i)(name|vendor|supplier|merchant|company)s?$`)
 )
 
 // findHeader returns the index of the header, or -1. Of the rows above the column's first address, that is
@@ -93,7 +96,8 @@ func (p *payeeRows) checkAddressColumn() error {
 		if column == p.addressColumn || !isUnqualified && !addressHeader.MatchString(name) || payeeHeader.MatchString(selectedName) && !namesPayees {
 			continue
 		}
-		hasBetterName := isUnqualified && !unqualifiedAddressHeader.MatchString(selectedName)
+		holdsLabels := namesPayees && !labelHeader.MatchString(selectedName) && p.hasOtherText(column)
+		hasBetterName := isUnqualified && !unqualifiedAddressHeader.MatchString(selectedName) && !holdsLabels
 		for _, r := range p.rows {
 			if cell := r.getCell(column); hasBetterName || embeddedAddress.MatchString(cell) {
 				return fmt.Errorf("line %d, column %d: %.80q under %.40q is not a valid address, and the valid ones are under %.40q: correct it, or %s",
@@ -102,4 +106,27 @@ func (p *payeeRows) checkAddressColumn() error {
 		}
 	}
 	return nil
+}
+
+// hasOtherText reports whether column has a cell that is no attempt at an address, such as a name.
+func (p *payeeRows) hasOtherText(column int) bool {
+	return slices.ContainsFunc(p.rows, func(r row) bool {
+		return !placeholder.MatchString(r.getCell(column)) && !isPayeeReference(r.getCell(column))
+	})
+}
+
+// explainUnexpectedHeader returns "" if the header of column cannot exclude the rows below it.
+func (p *payeeRows) explainUnexpectedHeader(column int) string {
+	name := p.header.getCell(column)
+	switch isComment := p.header.isComment() && len(p.header.listValues()) == 1; {
+	case column == p.addressColumn:
+		if hasExclusionRemark(name) || !isComment && !unqualifiedAddressHeader.MatchString(normalizeWords(name)) {
+			return `may restrict the addresses, unlike the header "address"`
+		}
+	case !labelHeader.MatchString(name):
+		return "is not a known header"
+	case tagHeader.MatchString(name) && slices.ContainsFunc(p.header.cells, nameHeader.MatchString):
+		return "may hold remarks, because another column has the names"
+	}
+	return ""
 }

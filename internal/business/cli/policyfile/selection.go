@@ -64,6 +64,9 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	if err := p.checkSkippedRows(skipped, selected, conditions); err != nil {
 		return nil, err
 	}
+	if err := p.checkRowAlignment(selected, conditions); err != nil {
+		return nil, err
+	}
 	if !selection.AcceptsAll {
 		if err := p.checkUnambiguous(selected, conditions); err != nil {
 			return nil, err
@@ -126,7 +129,30 @@ func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int
 	for _, r := range skipped {
 		if r.line < selected[len(selected)-1].line && p.mayStartSection(r, conditions) {
 			return fmt.Errorf("line %d: %.80q has no valid address, and may be the title or header of the rows below it: "+
-				"delete that line if they are payees, or else the rows too", r.line, r.getText())
+				"if they are payees, delete that line or complete it, and otherwise delete the rows too", r.line, r.getText())
+		}
+	}
+	return nil
+}
+
+// checkRowAlignment returns an error if a row with an address may miss conditions only because its cells are in
+// the wrong columns.
+func (p *payeeRows) checkRowAlignment(selected []row, conditions map[int]string) error {
+	narrowest := slices.MinFunc(selected, func(a, b row) int { return len(a.cells) - len(b.cells) })
+	maxWidth := max(len(p.header.cells), len(narrowest.cells)) // All rows but the header may end with a delimiter.
+	for _, r := range p.rows {
+		if r.matchesConditions(conditions) || !embeddedAddress.MatchString(r.getText()) {
+			continue
+		}
+		isMisaligned := len(r.cells) > maxWidth
+		if _, err := api.ParseAddress(r.getCell(p.addressColumn)); err != nil {
+			for column := range conditions {
+				isMisaligned = isMisaligned || len(r.cells) < len(p.header.cells) || embeddedAddress.MatchString(r.getCell(column))
+			}
+		}
+		if isMisaligned {
+			return fmt.Errorf("line %d: the %d cells of %.120q do not fit the header's %d columns: use the header's delimiter, and quote a cell that contains it",
+				r.line, len(r.cells), r.getText(), len(p.header.cells))
 		}
 	}
 	return nil
@@ -140,6 +166,9 @@ func (p *payeeRows) mayStartSection(r row, conditions map[int]string) bool {
 			return true
 		}
 		_, hasCondition := conditions[column]
+		if column == 0 && !hasCondition && hasExclusionRemark(cell) {
+			return true
+		}
 		hasConditionValue = hasConditionValue || hasCondition && cell != ""
 	}
 	return !hasConditionValue || r.followsBlankRow || len(r.listValues()) == 1 || isKnownHeader(r.cells[0]) || isKnownHeader(r.getCell(p.addressColumn))

@@ -15,7 +15,8 @@ var (
 	commentMarker = regexp.MustCompile(`^(#|//|--|;)`)
 	// formulaError matches what a spreadsheet saves for a failed formula, such as #N/A or #REF!.
 	formulaError = regexp.MustCompile(`^#(N/?[A-Z]|\S+[!?])$`)
-	lineEndings  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	// lineEndings includes CR CR LF, which results from writing CR LF to a text-mode file on Windows.
+	lineEndings = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 )
 
 type row struct {
