@@ -25,7 +25,7 @@ function setGuardedButtonsDisabled(isDisabled) {
 }
 
 /** @type {(event: Event) => boolean} */
-const hasDisabledTarget = ({ target }) => target instanceof Element && target.ariaDisabled === "true";
+const hasDisabledTarget = ({ target }) => target instanceof Element && target.closest('[aria-disabled="true"]') !== null;
 
 /** Disables the guarded buttons for ACTIVATION_DELAY_MS after each change of the page, and after each ignored click. */
 export function installActivationDelay() {

@@ -63,6 +63,22 @@ test("repeated taps that land on a new dialog neither decide nor close it", asyn
   assert.equal(getStatus("phone", "double-tap"), "pending_approval");
 });
 
+test("an early click decides nothing if a browser's translation has wrapped the button's label", async () => {
+  await showPendingPayments("translated");
+  const button = findCardButton("translated", "Approve");
+  await runWithPausedClock(button, async () => {
+    await tapImmediately(button);
+    const clickCount = await page.getByRole("button", { name: "Approve payment" }).evaluate((confirmation) => {
+      let count = 0;
+      confirmation.addEventListener("click", () => count++);
+      confirmation.appendChild(document.createElement("span")).click();
+      return count;
+    });
+    assert.equal(clickCount, 0);
+  });
+  await clickButton("Cancel");
+});
+
 test("a press that starts before the dialog accepts input decides nothing", async () => {
   await showPendingPayments("long-press");
   const button = findCardButton("long-press", "Approve");
