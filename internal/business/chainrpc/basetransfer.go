@@ -38,23 +38,23 @@ func encodeAddress(address api.Address) []byte {
 
 func encodeUnits(units api.Units) []byte { return units.Int().PaddedBytes(common.HashLength) }
 
-// PrepareBaseTransfer returns the server's pending nonce, and fees with which transfer would execute now for at most
+// PrepareBaseTransfer returns the gas limit and the fees with which transfer would execute now for at most
 // maxFee wei. The fees leave room for the L1 data fee to double and, as far as maxFee and the balance allow, the gas price.
 func (c *Client) PrepareBaseTransfer(ctx context.Context, settings cluster.BaseSettings, transfer chain.Transfer, maxFee uint64) (options client.BaseTransactionOptions, err error) {
-	fetch := func(method string, parameters ...any) uint64 {
+	fetch := func(method string) uint64 {
 		var value hexutil.Uint64
 		if err == nil {
-			value, err = Call[hexutil.Uint64](ctx, c, method, parameters...)
+			value, err = Call[hexutil.Uint64](ctx, c, method)
 		}
 		return uint64(value)
 	}
 	err = c.simulateBaseTransfer(ctx, settings, transfer)
-	nonce, gasPrice, priorityFee := fetch("eth_getTransactionCount", transfer.Wallet.String(), "pending"), fetch("eth_gasPrice"), fetch("eth_maxPriorityFeePerGas")
+	gasPrice, priorityFee := fetch("eth_gasPrice"), fetch("eth_maxPriorityFeePerGas")
 	if err != nil {
 		return options, err
 	}
 	feeCap, err := c.selectFeeCap(ctx, transfer, gasPrice, maxFee)
-	return client.BaseTransactionOptions{Nonce: nonce, GasLimit: transferGasLimit, MaxFeePerGas: feeCap, MaxPriorityFeePerGas: min(priorityFee, feeCap)}, err
+	return client.BaseTransactionOptions{GasLimit: transferGasLimit, MaxFeePerGas: feeCap, MaxPriorityFeePerGas: min(priorityFee, feeCap)}, err
 }
 
 func (c *Client) selectFeeCap(ctx context.Context, transfer chain.Transfer, gasPrice, maxFee uint64) (uint64, error) {

@@ -103,17 +103,21 @@ func (c *Client) sendOnce(ctx context.Context, send func(context.Context) error)
 func (c *Client) sendWithBackoff(ctx context.Context, method string, send func(context.Context) error) error {
 	c.retryMutex.Lock()
 	defer c.retryMutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	deadline := time.Now().Add(callTimeout)
 	for delay := firstRetryDelay; ; delay *= 2 {
-		err := send(ctx)
+		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := send(attemptContext)
+		cancel()
 		if _, isExhausted := c.exhaustedMethods.Load(method); isExhausted || !isRateLimited(err) {
 			return err
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !time.Now().Before(deadline) {
 			c.exhaustedMethods.Store(method, true)
+			return err
+		}
+		select {
+		case <-time.After(min(delay, time.Until(deadline))):
+		case <-ctx.Done():
 			return err
 		}
 	}

@@ -92,3 +92,46 @@ func TestFetchBalanceOnBase(t *testing.T) {
 		}
 	}
 }
+
+// changingTransport answers with earlyBody until changeTime, and then with the result 1.
+type changingTransport struct {
+	earlyBody  string
+	changeTime time.Time
+}
+
+func (c changingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
+	body := `{"result":"0x1"}`
+	if time.Now().Before(c.changeTime) {
+		body = c.earlyBody
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func newChangingClient(earlyBody string, delay time.Duration) *Client {
+	options := &jsonrpc.RPCClientOpts{HTTPClient: &httpClient{http.Client{Transport: changingTransport{earlyBody, time.Now().Add(delay)}}}}
+	return &Client{rpc: jsonrpc.NewClientWithOpts("http://rpc.invalid", options)}
+}
+
+func TestCallOutlastsARateLimitOfThirtySeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, duration := range []time.Duration{18 * time.Second, 30 * time.Second} {
+			if _, err := Call[string](t.Context(), newChangingClient(`{"error":{"code":429}}`, duration), "eth_call"); err != nil {
+				t.Errorf("Call() = %v with a rate limit of %s, expected a result", err, duration)
+			}
+		}
+	})
+}
+
+func TestWaitForTransactionCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for delay, expected := range map[time.Duration]error{0: nil, inclusionTimeout: nil, time.Hour: ErrCannotExecute} {
+			err := newChangingClient(`{"result":"0x0"}`, delay).WaitForTransactionCount(t.Context(), api.Address{Chain: api.ChainBase}, 1)
+			if !errors.Is(err, expected) {
+				t.Errorf("got error %v for a block after %s, expected %v", err, delay, expected)
+			}
+		}
+	})
+}

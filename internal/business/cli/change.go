@@ -106,10 +106,29 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 		err = s.checkNotReplaced(change)
 	}
 	if err == nil && change.Kind == api.ChangeWithdrawal {
-		defer s.printMessage("The withdrawal is authorized. To send it, an admin repeats `cuvane withdraw %s %s` with the same flags within 24 hours.",
-			change.Wallet, change.RequestID)
+		advice, err := s.describeNextWithdrawalStep(change)
+		if err != nil {
+			return err
+		}
+		defer s.printMessage("%s", advice)
 	}
 	return s.printOutcome(err, map[string]api.Hash{"id": change.ID}, "Change %s took effect.", abbreviateID(change.ID))
+}
+
+// describeNextWithdrawalStep returns the verdict as an error if the withdrawal's payment is refused or failed.
+// The cluster also acknowledges a vote for a withdrawal that has a payment.
+func (s *session) describeNextWithdrawalStep(change *api.Change) (string, error) {
+	command := fmt.Sprintf("`cuvane withdraw %s %s` with the same flags", change.Wallet, change.RequestID)
+	payment, err := s.client.GetPayment(s.ctx, s.business, change.Wallet, change.RequestID, 0)
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemNotFound {
+		return "The withdrawal is authorized. To send it, an admin repeats " + command + " within 24 hours.", nil
+	} else if err != nil {
+		return "", err
+	}
+	if payment.Withdrawal == nil {
+		return "", api.NewProblem(api.ProblemRequestIDConflict, "an agent's payment has taken request ID %q", change.RequestID)
+	}
+	return "The withdrawal is already signed, and " + command + " sends that same transaction.", getVerdict(payment)
 }
 
 // checkNotReplaced returns a conflict if a past change set a policy that is no longer in force.

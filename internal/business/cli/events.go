@@ -20,6 +20,7 @@ import (
 
 const (
 	eventWait           = 10 * time.Second
+	reconnectDelay      = 2 * time.Second
 	cursorFormatVersion = 1
 )
 
@@ -54,10 +55,28 @@ a crash it may repeat one page.`,
 	flags.StringVar(&options.cursorFile, "cursor-file", "", "resume from this `file`, and keep it current")
 	flags.BoolVarP(&options.follows, "follow", "f", false, "wait for new events, through outages, until interrupted")
 	excludeFlags(command, "after", "cursor-file")
-	return defineRemote(command, func(s *session, _ []string) error { return s.streamEvents(&options) })
+	addConnectionFlags(command)
+	return defineLocal(command, func(s *session, _ []string) error {
+		for {
+			err := s.connect(command)
+			switch failure, isCoded := errors.AsType[*exitError](err); {
+			case err == nil:
+				return s.streamEvents(&options)
+			case !options.follows || !isCoded || failure.code != exitUnavailable:
+				return err
+			}
+			s.printMessage("The cluster is unavailable, and the stream starts once it answers: %v", err)
+			select {
+			case <-time.After(reconnectDelay):
+			case <-s.ctx.Done():
+				return nil
+			}
+		}
+	})
 }
 
 func (s *session) streamEvents(options *eventOptions) error {
+	defer s.client.Close()
 	cursor := eventCursor{cursorFormatVersion, s.profile.ClusterID, s.business, options.after}
 	if err := cursor.load(options.cursorFile); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -50,4 +52,24 @@ func TestEventsEndsWhileEventsArrive(t *testing.T) {
 	}
 	forge.Store(nil)
 	expectMatch(t, runCommand(0, "events --cursor-file", cursorFile), `^3 .*late-1\n`)
+}
+
+func TestEventsFollowStartsDuringAnOutage(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "business create acme --admin admin")
+	must(0, errors.Join(cluster.Stop(1), cluster.Stop(2), cluster.Stop(3), cluster.Stop(4), cluster.Stop(5)))
+	runCommand(9, "events --timeout 1s")
+
+	command := exec.CommandContext(t.Context(), binary, "events", "--follow", "--json", "--timeout", "2s")
+	output, messages := bufio.NewReader(must(command.StdoutPipe())), bufio.NewReader(must(command.StderrPipe()))
+	must(0, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	expectMatch(t, must(messages.ReadString('\n')), "the stream starts once it answers")
+	must(0, errors.Join(cluster.Restart(1), cluster.Restart(2), cluster.Restart(3), cluster.Restart(4), cluster.Restart(5)))
+	expectMatch(t, must(output.ReadString('\n')), `"sequence":1,`)
 }

@@ -53,10 +53,17 @@ apostrophe. With --output, the file appears only when it is complete.`,
 type paymentExport struct {
 	session    *session
 	payments   iter.Seq2[api.Payment, error]
+	header     []string
 	path       string
 	writesMark bool
-	// addresses maps a wallet's ID to its api.Address.
+	// addresses maps a wallet's ID to its exportedAddress.
 	addresses sync.Map
+}
+
+type exportedAddress struct {
+	address api.Address
+	// isWithheld says that too few operators have confirmed the address for it to be printed.
+	isWithheld bool
 }
 
 type rowFormatter func(context.Context, *settlement.Transfer) ([]string, error)
@@ -80,14 +87,15 @@ func defineExport(command *cobra.Command, run func(*session, *paymentExport) err
 }
 
 func (e *paymentExport) write(header []string, formatRow rowFormatter) error {
-	write := func(output *bufio.Writer) error { return e.writeRows(output, header, formatRow) }
+	e.header = header
+	write := func(output *bufio.Writer) error { return e.writeRows(output, formatRow) }
 	if e.path == "" {
 		return write(e.session.output)
 	}
 	return paymentExportKind.WriteAtomically(e.path, write)
 }
 
-func (e *paymentExport) writeRows(destination io.Writer, header []string, formatRow rowFormatter) error {
+func (e *paymentExport) writeRows(destination io.Writer, formatRow rowFormatter) error {
 	progress := e.session.startProgress()
 	defer progress.finish()
 	if e.writesMark {
@@ -96,7 +104,7 @@ func (e *paymentExport) writeRows(destination io.Writer, header []string, format
 		}
 	}
 	writer := csv.NewWriter(destination)
-	if err := writer.Write(header); err != nil {
+	if err := writer.Write(e.header); err != nil {
 		return err
 	}
 	rowCount := 0
@@ -159,29 +167,31 @@ func (e *paymentExport) formatBatch(batch []api.Payment, formatRow rowFormatter)
 }
 
 func (e *paymentExport) formatPayment(ctx context.Context, payment *api.Payment, formatRow rowFormatter) ([]string, error) {
-	address, err := e.fetchAddress(ctx, payment.Wallet)
+	wallet, err := e.fetchAddress(ctx, payment.Wallet)
 	if err != nil {
 		return nil, err
 	}
-	transfer, err := settlement.DecodeTransfer(payment, address)
+	transfer, err := settlement.DecodeTransfer(payment, wallet.address)
 	if err != nil {
 		return nil, err
 	}
 	cells, err := formatRow(ctx, transfer)
 	for i, cell := range cells {
-		cells[i] = display.EscapeCell(cell)
+		if cells[i] = display.EscapeCell(cell); wallet.isWithheld && e.header[i] == "wallet_address" {
+			cells[i] = ""
+		}
 	}
 	return cells, err
 }
 
 // fetchAddress returns the zero address for an approver, who may not read wallets.
-func (e *paymentExport) fetchAddress(ctx context.Context, walletID string) (address api.Address, _ error) {
+func (e *paymentExport) fetchAddress(ctx context.Context, walletID string) (address exportedAddress, _ error) {
 	if cached, ok := e.addresses.Load(walletID); ok {
-		return cached.(api.Address), nil
+		return cached.(exportedAddress), nil
 	}
 	wallet, err := e.session.client.GetWallet(ctx, e.session.business, walletID)
 	if err == nil {
-		address = wallet.Address
+		address = exportedAddress{wallet.Address, display.GetFundingAddress(wallet) != wallet.Address}
 	} else if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.ProblemForbidden {
 		return address, err
 	}

@@ -28,6 +28,8 @@ func TestAddressIsWithheldUntilFourOperatorsConfirmIt(t *testing.T) {
 	}
 	expectToolResult(t, connectMCP(t, binary, "travel"), "get_budget", nil, `^\{"chain":"solana","unconfirmed_operators":\[4,5\],"budget"`)
 	expectMatch(t, runCommand(1, "wallet fund travel 5"), `operators \[4 5\] have not confirmed`)
+	runCommand(3, "pay travel order --key agent --amount 6 --to", solanaPayee)
+	outputs["export"] = runCommand(0, "export")
 
 	must(0, cluster.Restart(4))
 	var wallet string

@@ -92,7 +92,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		}
 	}
 	if options.withdrawsAll {
-		if options.withdrawal.Units, err = s.resolveAllUnits(wallet, requestID, options); err != nil {
+		if options.withdrawal.Units, err = s.resolveAllUnits(wallet, walletID, requestID, options); err != nil {
 			return err
 		}
 		s.printMessage("If the balance changes before this withdrawal is sent, replace --all with --units %s.", options.withdrawal.Units)

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -15,7 +17,7 @@ import (
 
 // resolveAllUnits returns the quantity that --all stands for. If requestID already has a payment, that is the
 // payment's quantity, so that a repeated command resumes it.
-func (s *session) resolveAllUnits(wallet *client.Wallet, requestID string, options *withdrawOptions) (api.Units, error) {
+func (s *session) resolveAllUnits(wallet *client.Wallet, walletID, requestID string, options *withdrawOptions) (api.Units, error) {
 	payment, err := wallet.GetPayment(s.ctx, requestID, 0)
 	if err == nil && payment.Withdrawal != nil {
 		return payment.Withdrawal.Units, nil
@@ -23,8 +25,27 @@ func (s *session) resolveAllUnits(wallet *client.Wallet, requestID string, optio
 	if problem, ok := errors.AsType[*api.Problem](err); err != nil && (!ok || problem.Code != api.ProblemNotFound) {
 		return api.Units{}, err
 	}
+	units, err := s.fetchWithdrawableUnits(walletID, wallet.Address(), options)
+	if err == nil {
+		return units, nil
+	}
+	freeze, freezeErr := review.FindRecoveryFreeze(s.ctx, s.client, s.business)
+	if freeze == nil {
+		return api.Units{}, cmp.Or(freezeErr, err)
+	}
+	s.printMessage("During a recovery's freeze a withdrawal only uses up its request ID, so --all stands for 1 unit: %v", err)
+	return api.NewUnits(1), nil
+}
+
+// fetchWithdrawableUnits returns the wallet's balance less the fee, or an error if that is not positive.
+func (s *session) fetchWithdrawableUnits(walletID string, wallet api.Address, options *withdrawOptions) (api.Units, error) {
+	if options.rpcURL != "" && wallet.Chain == api.ChainBase {
+		if _, err := s.waitForNextNonce(s.ctx, chainrpc.New(options.rpcURL), walletID, wallet); err != nil {
+			return api.Units{}, err
+		}
+	}
 	withdrawal := &options.withdrawal
-	balance, err := s.fetchBalance(options.rpcURL, wallet.Address(), chain.NewAsset(withdrawal))
+	balance, err := s.fetchBalance(options.rpcURL, wallet, chain.NewAsset(withdrawal))
 	if err != nil {
 		return api.Units{}, fmt.Errorf("read the wallet's balance of %s: %w", withdrawal.Asset, err)
 	}

@@ -51,13 +51,28 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 		return simulatingBuilder{options.solana, server}, server.CheckBlockhashSource(s.ctx, manifest.Solana)
 	}
 	builder := s.client.NewBaseTransferBuilder(func(ctx context.Context, wallet api.Address) (client.BaseTransactionOptions, error) {
-		terms, err := server.PrepareBaseTransfer(ctx, manifest.Base, chain.NewWithdrawalTransfer(wallet, withdrawal), policy.GetWithdrawalLimits(withdrawal, 0).MaxFeeWei)
-		if err == nil {
-			terms.Nonce, err = s.skipUsedNonces(ctx, server, walletID, terms.Nonce)
+		nonce, err := s.waitForNextNonce(ctx, server, walletID, wallet)
+		if err != nil {
+			return client.BaseTransactionOptions{}, err
 		}
+		terms, err := server.PrepareBaseTransfer(ctx, manifest.Base, chain.NewWithdrawalTransfer(wallet, withdrawal), policy.GetWithdrawalLimits(withdrawal, 0).MaxFeeWei)
+		terms.Nonce = nonce
 		return terms, err
 	})
 	return simulatingBuilder{builder, server}, server.CheckChainID(s.ctx, manifest.Base.ChainID)
+}
+
+// waitForNextNonce returns the wallet's next account nonce once all earlier transactions are in a block.
+// Until then, balances and simulations omit their effects.
+func (s *session) waitForNextNonce(ctx context.Context, server *chainrpc.Client, walletID string, wallet api.Address) (uint64, error) {
+	nonce, err := server.FetchTransactionCount(ctx, wallet, "pending")
+	if err == nil {
+		nonce, err = s.skipUsedNonces(ctx, server, walletID, nonce)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return nonce, server.WaitForTransactionCount(ctx, wallet, nonce)
 }
 
 // skipUsedNonces advances nonce past the wallet's transactions that server has. It keeps the nonce of a signed

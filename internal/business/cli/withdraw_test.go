@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -21,7 +22,7 @@ import (
 
 const baseBalance, l1Fee = 100_000_000_000_000_000, 1_500_000_000
 
-// startBaseRPC serves a chain whose transaction count is always zero. overrides maps a method to its result.
+// startBaseRPC serves a chain whose transaction count is zero. overrides maps a method to its result, or to a function of its parameters.
 func startBaseRPC(t *testing.T, overrides map[string]any) string {
 	results := map[string]any{
 		"eth_chainId": "0x2105", "eth_getTransactionCount": "0x0", "eth_gasPrice": "0x100", "eth_maxPriorityFeePerGas": "0x1", "eth_getCode": "0x60",
@@ -35,6 +36,9 @@ func startBaseRPC(t *testing.T, overrides map[string]any) string {
 		}
 		_ = json.NewDecoder(request.Body).Decode(&call)
 		result := results[call.Method]
+		if computeResult, isFunction := result.(func(string) any); isFunction {
+			result = computeResult(string(call.Params))
+		}
 		if strings.Contains(string(call.Params), "0x420000000000000000000000000000000000000F") {
 			result = fmt.Sprintf("0x%064x", l1Fee)
 		}
@@ -80,7 +84,9 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 	withdraw(0, "first"+tokenFlags, map[string]any{"eth_call": "0x"})
 
 	expectMatch(t, withdraw(1, "second"+tokenFlags, nil), "duplicate_transaction")
-	withdraw(0, "second"+tokenFlags, map[string]any{"eth_getTransactionByHash": struct{}{}})
+	withdraw(0, "second"+tokenFlags, map[string]any{"eth_getTransactionByHash": struct{}{}, "eth_getTransactionCount": func(parameters string) any {
+		return hexutil.Uint64(strings.Count(parameters, "latest")) // The pending count lags.
+	}})
 	if nonce := getTransaction("second").Nonce(); nonce != 1 {
 		t.Errorf("the nonce is %d although the server has the first transaction, expected 1", nonce)
 	}
@@ -89,4 +95,22 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 	if cost := getTransaction("all").Cost().Uint64() + l1Fee; cost > baseBalance {
 		t.Errorf("the transaction needs %d wei, expected at most %d", cost, uint64(baseBalance))
 	}
+
+	// A pending transaction halves the balance, and enters a block at the second poll.
+	var pollCount atomic.Uint64
+	withdraw(0, "rest --asset ETH --all", map[string]any{
+		"eth_getBalance": func(string) any { return hexutil.Uint64(baseBalance / min(max(pollCount.Load(), 1), 2)) },
+		"eth_getTransactionCount": func(parameters string) any {
+			if strings.Contains(parameters, "latest") && pollCount.Add(1) == 1 {
+				return "0x8"
+			}
+			return "0x9"
+		},
+	})
+	if cost := getTransaction("rest").Cost().Uint64(); cost > baseBalance/2 {
+		t.Errorf("the transaction needs %d wei, expected at most the %d that the pending one leaves", cost, uint64(baseBalance/2))
+	}
+
+	changeID := expectMatch(t, runCommand(0, "events --json"), `"id":"(\w+)","kind":"withdrawal"`)[1]
+	expectMatch(t, runCommand(0, "change sign --yes", changeID), "The withdrawal is already signed")
 }
