@@ -399,7 +399,8 @@ paths:
       summary: Authorize a withdrawal (admins)
       description: >
         The authorization ends after 24 hours, or when the business's or the wallet's policy gets another
-        version. Withdrawals and payments share a wallet's request IDs.
+        version. Withdrawals and payments share a wallet's request IDs. During a recovery's freeze, the authorization
+        makes a `failed` payment without a transaction, which is then the answer to any bytes.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Withdrawal"}}}
@@ -452,7 +453,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/WithdrawalTransaction"}}}
       responses:
         "200":
-          description: Whether signWithdrawal would refuse these bytes now. Its 403 and 409 apply here too.
+          description: Whether signWithdrawal would refuse or fail these bytes now. Its 403 and 409 apply here too.
           content: {application/json: {schema: {$ref: "#/components/schemas/CheckResult"}}}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
