@@ -106,6 +106,6 @@ func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVer
 		return nil
 	}
 	return api.NewProblem(api.ProblemVersionConflict,
-		"%s is %d, but an admin repeated the freeze at %d: to lift it, sign the change again with a later time",
-		api.HeaderTimestamp, request.Timestamp, frozenAt)
+		"%s is %d, but an admin repeated the freeze at %d: to lift it, wait %d s and send the change again",
+		api.HeaderTimestamp, request.Timestamp, frozenAt, (frozenAt-request.Timestamp)/1000+1)
 }

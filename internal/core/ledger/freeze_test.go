@@ -84,6 +84,20 @@ func TestFreezeFromASlowClockStopsADelayedVote(t *testing.T) {
 	f.expect(f.submit(slowUnfreeze), "ok")
 }
 
+func TestFreezeFromAFastClockNamesTheWaitToLiftIt(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	f.timestamp = f.now + 90_500
+	fastFreeze := f.sign(admin2, "POST", "/freeze", nil)
+	f.timestamp = f.now
+	f.expect(f.submit(fastFreeze), "ok")
+	if detail := f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "version_conflict").Problem.Detail; !strings.Contains(detail, "wait 91 s") {
+		t.Errorf("the detail is %q, expected a wait of 91 s", detail)
+	}
+	f.advance(91 * time.Second)
+	f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "ok")
+}
+
 func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
 	for _, path := range freezePaths {
 		f := newQuorumFixture(t)
