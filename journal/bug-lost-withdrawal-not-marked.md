@@ -12,4 +12,4 @@ If `--all` finds no balance then, it stands for 1 unit.
 
 **Cost.** A rule of entry version 3. Such a payment has no transaction.
 
-**Tests.** `ledger.TestAuthorizationAloneEndsALostWithdrawal`.
+**Tests.** `ledger.TestAuthorizationAloneEndsALostWithdrawal` and `e2e.TestReconciliationEndsAWithdrawalFromAnEmptyWallet`.

@@ -127,3 +127,21 @@ func TestHarmlessAmbiguitiesHideNoOtherKind(t *testing.T) {
 		t.Errorf("got error %v, expected the last row's name and network in it", err)
 	}
 }
+
+func parseBelowRow(row string) error {
+	text := expandPayees("Name,Address,Status\nAcme,$A,active\n" + row + "\nCloud,$B,active")
+	_, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
+	return err
+}
+
+func TestPayeeWithOnlyANameIsNoTitle(t *testing.T) {
+	knownbug.ExpectFailure(t, parseBelowRow("New vendor,,"))
+}
+
+func TestUnlistedTitleWithAConditionValueIsAnError(t *testing.T) {
+	var failure error
+	if parseBelowRow("Gesperrte Lieferanten,,nicht zahlen") == nil {
+		failure = errors.New("the row below the title is selected, expected an error")
+	}
+	knownbug.ExpectFailure(t, failure)
+}
