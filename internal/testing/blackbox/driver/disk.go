@@ -61,8 +61,11 @@ func (d *diskImage) createForNode(settings *config.Node, hasLimit bool) error {
 		return err
 	}
 	for _, path := range []*string{&settings.DataDir, &settings.AnchorFile} {
-		if err := runCommand("mv", *path, d.getMountPoint()); err != nil {
-			return err
+		// Only an operator's first node has these before its first start.
+		if _, err := os.Stat(*path); !errors.Is(err, os.ErrNotExist) {
+			if err := runCommand("mv", *path, d.getMountPoint()); err != nil {
+				return err
+			}
 		}
 		*path = filepath.Join(d.getMountPoint(), filepath.Base(*path))
 	}
