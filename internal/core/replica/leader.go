@@ -129,6 +129,10 @@ func (r *Replica) handleFollowerResponse(m *message) error {
 	} else {
 		f.needsAck = true
 	}
+	// A rejection's hint is the follower's commit index, and its log may still reach the base. One probe tells.
+	if m.kind == kindAppendResponse && m.hasFlag(flagReject) && m.index > r.log.baseIndex {
+		m.hint = max(m.hint, r.log.baseIndex)
+	}
 	r.stepLibrary(m)
 	return nil
 }

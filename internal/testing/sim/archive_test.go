@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 )
@@ -44,5 +45,28 @@ func TestRandomFaultsWithArchiving(t *testing.T) {
 		w.createCluster(w.drawSettings())
 		w.archiveContinuously(drawItem(w, 20*time.Millisecond, 500*time.Millisecond))
 		w.runFaultsToCompletion(w.startWorkload())
+	})
+}
+
+// Three operators can sign no checkpoint for one of them, so the follower must continue from its own log.
+func TestFollowerThatLostOnlyItsCommitIndexNeedsNoCheckpoint(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		follower := s.nodes[4]
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		baseIndex := s.nodes[0].getStatus(0).Applied + 1
+		s.waitUntil(time.Second, "the signature's record is applied", func() bool { return follower.getStatus(0).Applied == baseIndex })
+		follower.kill()
+		stored := must(follower.storage.disks[0].Log().Load())
+		s.require(stored.HardState.Commit < baseIndex, "the follower has stored the commit of index %d", baseIndex)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		for _, n := range s.nodes[:4] {
+			n.archiveLog(0, baseIndex)
+		}
+		s.runFor(time.Second)
+		s.nodes[0].kill()
+		s.nodes[1].kill()
+		follower.start()
+		s.waitUntil(recoveryTimeout, "the follower has caught up", func() bool { return follower.getStatus(0).IsCaughtUp })
+		s.pay(s.newValidPayment(), api.StatusSigned)
 	})
 }
