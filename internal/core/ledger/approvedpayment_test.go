@@ -48,7 +48,8 @@ func newApprovedBasePayment(t *testing.T) (*fixture, func(validity time.Duration
 
 func TestExpiredBytesLeaveAPaymentApproved(t *testing.T) {
 	f, putAuthorization := newApprovedBasePayment(t)
-	expectEqual(t, "status", f.expect(putAuthorization(0), "transaction_invalid").Payment.Status, api.StatusApproved)
+	f.expect(putAuthorization(0), "invalid_request")
+	f.expect(f.getPayment("a"), "approved")
 	f.expectBudget(0, 300)
 	f.expect(f.finish(putAuthorization(time.Minute)), "signed")
 

@@ -125,9 +125,10 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 		return answer{problem: problem}
 	}
 	if p := s.approved; p != nil {
-		if w := s.wallet; l.findPastExpiry(w, request) != 0 {
-			_, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), w.policy.GetChainLimits(l.head.Time))
-			return answer{payment: p, reason: reason}
+		if expiry := l.findPastExpiry(s.wallet, request); expiry != 0 {
+			return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
+				"the transaction expired %d ms ago by the cluster's clock; payment %q stays approved, so send fresh bytes with the same request ID",
+				l.head.Time-expiry, request.RequestID)}
 		}
 		l.detachPayment(p)
 		l.setRequest(p, request, compactTransaction)

@@ -18,8 +18,6 @@ type answer struct {
 	// isPermanent says that no later state can make the request take effect in spite of problem.
 	isPermanent bool
 	payment     *Payment
-	// reason says why an approved payment did not take the bytes of the request.
-	reason *api.Reason
 	// business is set for an admin request. If pending is nil, its change is in effect.
 	business *business
 	pending  *api.Change
@@ -37,10 +35,6 @@ func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
 		return l.describeChangeInEffect(a.business, request)
 	case (request.Kind == wire.PutPayment || request.Kind == wire.SignWithdrawal) && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
 		return Outcome{Open: a.payment}
-	case a.reason != nil:
-		outcome := a.payment.describeOutcome()
-		outcome.Payment.Reason = a.reason
-		return outcome
 	}
 	return a.payment.describeOutcome()
 }
