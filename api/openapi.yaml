@@ -420,6 +420,7 @@ paths:
       - $ref: "#/components/parameters/requestID"
     put:
       operationId: signWithdrawal
+      parameters: [{$ref: "#/components/parameters/requireReceipt"}]
       tags: [wallets]
       summary: Have an authorized withdrawal signed (any one admin)
       description: >
@@ -431,6 +432,7 @@ paths:
       responses:
         "200":
           description: The payment is `signed`.
+          headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
         "422":
           description: The payment is `refused` or `failed`. Both are final.
@@ -504,6 +506,7 @@ paths:
       - $ref: "#/components/parameters/requestID"
     put:
       operationId: putPayment
+      parameters: [{$ref: "#/components/parameters/requireReceipt"}]
       tags: [payments]
       summary: Have a payment signed (the wallet's agents)
       description: >
@@ -516,6 +519,7 @@ paths:
       responses:
         "200":
           description: The payment is `signed`.
+          headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
         "202":
           description: The amount is reserved, and the payment is `pending_approval` or `approved`.
@@ -586,6 +590,7 @@ components:
     business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     requestID: {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    requireReceipt: {name: Cuvane-Require-Receipt, in: header, description: "With `true`, the answer for a `signed` payment has a receipt.", schema: {type: boolean}}
     cursor: {name: cursor, in: query, description: The previous page's `next_cursor`., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     wait: {name: wait, in: query, description: A duration such as `30s` or `500ms`. More than 60 s counts as 60 s., schema: {type: string}}

@@ -10,6 +10,10 @@ import (
 // answer about one payment whose status is refused, and on the answer to a GET of one signed payment.
 const HeaderReceipt = "Cuvane-Receipt"
 
+// HeaderRequireReceipt with the value "true" makes any answer about one signed payment carry HeaderReceipt.
+// The sender of a PUT needs it if another request ID could have had the same bytes signed.
+const HeaderRequireReceipt = "Cuvane-Require-Receipt"
+
 // ReceiptLevel says what the signers of a receipt had checked.
 type ReceiptLevel string
 

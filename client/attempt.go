@@ -42,17 +42,18 @@ func (c *Client) send(ctx context.Context, nodeURL string, request *call, header
 }
 
 // sendWithProgress is like send. Unless reportProgress is nil, each progressSize bytes of the response call
-// it and restart the attempt's timeout.
-func (c *Client) sendWithProgress(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func()) (*response, error) {
+// it and restart the attempt's timeout. Its error ends the attempt.
+func (c *Client) sendWithProgress(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func(size int) error) (*response, error) {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(attemptTimeout+request.getAllowance(), cancel)
 	defer timer.Stop()
-	result, err := c.exchangeMessages(attemptContext, nodeURL, request, header, func() {
-		if reportProgress != nil {
-			timer.Reset(attemptTimeout)
-			reportProgress()
+	result, err := c.exchangeMessages(attemptContext, nodeURL, request, header, func(size int) error {
+		if reportProgress == nil {
+			return nil
 		}
+		timer.Reset(attemptTimeout)
+		return reportProgress(size)
 	})
 	if err != nil && attemptContext.Err() != nil && ctx.Err() == nil && !errors.Is(err, httppool.ErrNotSent) {
 		err = fmt.Errorf("%s: %w", nodeURL, context.DeadlineExceeded)
@@ -60,21 +61,21 @@ func (c *Client) sendWithProgress(ctx context.Context, nodeURL string, request *
 	return result, err
 }
 
-// progressWriter calls report whenever another progressSize bytes have been written.
+// progressWriter calls report with the total size whenever another progressSize bytes have been written.
 type progressWriter struct {
-	report         func()
-	unreportedSize int
+	report             func(size int) error
+	size, reportedSize int
 }
 
 func (w *progressWriter) Write(data []byte) (int, error) {
-	if w.unreportedSize += len(data); w.unreportedSize >= progressSize {
-		w.unreportedSize = 0
-		w.report()
+	if w.size += len(data); w.size-w.reportedSize < progressSize {
+		return len(data), nil
 	}
-	return len(data), nil
+	w.reportedSize = w.size
+	return len(data), w.report(w.size)
 }
 
-func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func()) (*response, error) {
+func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func(size int) error) (*response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, nodeURL+request.target, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
@@ -85,12 +86,16 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *
 	if header != nil {
 		httpRequest.Header = header
 	}
-	httpResponse, err := c.transport.getPool(httpRequest.URL, request.hasLargeBody()).RoundTrip(httpRequest, silenceTimeout+request.getAllowance())
+	pool := c.transport.getPool(httpRequest.URL, request.hasLargeBody())
+	httpResponse, err := pool.RoundTrip(httpRequest, silenceTimeout+request.getAllowance())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", nodeURL, err)
 	}
-	defer httpResponse.Body.Close()
 	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, maxResponseSize), &progressWriter{report: reportProgress}))
+	_ = httpResponse.Body.Close()
+	if errors.Is(err, errDownloadCanceled) {
+		pool.CloseIdle() // Resetting the stream does not discard the data in the buffers on the way.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the response of %s: %w", nodeURL, err)
 	}

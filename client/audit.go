@@ -16,12 +16,15 @@ import (
 const attestationRetryInterval = 100 * time.Millisecond
 
 // GetAuditRecords returns, for an admin, up to limit stored events whose positions in the history are above
-// after. The page is one node's word until its events lead to a head that three operators attest.
+// after, and fewer at first or on a slow link.
+// The page is one node's word until its events lead to a head that three operators attest.
 func (c *Client) GetAuditRecords(ctx context.Context, business string, after uint64, limit int) (*api.AuditPage, error) {
 	request := c.newCall(http.MethodGet, businessPath+"/audit/records", business)
-	request.target += fmt.Sprintf("?after=%d&limit=%d", after, limit)
+	request.target += fmt.Sprintf("?after=%d&limit=%d", after, min(limit, c.auditPages.getLimit()))
+	startedAt, recordCount := time.Now(), 0
+	defer func() { c.auditPages.recordPage(recordCount, startedAt) }()
 	return fetch(ctx, c, request, func(page *api.AuditPage) error {
-		if len(page.Records) == 0 && after < page.Head.Count {
+		if recordCount = len(page.Records); recordCount == 0 && after < page.Head.Count {
 			return fmt.Errorf("the page after event %d of %d is empty", after, page.Head.Count)
 		}
 		return nil

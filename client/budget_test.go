@@ -38,8 +38,16 @@ func TestTransferIsHedgedOnlyWithoutProgress(t *testing.T) {
 		e, target := &execution{client: c}, c.router.nodes[0]
 		download := &attempt{node: target, startedAt: time.Now(), request: &call{}}
 		upload := &attempt{node: target, startedAt: time.Now(), request: &call{body: make([]byte, 1<<20)}}
-		for range 15 {
-			download.progressAt.Store(new(time.Now()))
+		for range maxConcurrentAttempts - 1 {
+			if _ = e.downloads.recordProgress(target, progressSize, time.Now()); e.isProgressing(download) {
+				t.Fatal("a download is not hedged before it has been compared with two others")
+			}
+			other := new(node)
+			_ = e.downloads.recordProgress(other, progressSize, time.Now())
+			e.downloads.recordEnd(other)
+		}
+		for count := range 15 {
+			_ = e.downloads.recordProgress(target, (count+2)*progressSize, time.Now())
 			time.Sleep(stallTimeout / 2)
 			c.router.recordAnswer(target) // The node needs no probe.
 			if !e.isProgressing(download) || !e.isProgressing(upload) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -34,8 +35,10 @@ type call struct {
 	isPublic bool
 	// isMutation marks a call whose outcome is unknown if no answer arrives.
 	isMutation bool
-	// needsSealReceipt marks a read whose transaction the caller may submit to the chain.
+	// needsSealReceipt marks a call whose signed payment could otherwise have the transaction of another request ID.
 	needsSealReceipt bool
+	// transaction is what a PUT submits. Its answer omits it.
+	transaction []byte
 	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment.
 	resolvesConflict bool
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
@@ -104,6 +107,9 @@ func (c *Client) signCall(request *call, now time.Time) http.Header {
 	if len(request.body) > api.MaxPaymentBodySize {
 		header.Set(api.HeaderBodyHash, api.Hash(sha256.Sum256(request.body)).String())
 	}
+	if request.needsSealReceipt {
+		header.Set(api.HeaderRequireReceipt, "true")
+	}
 	return header
 }
 
@@ -120,6 +126,9 @@ func fetch[T any](ctx context.Context, c *Client, request *call, verify func(*T)
 		}
 		if err := answer.decode(result); err != nil {
 			return err
+		}
+		if payment, isPayment := any(result).(*api.Payment); isPayment && request.method == http.MethodPut {
+			payment.Transaction = bytes.Clone(request.transaction)
 		}
 		if err := c.verifyReceipt(request, answer, result); err != nil || verify == nil {
 			return err

@@ -64,12 +64,13 @@ type Client struct {
 
 // session is the state that clients with different keys share.
 type session struct {
-	clusterID           api.Hash
-	manifest            *cluster.Manifest
-	transport           *transport
-	router              *router
-	hedgeDelay, timeout time.Duration
-	mayHaveChangedState atomic.Bool
+	clusterID              api.Hash
+	manifest               *cluster.Manifest
+	transport              *transport
+	router                 *router
+	hedgeDelay, timeout    time.Duration
+	mayHaveChangedState    atomic.Bool
+	eventPages, auditPages pageSizer
 	// background is the context of the reads that no caller waits for. refreshedAt is the start of the latest periodic one.
 	background     context.Context
 	stopBackground context.CancelFunc

@@ -61,6 +61,8 @@ type fixture struct {
 	interceptor            atomic.Pointer[interceptor]
 	// paddingCount is the number of blocks of whitespace, 100 ms apart, that precede each response's JSON.
 	paddingCount atomic.Int32
+	// paddingNodeCount is the number of nodes, from the first, that send such blocks without end.
+	paddingNodeCount atomic.Int32
 }
 
 // newFixture turns hedging off, so that the order of attempts does not depend on timing.
@@ -106,7 +108,7 @@ func (f *fixture) startProxies(t *testing.T) {
 			writer.Header().Set("Retry-After", answer.header.Get("Retry-After"))
 			writer.Header().Set(api.HeaderReceipt, answer.header.Get(api.HeaderReceipt))
 			writer.WriteHeader(answer.status)
-			for range f.paddingCount.Load() {
+			for count := int32(0); (count < f.paddingCount.Load() || i < int(f.paddingNodeCount.Load())) && request.Context().Err() == nil; count++ {
 				_, _ = io.WriteString(writer, strings.Repeat(" ", 16<<10))
 				time.Sleep(100 * time.Millisecond)
 			}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -66,6 +67,16 @@ func (l *List[T]) All(ctx context.Context) iter.Seq2[T, error] {
 func computePageLimit(limit int, elapsed time.Duration) int {
 	const targetDuration = 5 * time.Second
 	return int(min(max(time.Duration(limit)*targetDuration/max(elapsed, time.Millisecond), api.DefaultPageSize), api.MaxPageSize))
+}
+
+// pageSizer carries the result of computePageLimit from one call to the next.
+type pageSizer struct{ limit atomic.Int64 }
+
+func (s *pageSizer) getLimit() int { return max(int(s.limit.Load()), api.DefaultPageSize) }
+
+// recordPage takes an itemCount of zero for a call that failed.
+func (s *pageSizer) recordPage(itemCount int, startedAt time.Time) {
+	s.limit.Store(int64(computePageLimit(itemCount, time.Since(startedAt))))
 }
 
 // ListBusinesses lists all businesses for a platform key, shard by shard.
@@ -156,7 +167,7 @@ func (c *Client) GetEvents(ctx context.Context, business string, after uint64, w
 func (c *Client) GetEventPage(ctx context.Context, business string, after uint64, wait time.Duration) (_ *api.Page[api.Event], next uint64, err error) {
 	newRequest := func(wait time.Duration) *call {
 		request := c.newCall(http.MethodGet, businessPath+"/events", business)
-		request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, api.MaxPageSize, wait.Milliseconds())
+		request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, c.eventPages.getLimit(), wait.Milliseconds())
 		if c.includesPendingChanges {
 			request.target += "&include=pending_changes"
 		}
@@ -166,10 +177,13 @@ func (c *Client) GetEventPage(ctx context.Context, business string, after uint64
 		next, err = strconv.ParseUint(page.NextCursor, 10, 64)
 		return err
 	}
+	startedAt := time.Now()
 	page, err := fetchLongPoll(ctx, c, wait, newRequest, verify, func(page *api.Page[api.Event]) bool { return len(page.Items) > 0 || next != after })
 	if err != nil {
+		c.eventPages.recordPage(0, startedAt)
 		return nil, after, err
 	}
+	c.eventPages.recordPage(len(page.Items), startedAt)
 	return page, next, nil
 }
 

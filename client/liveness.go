@@ -1,15 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 )
 
-// probeNode reports whether n, which holds a call, is alive: it has not left a probe unanswered for timeout.
-// All calls that n holds share one probe at a time.
+// maxProbeLatency bounds the time that a node gains by answering its probes slowly.
+const maxProbeLatency = 2 * time.Second
+
+// probeNode reports whether n, which holds a call, is alive: it has not left a probe unanswered for timeout
+// beyond the measured latency. All calls that n holds share one probe at a time.
 func (c *Client) probeNode(n *node, timeout time.Duration) bool {
 	r := c.router
+	timeout += r.getLatency(n)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	age := time.Since(n.probedAt)
@@ -19,8 +24,9 @@ func (c *Client) probeNode(n *node, timeout time.Duration) bool {
 	if min(age, time.Since(n.answeredAt)) > c.getCheckInterval()/2 {
 		n.probedAt = time.Now()
 		go func() {
+			startedAt := time.Now()
 			if _, err := c.send(context.Background(), n.url, &call{method: http.MethodGet, target: "/healthz", isPublic: true}, nil); err == nil {
-				r.recordLiveness(n)
+				r.recordProbeAnswer(n, time.Since(startedAt))
 			}
 		}()
 	}
@@ -34,4 +40,17 @@ func (r *router) recordLiveness(n *node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	n.aliveAt = time.Now()
+}
+
+func (r *router) recordProbeAnswer(n *node, latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.probeLatency = min(latency, maxProbeLatency)
+	n.aliveAt, n.probeLatency = time.Now(), r.probeLatency
+}
+
+func (r *router) getLatency(n *node) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return cmp.Or(n.probeLatency, r.probeLatency)
 }

@@ -11,8 +11,9 @@ import (
 )
 
 // GetPayment returns a payment in any state, with its transaction. A positive wait, at most
-// api.MaxWait, holds the call while the payment is pending_approval or signing. Unlike
-// [Wallet.GetPayment], it does not verify the signature, so an approver's key can use it.
+// api.MaxWait, holds the call while the payment is pending_approval or signing. A receipt binds a signed
+// payment's transaction to requestID. Unlike [Wallet.GetPayment], it does not verify the signature,
+// so an approver's key can use it.
 func (c *Client) GetPayment(ctx context.Context, business, wallet, requestID string, wait time.Duration) (*api.Payment, error) {
 	return c.fetchPayment(ctx, c.newCall(http.MethodGet, paymentPath, business, wallet, requestID), wait, nil)
 }
@@ -20,6 +21,7 @@ func (c *Client) GetPayment(ctx context.Context, business, wallet, requestID str
 func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duration, verify func(*api.Payment) error) (*api.Payment, error) {
 	newRequest := func(wait time.Duration) *call {
 		request := *read
+		request.needsSealReceipt = true
 		if wait > 0 {
 			request.target += fmt.Sprintf("?wait=%dms", wait.Milliseconds())
 		}

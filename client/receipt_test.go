@@ -140,3 +140,49 @@ func TestNodeGivesNoVerdictWithoutReceipt(t *testing.T) {
 	f.expectUnknownOutcome(t, "submit", expectUnavailable, func(ctx context.Context) (any, error) { return f.wallet.SubmitPayment(ctx, "order", overLimitPayment) })
 	f.expectUnknownOutcome(t, "freeze", expectUnavailable, func(ctx context.Context) (any, error) { return f.admin.FreezeBusiness(ctx, "acme") })
 }
+
+func TestIdenticalBytesDoNotGetEarlierSignature(t *testing.T) {
+	f := newFixture(t)
+	earlier := must(f.wallet.Pay(t.Context(), "earlier", newIntent(1), transfer))
+	earlier.RequestID = "order"
+	f.intercept(func(node int, _ *http.Request, forward func() reply) reply {
+		if node != 0 {
+			return forward()
+		}
+		return reply{status: http.StatusOK, body: string(must(api.Encode(earlier)))}
+	})
+	_, err := f.wallet.SubmitPayment(t.Context(), "order", api.PaymentRequest{Intent: earlier.Intent, Transaction: earlier.Transaction})
+	if refused, ok := errors.AsType[*client.RefusedError](err); !ok || refused.Code != api.ReasonDuplicateTransaction {
+		t.Errorf("SubmitPayment = %v, expected duplicate_transaction", err)
+	}
+}
+
+func TestForwardedSubmissionHasReceiptOnlyIfBytesLackRequestID(t *testing.T) {
+	f := newFixture(t)
+	for requestID, memo := range map[string]string{"order-1": "order-1", "order-2": "", "order-3": "my-order-3"} {
+		f.intercept(func(node int, _ *http.Request, forward func() reply) reply {
+			if node == 0 {
+				return reply{status: http.StatusBadGateway}
+			}
+			answer := forward()
+			if receipt := answer.header.Get(api.HeaderReceipt); answer.status == http.StatusOK && (receipt == "") != (memo == requestID) {
+				t.Errorf("payment %q with memo %q has receipt %q", requestID, memo, receipt)
+			}
+			return answer
+		})
+		transaction := must(transfer.BuildTransaction(t.Context(), f.wallet.Address(), memo, newIntent(1)))
+		must(f.wallet.SubmitPayment(t.Context(), requestID, api.PaymentRequest{Intent: newIntent(1), Transaction: transaction}))
+	}
+}
+
+func TestClientRequiresReceiptOfSignedPayment(t *testing.T) {
+	f := newFixture(t)
+	must(f.wallet.Pay(t.Context(), "order", newIntent(1), transfer))
+	read := func(ctx context.Context) (any, error) {
+		return f.approver.GetPayment(ctx, "acme", "travel", "order", 0)
+	}
+	must(read(t.Context()))
+	f.expectUnknownOutcome(t, "other bytes", func(forward func() reply) reply {
+		return editReply(forward(), func(payment *api.Payment) { payment.Transaction[0]++ })
+	}, read)
+}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -34,11 +33,9 @@ type attempt struct {
 	startedAt time.Time
 	request   *call
 	// budget granted the attempt. It is nil for the first.
-	budget *retryBudget
-	// progressAt is the time of the latest part of a large response.
-	progressAt atomic.Pointer[time.Time]
-	response   *response
-	err        error
+	budget   *retryBudget
+	response *response
+	err      error
 }
 
 // execution is the state of one call. The call proceeds in rounds: a round asks each node at most
@@ -53,9 +50,9 @@ type execution struct {
 	timer    *time.Timer // requests the next attempt
 	budgets  *shardBudgets
 	// class selects the budget of the next attempt, and budget is the one that the call waits for.
-	class   attemptClass
-	budget  *retryBudget
-	isEnded atomic.Bool
+	class     attemptClass
+	budget    *retryBudget
+	downloads downloadSet
 	// granted is nil unless the call waits for the budget, and withdraw ends that wait.
 	granted  <-chan struct{}
 	withdraw func()
@@ -96,7 +93,7 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 		e.class = classLongPoll
 	}
 	c.refreshNodes()
-	defer e.isEnded.Store(true)
+	defer e.downloads.cancelAll()
 	defer e.timer.Stop()
 	defer e.stopWaitingForBudget()
 	if err := ctx.Err(); err != nil {
@@ -109,6 +106,7 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 		case <-ctx.Done():
 			return e.abandon(ctx.Err())
 		case <-deadline:
+			e.avoidRunningNodes()
 			return e.abandon(context.DeadlineExceeded)
 		case <-e.timer.C:
 			if e.rejection != nil {
@@ -136,38 +134,48 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 // when a public call has failed on every node.
 func (e *execution) requestAttempt() bool {
 	if slices.ContainsFunc(e.running, e.isProgressing) {
+		e.stopWaitingForBudget()
 		e.timer.Reset(e.client.getCheckInterval())
 		return true
 	}
-	router := e.client.router
-	for _, slow := range e.running {
-		router.recordFailure(slow.node, slow.startedAt)
-	}
-	switch isRoundComplete := len(e.tried) == router.countNodes(); {
+	e.avoidRunningNodes()
+	switch isRoundComplete := len(e.tried) == e.client.router.countNodes(); {
 	case len(e.running) == maxConcurrentAttempts:
 	case isRoundComplete && e.request.isPublic:
 		return len(e.running) > 0
 	case isRoundComplete || e.isOverloaded:
 		e.scheduleRound()
 	default:
-		e.budget = &e.budgets[e.class]
-		e.granted, e.withdraw = e.budget.requestAttempt()
+		if e.granted == nil {
+			e.budget = &e.budgets[e.class]
+			e.granted, e.withdraw = e.budget.requestAttempt()
+		}
+		if len(e.running) > 0 { // The hedge may become useless before the budget grants it.
+			e.timer.Reset(e.client.getCheckInterval())
+		}
 	}
 	return true
 }
 
-// isProgressing reports whether a hedge would be useless: the attempt is receiving a large response, or it is
+func (e *execution) avoidRunningNodes() {
+	for _, slow := range e.running {
+		e.client.router.recordFailure(slow.node, slow.startedAt)
+	}
+}
+
+// isProgressing reports whether a hedge would be useless: the attempt is the selected download, or it is
 // within its allowance at a node that is alive.
 func (e *execution) isProgressing(running *attempt) bool {
-	if progressAt := running.progressAt.Load(); progressAt != nil {
-		return time.Since(*progressAt) < stallTimeout
+	if hasBegun, isSelected := e.downloads.getState(running.node, time.Now()); hasBegun {
+		return isSelected
 	}
 	c, allowance := e.client, running.request.getAllowance()
 	probeTimeout := c.getCheckInterval() * 3 / 2
 	if running.request.hasLargeBody() {
 		probeTimeout = max(probeTimeout, stallTimeout)
 	}
-	return allowance > 0 && time.Since(running.startedAt) < allowance+c.hedgeDelay && c.probeNode(running.node, probeTimeout)
+	return allowance > 0 && time.Since(running.startedAt) < allowance+c.hedgeDelay+c.router.getLatency(running.node) &&
+		c.probeNode(running.node, probeTimeout)
 }
 
 func (e *execution) stopWaitingForBudget() {
@@ -203,19 +211,15 @@ func (c *call) needsSignature(signedAt, now time.Time) bool {
 // runAttempt lets an attempt that loses to a hedge run to its end, because canceling it closes an HTTP/1.1
 // connection. The exception is a large response, which would slow the next call.
 func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Header) {
-	var reportProgress func()
+	var reportProgress func(size int) error
 	if a.request.mayHaveLargeResponse() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		reportProgress = func() {
-			a.progressAt.Store(new(time.Now()))
-			if e.client.router.recordLiveness(a.node); e.isEnded.Load() {
-				cancel()
-			}
+		reportProgress = func(size int) error {
+			e.client.router.recordLiveness(a.node)
+			return e.downloads.recordProgress(a.node, size, time.Now())
 		}
 	}
 	a.response, a.err = e.client.sendWithProgress(ctx, a.node.url, a.request, header, reportProgress)
+	e.downloads.recordEnd(a.node)
 	e.finished <- a
 }
 

@@ -29,6 +29,8 @@ type router struct {
 	budgets map[cluster.Shard]*shardBudgets
 	// operators are those of which a description has listed a node.
 	operators cluster.OperatorSet
+	// probeLatency is that of the latest answered probe. It is the estimate for a node that has answered none.
+	probeLatency time.Duration
 }
 
 // node's times are guarded by router.mutex.
@@ -38,6 +40,7 @@ type node struct {
 	// probedAt is the start of the latest liveness probe, and aliveAt the time of the latest answer to one or of
 	// the latest part of a large response.
 	probedAt, aliveAt time.Time
+	probeLatency      time.Duration
 }
 
 func newRouter(urls []string) (*router, error) {

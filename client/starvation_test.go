@@ -227,3 +227,28 @@ func TestAttestationAsksEveryKnownNode(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEndlessResponsesAreHedged(t *testing.T) {
+	f := newFixture(t)
+	f.config.HedgeDelay = 0
+	admin := must(client.Connect(t.Context(), f.config))
+	defer admin.Close()
+	f.paddingNodeCount.Store(2)
+	if _, err := admin.FreezeWallet(t.Context(), "acme", "travel"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEventAndAuditPagesStartSmall(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if query := request.URL.Query(); query.Has("limit") && query.Get("limit") != strconv.Itoa(api.DefaultPageSize) {
+			t.Errorf("target is %s, expected limit=%d", request.RequestURI, api.DefaultPageSize)
+		}
+		return forward()
+	})
+	must(f.admin.GetAuditRecords(t.Context(), "acme", 0, api.MaxPageSize))
+	if _, _, err := f.admin.GetEvents(t.Context(), "acme", 0, 0); err != nil {
+		t.Error(err)
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -84,8 +85,8 @@ func (w *Wallet) getLifetime(transaction []byte) time.Duration {
 	return time.Until(time.Unix(int64(terms.Authorization.ValidBefore), 0))
 }
 
-// repeatSubmission calls submit again while the payment stays approved, because the request's timestamp or
-// bytes were too old, or while an outage outlasts the bytes.
+// repeatSubmission calls submit again while the payment stays approved, because the request's timestamp
+// was too old, or while an outage outlasts the bytes.
 func (w *Wallet) repeatSubmission(ctx context.Context, submit func(ctx context.Context, latestTimestamp int64) (*api.Payment, error)) (*api.Payment, error) {
 	deadline := time.Now().Add(w.client.timeout)
 	payment, err := submit(ctx, 0)
@@ -104,9 +105,6 @@ func (w *Wallet) repeatSubmission(ctx context.Context, submit func(ctx context.C
 		if payment, err = submit(ctx, latestTimestamp); err != nil {
 			err = wrapError(err)
 		}
-	}
-	if isApproved() && payment.Reason != nil {
-		return nil, &InvalidTransactionError{Reason: *payment.Reason, RequestID: payment.RequestID}
 	}
 	return payment, err
 }
@@ -154,11 +152,22 @@ func (w *Wallet) getStoredPayment(ctx context.Context, requestID string) (*api.P
 }
 
 func (w *Wallet) submit(ctx context.Context, s *submission) (*api.Payment, error) {
+	s.request.transaction, s.request.needsSealReceipt = s.Transaction, !w.containsRequestID(s.Transaction, s.requestID)
 	return fetch(ctx, w.client, s.request, func(payment *api.Payment) error {
 		if !s.matchesPayment(payment) {
 			return fmt.Errorf("the answer has intent %+v and withdrawal %+v, expected %+v and %+v", payment.Intent, payment.Withdrawal, s.Intent, s.withdrawal)
 		}
-		payment.Transaction = bytes.Clone(s.Transaction)
 		return w.verifyPayment(s.requestID, payment)
 	})
+}
+
+// containsRequestID reports whether transaction has the nonce or the final memo that the SDK's builders derive
+// from requestID. A signature of such bytes cannot be another payment's.
+func (w *Wallet) containsRequestID(transaction []byte, requestID string) bool {
+	if w.address.Chain == api.ChainBase {
+		nonce := evm.DeriveNonce(requestID)
+		return bytes.Contains(transaction, hex.AppendEncode(nil, nonce[:]))
+	}
+	// The memo has no accounts, and the message has no lookup tables.
+	return bytes.HasSuffix(transaction, fmt.Appendf([]byte{0, byte(len(requestID))}, "%s\x00", requestID))
 }

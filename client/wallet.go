@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -58,15 +59,41 @@ func (w *Wallet) Pay(ctx context.Context, requestID string, intent api.Intent, b
 	if err != nil || payment.Status == api.StatusSigned {
 		return payment, err
 	}
-	return w.ResumePayment(ctx, requestID, intent, builder)
+	return w.completePayment(ctx, requestID, intent, builder)
 }
 
 // ResumePayment is the part of [Wallet.Pay] that follows a [Wallet.StartPayment] that returned an open
-// payment. It builds no transaction before the approval.
+// payment. It builds no transaction before the approval. The error is a not_found problem if requestID is unused,
+// and a request_id_conflict problem if it has another intent or is a withdrawal.
 func (w *Wallet) ResumePayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
-	if err := api.CheckID("request_id", requestID); err != nil {
+	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
 		return nil, err
 	}
+	payment, err := w.GetPayment(ctx, requestID, 0)
+	if getProblemCode(err) == api.ProblemNotFound {
+		return nil, err
+	} else if err != nil {
+		return nil, wrapErrorAfterEffect(err)
+	}
+	if err := checkAgentPayment(payment, intent); err != nil {
+		return nil, err
+	}
+	return w.completePayment(ctx, requestID, intent, builder)
+}
+
+// checkAgentPayment returns a request_id_conflict problem unless payment is an agent's and has intent.
+func checkAgentPayment(payment *api.Payment, intent api.Intent) error {
+	switch {
+	case payment.Withdrawal != nil:
+		return api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", payment.RequestID)
+	case payment.Intent != intent:
+		return api.NewProblem(api.ProblemRequestIDConflict, "request ID %q has intent %+v, expected %+v", payment.RequestID, payment.Intent, intent)
+	}
+	return nil
+}
+
+// completePayment advances a payment that is known to exist until it is final.
+func (w *Wallet) completePayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
 	for {
 		payment, err := w.advancePayment(ctx, requestID, intent, builder)
 		if err != nil || payment.Status.IsFinal() {
@@ -78,11 +105,12 @@ func (w *Wallet) ResumePayment(ctx context.Context, requestID string, intent api
 // advancePayment waits for the next status of an open payment, and has fresh bytes signed if that is approved.
 func (w *Wallet) advancePayment(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
 	payment, err := w.GetPayment(ctx, requestID, pollWait)
+	if err == nil {
+		err = checkAgentPayment(payment, intent)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case payment.Intent != intent:
-		return nil, fmt.Errorf("a node returned intent %+v, expected %+v", payment.Intent, intent)
 	case payment.Status == api.StatusApproved:
 		if payment, err = w.buildAndSubmit(ctx, requestID, intent, builder); err == nil && payment.Status == api.StatusApproved {
 			err = sleep(ctx, resubmitDelay)
@@ -106,11 +134,9 @@ func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request ap
 	}))
 }
 
-// GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment and
-// the receipt that binds its transaction to requestID.
+// GetPayment is like [Client.GetPayment], and verifies the signature of a signed payment.
 func (w *Wallet) GetPayment(ctx context.Context, requestID string, wait time.Duration) (*api.Payment, error) {
 	request := w.client.newCall(http.MethodGet, paymentPath, w.business, w.id, requestID)
-	request.needsSealReceipt = true
 	return w.client.fetchPayment(ctx, request, wait, func(payment *api.Payment) error { return w.verifyPayment(requestID, payment) })
 }
 

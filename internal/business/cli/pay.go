@@ -127,6 +127,9 @@ func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *
 	ctx, cancel := context.WithTimeout(s.ctx, options.wait)
 	defer cancel()
 	payment, err = unwrapVerdict(wallet.ResumePayment(ctx, requestID, options.intent, builder))
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code != api.ProblemReconciliationRequired {
+		return nil, fmt.Errorf("%w: payment %s was started, and then a node answered %s", client.ErrOutcomeUnknown, requestID, problem.Error())
+	}
 	if err == nil || ctx.Err() == nil {
 		return payment, err
 	}

@@ -13,7 +13,7 @@ import (
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
 // fields of a call, a reply or a fragment. Durations are relative, because the nodes' clocks differ.
 const (
-	messageVersion = 2
+	messageVersion = 3
 
 	messageCall     = 1
 	messageReply    = 2
@@ -45,6 +45,7 @@ func readDuration(d *wire.Decoder, limit time.Duration) time.Duration {
 // it on, once.
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
 	message = wire.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
+	message = wire.AppendBool(message, c.requiresReceipt)
 	message = appendDuration(appendDuration(message, timeout), c.hold)
 	message = wire.AppendBytes(wire.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
@@ -52,7 +53,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 }
 
 func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
-	mayRelay = d.ReadBool()
+	mayRelay, c.requiresReceipt = d.ReadBool(), d.ReadBool()
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, maxHold+callTimeout)))
 	c.hold = readDuration(d, maxHold)
 	c.method, c.target = d.ReadString(), d.ReadString()

@@ -98,6 +98,7 @@ func (s *Server) serveHTTP(exchange *fasthttp.RequestCtx) {
 		method: string(header.Method()), target: string(header.RequestURI()),
 		key: header.Peek(api.HeaderKey), timestamp: header.Peek(api.HeaderTimestamp), signature: header.Peek(api.HeaderSignature),
 		bodyHash: header.Peek(api.HeaderBodyHash), connection: exchange.Conn().(*tls.Conn).NetConn(),
+		requiresReceipt: string(header.Peek(api.HeaderRequireReceipt)) == "true",
 	}
 	if request.body = exchange.RequestBodyStream(); request.body != nil {
 		request.contentLength = header.ContentLength()

@@ -36,11 +36,12 @@ func (s *Server) serveHTTP2(stream *http2server.Stream) {
 	if !stream.IsHeaderTruncated {
 		answer = s.handle(c, &httpRequest{
 			method: stream.Method, target: stream.Target, contentLength: stream.ContentLength, body: stream.Body,
-			key:        []byte(stream.GetHeader(api.HeaderKey)),
-			timestamp:  []byte(stream.GetHeader(api.HeaderTimestamp)),
-			signature:  []byte(stream.GetHeader(api.HeaderSignature)),
-			bodyHash:   []byte(stream.GetHeader(api.HeaderBodyHash)),
-			connection: stream.Socket.(*tls.Conn).NetConn(),
+			key:             []byte(stream.GetHeader(api.HeaderKey)),
+			timestamp:       []byte(stream.GetHeader(api.HeaderTimestamp)),
+			signature:       []byte(stream.GetHeader(api.HeaderSignature)),
+			bodyHash:        []byte(stream.GetHeader(api.HeaderBodyHash)),
+			connection:      stream.Socket.(*tls.Conn).NetConn(),
+			requiresReceipt: stream.GetHeader(api.HeaderRequireReceipt) == "true",
 		})
 	}
 	stream.Respond(answer.status, s.listHeaders(&answer), answer.body)

@@ -18,8 +18,7 @@ func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response
 	switch {
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused:
 		verdict = receipt.NewRefusalLeaf(c.business, outcome.Payment)
-	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && c.method == http.MethodGet:
-		// The sender of a PUT needs none, because it verifies the signature against its own bytes.
+	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && (c.method == http.MethodGet || c.requiresReceipt):
 		verdict = receipt.NewSealLeaf(c.business, outcome.Payment)
 	case answer.status == http.StatusOK && outcome.IsAcknowledgement():
 		verdict = receipt.NewAcknowledgementLeaf(c.key, c.signature)

@@ -19,6 +19,7 @@ type httpRequest struct {
 	method, target string
 	// key, timestamp, signature and bodyHash are the values of the authentication headers.
 	key, timestamp, signature, bodyHash []byte
+	requiresReceipt                     bool
 	// contentLength is negative if it is unknown.
 	contentLength int
 	body          io.Reader
@@ -38,7 +39,7 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 }
 
 func (s *Server) answerRequest(c *call, request *httpRequest) response {
-	c.method, c.target = request.method, request.target
+	c.method, c.target, c.requiresReceipt = request.method, request.target, request.requiresReceipt
 	idErr := c.resolve(s.config.Manifest)
 	if c.routeIndex == unknownRoute {
 		return newProblemResponse(api.NewProblem(api.ProblemNotFound, "%.16q on path %.200q is not a call of this API", c.method, c.target))

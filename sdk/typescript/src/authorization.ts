@@ -61,11 +61,15 @@ export function createAuthorizationBuilder(validitySeconds = DEFAULT_VALIDITY_SE
       value: parseAmount(intent.amount).toString(),
       validAfter: "0",
       validBefore: String(Math.floor(Date.now() / 1000) + validitySeconds),
-      nonce: `0x${hex.encode(keccak_256(`cuvane-nonce-v1\n${requestId}`))}`,
+      nonce: deriveNonce(requestId),
     });
   build.isAlwaysValid = ({ max_authorization_seconds: limit = DEFAULT_MAX_AUTHORIZATION_SECONDS }) =>
     validitySeconds > MAX_CLOCK_SKEW_SECONDS && validitySeconds <= limit - MAX_CLOCK_SKEW_SECONDS;
   return build;
+}
+
+export function deriveNonce(requestId: string): Hex {
+  return `0x${hex.encode(keccak_256(`cuvane-nonce-v1\n${requestId}`))}`;
 }
 
 /** Returns the longest validity that `policy` allows, less a margin for a local clock that is ahead of the cluster's. */

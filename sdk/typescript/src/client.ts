@@ -12,7 +12,7 @@ import {
   type WaitOptions,
 } from "./connection.js";
 import { formatValue, ProblemError, TimeoutError } from "./errors.js";
-import { List } from "./list.js";
+import { computePageLimit, DEFAULT_PAGE_SIZE, List } from "./list.js";
 import type {
   AgentRotation,
   Budget,
@@ -275,14 +275,15 @@ export class Client {
     options?: CallOptions & { includePendingChanges?: boolean },
   ): AsyncGenerator<BusinessEvent, never> {
     let cursor = String(checkInteger("after", after, 0, Number.MAX_SAFE_INTEGER));
-    for (;;) {
+    for (let limit = DEFAULT_PAGE_SIZE; ;) {
+      const startedAt = performance.now();
       try {
         const page = await this.#connection.request<Required<Page<BusinessEvent>>>("GET", [business], {
           ...options,
           suffix: "/events",
           query: {
             after: cursor,
-            limit: "1000",
+            limit: String(limit),
             include: options?.includePendingChanges ? "pending_changes" : undefined,
           },
           waitMs: POLL_WAIT_MS,
@@ -290,11 +291,13 @@ export class Client {
             checkInteger("next_cursor", Number(answer.next_cursor), Number(cursor), Number.MAX_SAFE_INTEGER),
         });
         cursor = page.next_cursor;
+        limit = computePageLimit(page.items.length, startedAt);
         yield* page.items;
       } catch (error) {
         if (!(error instanceof TimeoutError)) {
           throw error;
         }
+        limit = DEFAULT_PAGE_SIZE;
       }
     }
   }

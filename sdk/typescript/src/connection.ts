@@ -66,8 +66,10 @@ export interface RequestOptions<T> extends WaitOptions {
   resolvesConflict?: boolean;
   /** That of an earlier request, perhaps from another clock, which this one must follow. */
   latestTimestamp?: number;
-  /** Marks a read whose transaction the caller may submit to the chain. */
+  /** Marks a call whose signed payment could otherwise have the transaction of another request ID. */
   needsSealReceipt?: boolean;
+  /** What a PUT submits. Its answer omits it. */
+  transaction?: string;
   /** Throws if an answer is invalid, which sends the call on to another node. */
   verify?: (answer: T) => void;
 }
@@ -122,7 +124,7 @@ export class Connection {
   async fetchPayment(resource: Resource, options: RequestOptions<Payment>): Promise<Payment> {
     let { waitMs = 0 } = options;
     for (const deadline = performance.now() + waitMs; ; waitMs = Math.max(Math.ceil(deadline - performance.now()), 0)) {
-      const payment = await this.request("GET", resource, { ...options, waitMs });
+      const payment = await this.request("GET", resource, { ...options, waitMs, needsSealReceipt: true });
       if (!["pending_approval", "signing"].includes(payment.status) || performance.now() >= deadline) {
         return payment;
       }
@@ -148,11 +150,14 @@ export class Connection {
       isMutation,
       resolvesConflict: options.resolvesConflict,
       signal: options.signal,
-      route: { shard, signRequest: (request) => this.#signRequest(request, options.latestTimestamp) },
+      route: { shard, signRequest: (request) => this.#signRequest(request, options) },
       accept: (response, { "Cuvane-Signature": signature = "" }) => {
         const answer = decodeResponse(response);
         if (response.status === 202 && !isPayment) {
           return new PendingChangeError(answer as Change);
+        }
+        if (options.transaction !== undefined) {
+          (answer as Payment).transaction = options.transaction;
         }
         if (isPayment && (answer as Payment).status === "refused") {
           verifyReceipt(this.manifest, shard, response.receipt, () => hashRefusalLeaf(resource, answer as Payment));
@@ -173,7 +178,10 @@ export class Connection {
     return result;
   }
 
-  #signRequest({ method, target, body }: HttpRequest, latestTimestamp = 0): Record<string, string> {
+  #signRequest(
+    { method, target, body }: HttpRequest,
+    { latestTimestamp = 0, needsSealReceipt }: RequestOptions<never>,
+  ): Record<string, string> {
     const earliest = Number.isSafeInteger(latestTimestamp)
       ? Math.min(latestTimestamp, Date.now() + MAX_CLOCK_DIFFERENCE_MS) + 1
       : 0;
@@ -186,6 +194,7 @@ export class Connection {
       "Cuvane-Key": this.publicKey,
       "Cuvane-Timestamp": timestamp,
       "Cuvane-Signature": sign(null, Buffer.from(text), this.#key).toString("hex"),
+      ...(needsSealReceipt && { "Cuvane-Require-Receipt": "true" }),
     };
   }
 }

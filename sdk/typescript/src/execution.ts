@@ -7,6 +7,7 @@ import {
   type RetryBudget,
   type ShardBudgets,
 } from "./budget.js";
+import { DownloadSet, MAX_CONCURRENT_ATTEMPTS, STALL_TIMEOUT_MS } from "./download.js";
 import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
 import { getCheckIntervalMs, probeNode } from "./liveness.js";
 import { InvalidReceiptError } from "./receipt.js";
@@ -20,8 +21,6 @@ import {
   type Transport,
 } from "./transport.js";
 
-/** Lets a call pass two nodes that hang. */
-const MAX_CONCURRENT_ATTEMPTS = 3;
 const MIN_BACKOFF_MS = 50;
 /** Can be short, because the budget limits all calls together. */
 const MAX_BACKOFF_MS = 200;
@@ -29,8 +28,6 @@ const MAX_BACKOFF_MS = 200;
 const RESIGN_INTERVAL_MS = 60_000;
 /** How long a rejected call waits for its other attempts, which may have taken effect. */
 const REJECTION_TIMEOUT_MS = 1000;
-/** How long a large transfer may delay its own data, or a probe, before the call is hedged. */
-const STALL_TIMEOUT_MS = 1000;
 /** Like a 5xx, these say only that a node could not read the request. */
 const TRANSPORT_FAILURE_STATUSES = [408, 431];
 
@@ -63,8 +60,6 @@ interface Attempt {
   /** Granted the attempt, unless that is the first. */
   budget?: RetryBudget;
   startedAt: number;
-  /** The time of the latest part of a large response. */
-  progressAt?: number;
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
@@ -78,6 +73,7 @@ export function executeCall<T>(session: Session, call: Call<T>): Promise<T> {
  */
 class Execution<T> {
   readonly #running = new Map<ClusterNode, Attempt>();
+  readonly #downloads = new DownloadSet();
   readonly #budgets: ShardBudgets;
   /** Selects the budget of the next attempt, except in a long poll. */
   #attemptClass: AttemptClass = "failover";
@@ -115,6 +111,7 @@ class Execution<T> {
   start(): void {
     const timeoutMs = this.session.timeoutMs + this.call.holdMs;
     this.#deadlineTimer = setTimeout(() => {
+      this.#avoidRunningNodes();
       this.#abandon(new TimeoutError(`no answer within ${timeoutMs} ms (last error: ${this.#lastError})`));
     }, timeoutMs);
     this.call.signal?.addEventListener("abort", this.#handleAbort);
@@ -137,12 +134,11 @@ class Execution<T> {
   #requestAttempt(): void {
     const { router } = this.session;
     if ([...this.#running.values()].some((attempt) => this.#isProgressing(attempt))) {
+      this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#scheduleAttempt(getCheckIntervalMs(this.session));
       return;
     }
-    for (const [slowNode, { startedAt }] of this.#running) {
-      router.recordFailure(slowNode, startedAt);
-    }
+    this.#avoidRunningNodes();
     if (this.#running.size === MAX_CONCURRENT_ATTEMPTS) {
       return;
     }
@@ -159,18 +155,28 @@ class Execution<T> {
         this.#budget?.withdrawRequest(this.#startExtraAttempt);
       }
       this.#budget = budget;
+      if (this.#running.size > 0) {
+        // The hedge may become useless before the budget grants it.
+        this.#scheduleAttempt(getCheckIntervalMs(this.session));
+      }
       budget.requestAttempt(this.#startExtraAttempt);
     }
   }
 
+  #avoidRunningNodes(): void {
+    for (const [slowNode, { startedAt }] of this.#running) {
+      this.session.router.recordFailure(slowNode, startedAt);
+    }
+  }
+
   /**
-   * Reports whether a hedge would be useless: the attempt is receiving a large response, or it is within its
+   * Reports whether a hedge would be useless: the attempt is the selected download, or it is within its
    * allowance at a node that is alive.
    */
-  #isProgressing({ node, request, startedAt, progressAt }: Attempt): boolean {
+  #isProgressing({ node, request, startedAt }: Attempt): boolean {
     const now = performance.now();
-    if (progressAt !== undefined) {
-      return now - progressAt < STALL_TIMEOUT_MS;
+    if (this.#downloads.hasBegun(node)) {
+      return this.#downloads.isSelected(node);
     }
     const allowanceMs = getAllowanceMs(request);
     const probeTimeoutMs = Math.max(
@@ -179,7 +185,7 @@ class Execution<T> {
     );
     return (
       allowanceMs > 0 &&
-      now - startedAt < allowanceMs + this.session.hedgeDelayMs &&
+      now - startedAt < allowanceMs + this.session.hedgeDelayMs + this.session.router.getLatencyMs(node) &&
       probeNode(this.session, node, probeTimeoutMs)
     );
   }
@@ -224,10 +230,10 @@ class Execution<T> {
    */
   async #runAttempt(attempt: Attempt): Promise<void> {
     const { node, request } = attempt;
-    const handleProgress = (): void => {
-      node.aliveAt = attempt.progressAt = performance.now();
-      if (this.#isSettled) {
-        throw new Error("the call has ended");
+    const handleProgress = (size: number): void => {
+      node.aliveAt = performance.now();
+      if (this.#isSettled || !this.#downloads.recordProgress(node, size)) {
+        throw new Error("another node's response was faster");
       }
     };
     const { transport, router } = this.session;
@@ -272,6 +278,7 @@ class Execution<T> {
   #handleError(attempt: Attempt, error: unknown): void {
     const { node } = attempt;
     this.#running.delete(node);
+    this.#downloads.recordEnd(node);
     const problem =
       error instanceof ProblemError && error.status < 500 && !TRANSPORT_FAILURE_STATUSES.includes(error.status)
         ? error

@@ -149,6 +149,13 @@ export class Http2Connection {
     this.socket.destroy(new Error(reason));
   }
 
+  /** Ends the connection if `stream` is its only call. A reset does not discard the data in the buffers on the way. */
+  discardResponse(stream: ClientHttp2Stream): void {
+    if (this.#streamCount === 1 && !stream.closed) {
+      this.destroy("the response was canceled");
+    }
+  }
+
   recordInput(): void {
     this.#inputDeadline = Infinity;
     clearTimeout(this.#silenceTimer);

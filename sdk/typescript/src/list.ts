@@ -1,7 +1,7 @@
 import type { CallOptions } from "./connection.js";
 import type { Page } from "./types.js";
 
-const DEFAULT_PAGE_SIZE = 100;
+export const DEFAULT_PAGE_SIZE = 100;
 const MAX_PAGE_SIZE = 1000;
 /** On a slow link, keeps a page well within the 20 s that a node allows for a response. */
 const TARGET_PAGE_MS = 5000;
@@ -22,11 +22,14 @@ export class List<T> implements AsyncIterable<T> {
     do {
       const startedAt = performance.now();
       const page = await this.getPage(options);
-      const limit = Math.floor(
-        ((options.limit ?? DEFAULT_PAGE_SIZE) * TARGET_PAGE_MS) / (performance.now() - startedAt),
-      );
-      options = { cursor: page.next_cursor, limit: Math.min(Math.max(limit, DEFAULT_PAGE_SIZE), MAX_PAGE_SIZE) };
+      options = { cursor: page.next_cursor, limit: computePageLimit(options.limit ?? DEFAULT_PAGE_SIZE, startedAt) };
       yield* page.items;
     } while (options.cursor);
   }
+}
+
+/** Returns the limit of the page after one of `itemCount` items, whose call began at `startedAt`. */
+export function computePageLimit(itemCount: number, startedAt: number): number {
+  const limit = Math.floor((itemCount * TARGET_PAGE_MS) / Math.max(performance.now() - startedAt, 1));
+  return Math.min(Math.max(limit, DEFAULT_PAGE_SIZE), MAX_PAGE_SIZE);
 }

@@ -20,10 +20,13 @@ export interface ClusterNode {
   probedAt: number;
   /** The time of the latest answer to a probe, or of the latest part of a large response. */
   aliveAt: number;
+  probeLatencyMs?: number;
 }
 
 /** Chooses the node for each attempt. Its knowledge is only a hint, since every node forwards. */
 export class Router {
+  /** That of the latest answered probe. It is the estimate for a node that has answered none. */
+  probeLatencyMs = 0;
   readonly #nodes = new Map<string, ClusterNode>();
   readonly #leaders = new Map<number, ClusterNode | undefined>();
   readonly #budgets = new Map<number | undefined, ShardBudgets>();
@@ -82,6 +85,10 @@ export class Router {
     const budgets = this.#budgets.get(shard) ?? createShardBudgets();
     this.#budgets.set(shard, budgets);
     return budgets;
+  }
+
+  getLatencyMs(node: ClusterNode): number {
+    return node.probeLatencyMs ?? this.probeLatencyMs;
   }
 
   recordLeader(shard: number, url: string): void {

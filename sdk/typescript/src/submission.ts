@@ -1,7 +1,7 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
 import { combineSignals } from "./abort.js";
-import { InvalidTransactionError, OutcomeUnknownError, TimeoutError, wrapErrorAfterEffect } from "./errors.js";
+import { OutcomeUnknownError, TimeoutError, wrapErrorAfterEffect } from "./errors.js";
 import type { Payment } from "./types.js";
 
 /**
@@ -36,7 +36,7 @@ export function runUntilExpiry(
 }
 
 /**
- * Calls `submit` again while the payment stays approved, because the request's timestamp or bytes were too old,
+ * Calls `submit` again while the payment stays approved, because the request's timestamp was too old,
  * or while an outage outlasts the bytes.
  */
 export async function repeatSubmission(
@@ -69,9 +69,6 @@ export async function repeatSubmission(
       }
       hasUnansweredAttempt = true;
     }
-  }
-  if (approved.reason) {
-    throw new InvalidTransactionError(approved.request_id, approved.reason);
   }
   return approved;
 }

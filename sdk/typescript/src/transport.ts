@@ -46,8 +46,8 @@ export interface HttpResponse {
   retryAfterMs: number;
 }
 
-/** Is called for each PROGRESS_SIZE bytes of a response. An error that it throws ends the attempt. */
-export type ProgressListener = () => void;
+/** Is called for each PROGRESS_SIZE bytes of a response, with the total. An error that it throws ends the attempt. */
+export type ProgressListener = (size: number) => void;
 
 export function hasLargeBody({ body }: HttpRequest): boolean {
   return body.length > MAX_SMALL_BODY_SIZE;
@@ -100,9 +100,14 @@ export class Transport {
           signal,
         );
         return exchange(stream, request, onProgress, (fields: IncomingHttpHeaders, reportProgress) =>
-          readResponse(Number(fields[":status"]), fields, stream, () => {
+          readResponse(Number(fields[":status"]), fields, stream, (size) => {
             connection.recordInput();
-            reportProgress();
+            try {
+              reportProgress(size);
+            } catch (error) {
+              connection.discardResponse(stream);
+              throw error;
+            }
           }),
         );
       }
@@ -141,11 +146,11 @@ async function exchange(
   const startTimer = (timeoutMs: number): NodeJS.Timeout =>
     setTimeout(() => outgoing.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs).unref();
   let timer = startTimer(ATTEMPT_TIMEOUT_MS + getAllowanceMs(request));
-  const reportProgress = (): void => {
+  const reportProgress = (size: number): void => {
     if (onProgress !== undefined) {
       clearTimeout(timer);
       timer = startTimer(ATTEMPT_TIMEOUT_MS);
-      onProgress();
+      onProgress(size);
     }
   };
   try {
@@ -220,7 +225,7 @@ async function readBody(response: AsyncIterable<Buffer>, reportProgress: Progres
     chunks.push(chunk);
     if (size - reportedSize >= PROGRESS_SIZE) {
       reportedSize = size;
-      reportProgress();
+      reportProgress(size);
     }
   }
   return Buffer.concat(chunks).toString();

@@ -5,7 +5,7 @@ import { base64 } from "@scure/base";
 import { runUntilAborted } from "./abort.js";
 import { parseAddress } from "./address.js";
 import { formatAmount, parseAmount } from "./amount.js";
-import { getLifetimeMs, type TokenDomain } from "./authorization.js";
+import { deriveNonce, getLifetimeMs, type TokenDomain } from "./authorization.js";
 import type { Client } from "./client.js";
 import {
   POLL_WAIT_MS,
@@ -174,11 +174,7 @@ export class Wallet {
    */
   getPayment(requestId: string, options?: WaitOptions): Promise<Payment> {
     const verify = (answer: Payment): void => this.#verifyPayment(requestId, answer);
-    return this.#connection.fetchPayment([this.business, this.id, requestId], {
-      ...options,
-      verify,
-      needsSealReceipt: true,
-    });
+    return this.#connection.fetchPayment([this.business, this.id, requestId], { ...options, verify });
   }
 
   /** Returns what the policy would say to a payment now. It reserves nothing. */
@@ -325,7 +321,6 @@ export class Wallet {
     const isWithdrawal = call.collection === "withdrawals";
     const verify = (answer: Payment): void => {
       checkTransfer(answer, request, isWithdrawal);
-      answer.transaction = transaction; // The response to a PUT omits it.
       this.#verifyPayment(requestId, answer);
     };
     for (let count = 1; ; count++) {
@@ -334,6 +329,8 @@ export class Wallet {
           ...call,
           verify,
           resolvesConflict: true,
+          transaction,
+          needsSealReceipt: !containsRequestId(this.chain, Buffer.from(transaction, "base64"), requestId),
         });
       } catch (error) {
         if (!isProblem(error, "request_id_conflict")) {
@@ -400,6 +397,18 @@ function describeWithdrawal({
     ...(description && { description }),
   };
   return asset === "USDC" ? { intent } : { intent, otherAsset: { token, units: BigInt(units) } };
+}
+
+/**
+ * Reports whether `transaction` has the nonce or the final memo that the SDK's builders derive from `requestId`.
+ * A signature of such bytes cannot be another payment's.
+ */
+function containsRequestId(chain: Chain, transaction: Buffer, requestId: string): boolean {
+  // The memo has no accounts, and the message has no lookup tables.
+  const suffix = Buffer.from([0, requestId.length, ...Buffer.from(requestId), 0]);
+  return chain === "base"
+    ? transaction.includes(deriveNonce(requestId))
+    : suffix.equals(transaction.subarray(-suffix.length));
 }
 
 /** Reports whether `payment` makes the transfer that the request asks for, with any bytes. */

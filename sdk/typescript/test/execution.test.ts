@@ -89,26 +89,73 @@ test("waiting calls are answered after an outage that outlasts their timeout", a
   assert.equal(calls.slice(-300).filter(({ durationMs }) => durationMs === undefined).length, 0);
 });
 
-test("a download that makes progress, an upload and a long poll are not hedged", async (context) => {
+test("an upload and a long poll are not hedged", async (context) => {
   let attemptCount = 0;
-  const { startCall, advanceClock } = createSimulation(context, async (_url, { target }, _headers, onProgress) => {
+  const { startCall, advanceClock } = createSimulation(context, async (_url, { target }) => {
     if (target !== "/healthz") {
       attemptCount++;
-      for (let count = 0; count < 15; count++) {
-        await respondAfter(200);
-        onProgress?.();
-      }
+      await respondAfter(3000);
     }
     return OK;
   });
-  const calls = [
-    { mayHaveLargeResponse: true },
-    { body: " ".repeat(1 << 20) },
-    { holdMs: 10_000, retryTarget: "/retry" },
-  ].map(startCall);
+  const calls = [{ body: " ".repeat(1 << 20) }, { holdMs: 10_000, retryTarget: "/retry" }].map(startCall);
   await advanceClock(4000);
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
   assert.equal(attemptCount, calls.length);
+});
+
+test("on a slow shared link, the first download continues and its hedges are canceled", async (context) => {
+  let attemptCount = 0;
+  let activeCount = 0;
+  const { startCall, advanceClock } = createSimulation(context, async (_url, _request, _headers, onProgress) => {
+    attemptCount++;
+    activeCount++;
+    try {
+      // Alone, the response takes 3 s.
+      for (let size = 0; size < 3000; size += 100 / activeCount) {
+        await respondAfter(100);
+        onProgress?.(size);
+      }
+    } finally {
+      activeCount--;
+    }
+    return OK;
+  });
+  const call = startCall({ mayHaveLargeResponse: true });
+  await advanceClock(4000);
+  assert.notEqual(call.durationMs, undefined);
+  assert.deepEqual([attemptCount, activeCount], [3, 0]);
+});
+
+test("a call passes two nodes whose responses never end", async (context) => {
+  const slowUrls = new Set<string>();
+  const { startCall, advanceClock } = createSimulation(context, async (url, _request, _headers, onProgress) => {
+    if (slowUrls.size < 2) {
+      slowUrls.add(url);
+    }
+    for (let size = 0; slowUrls.has(url); size += 8192) {
+      await respondAfter(100);
+      onProgress?.(size);
+    }
+    return OK;
+  });
+  const call = startCall({ mayHaveLargeResponse: true, isMutation: true });
+  await advanceClock(1000);
+  assert.notEqual(call.durationMs, undefined);
+});
+
+test("long polls are not hedged once the link's latency is measured", async (context) => {
+  let retryCount = 0;
+  const { startCall, advanceClock } = createSimulation(context, (_url, { target, holdMs }) => {
+    retryCount += Number(target === "/retry");
+    return respondAfter(holdMs + 900);
+  });
+  for (let count = 0; count < 2; count++) {
+    retryCount = 0;
+    startCall({ holdMs: 10_000, retryTarget: "/retry" });
+    await advanceClock(11_000);
+  }
+  assert.equal(retryCount, 0);
 });
 
 test("a long poll and an upload leave a hung node within 2 s", async (context) => {

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
+import { blockhash } from "@solana/kit";
 import { connect, OutcomeUnknownError, RefusedError, type Client } from "cuvane";
+import { createTransferBuilder } from "cuvane/solana";
 
 import { createFixture, PAYEES, startCluster, type Fixture } from "./support/cluster.js";
 import { startProxies, type Interceptor, type Proxies, type Reply } from "./support/proxy.js";
@@ -98,4 +100,21 @@ test("an altered refusal or receipt is an unknown outcome", async (context) => {
   ]) {
     await expect({ headers: { "Cuvane-Receipt": JSON.stringify({ ...receipt, ...edit }) } });
   }
+});
+
+test("an earlier payment's signature is not accepted for another request ID", async (context) => {
+  const { admin, business, wallet, proxies } = await createProxiedFixture(context);
+  const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
+  const submitted = await captureReply(proxies, () => wallet.pay("earlier", INTENT, build));
+  assert.deepEqual(submitted.headers, {}, "bytes that contain the request ID need no receipt");
+  const earlier = await wallet.getPayment("earlier");
+  const expect = expectUnknownOutcome.bind(null, proxies, () => ({
+    status: 200,
+    body: JSON.stringify({ ...earlier, request_id: "order" }),
+  }));
+  const buildCopy = Object.assign(() => Buffer.from(earlier.transaction ?? "", "base64"), {
+    isAlwaysValid: () => true,
+  });
+  await expect((options) => wallet.pay("order", INTENT, buildCopy, options));
+  await expect((options) => admin.getPayment(business, wallet.id, "order", options));
 });
