@@ -42,6 +42,8 @@ func (b backend) GetQuorumRoundTrip() time.Duration {
 	return accepted
 }
 
+func (b backend) GetDiskLatency() time.Duration { return b.node.set.GetDiskLatency() }
+
 func (b backend) CountClearingPayments(chain api.Chain) int {
 	return b.node.set.Coordinators.CountClearingPayments(chain)
 }

@@ -17,7 +17,9 @@ const (
 	// batching needs for the peak rate, plus the time that a payment spends on the network.
 	pipelineDelay        = 100 * time.Millisecond
 	roundTripsPerPayment = 4
-	maxHeldPolls         = 32768
+	// writesPerPayment log writes replace pipelineDelay if they take longer. That includes a margin for the followers.
+	writesPerPayment = 6
+	maxHeldPolls     = 32768
 	// retryRatePerCore is about the rate of payments that a leader signs. More retries would only be shed again.
 	retryRatePerCore = 2000
 	// maxRunningLists bounds the calls that hold a snapshot or wait for one.
@@ -53,7 +55,8 @@ type queues struct {
 func (q *queues) initialize(backend Backend, coreCount int) {
 	q.shedding = newActivity()
 	getWindow := func() int {
-		return coreCount * int((pipelineDelay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
+		delay := max(pipelineDelay, writesPerPayment*backend.GetDiskLatency())
+		return coreCount * int((delay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
 	}
 	retryInterval := time.Second / time.Duration(coreCount*retryRatePerCore)
 	q.calls = admission.NewQueue(admission.Config{RetryInterval: retryInterval, TargetDelay: pipelineDelay, LendsIdleShare: true, GetWindow: func() int {

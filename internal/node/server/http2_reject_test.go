@@ -21,6 +21,7 @@ type leaderBackend struct {
 
 func (b *leaderBackend) LocateLeader(cluster.Shard) cluster.NodeID { return b.leader }
 func (*leaderBackend) GetQuorumRoundTrip() time.Duration           { return 0 }
+func (*leaderBackend) GetDiskLatency() time.Duration               { return 0 }
 func (*leaderBackend) CountClearingPayments(api.Chain) int         { return 0 }
 
 func TestReaderShedsOnlyNewPaymentsOfABacklog(t *testing.T) {

@@ -43,6 +43,8 @@ type Backend interface {
 	IsIsolated() bool
 	// GetQuorumRoundTrip returns the time in which this node can hear from two other operators, without queueing.
 	GetQuorumRoundTrip() time.Duration
+	// GetDiskLatency returns the time in which this node makes a log write durable, without stalls or waits for a CPU.
+	GetDiskLatency() time.Duration
 	// CountClearingPayments returns the number of admitted payments on a chain that only wait for slow operators.
 	CountClearingPayments(api.Chain) int
 	// GetPaymentLimit returns how many payments on chain may run at once, or math.MaxInt if only the

@@ -13,7 +13,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-type stockedBackend struct{ Backend }
+type stockedBackend struct {
+	Backend
+	diskLatency time.Duration
+}
+
+func (b stockedBackend) GetDiskLatency() time.Duration { return b.diskLatency }
 
 func (stockedBackend) GetQuorumRoundTrip() time.Duration { return 0 }
 
@@ -21,7 +26,17 @@ func (stockedBackend) CountClearingPayments(api.Chain) int { return 0 }
 
 func (stockedBackend) GetPaymentLimit(api.Chain) int { return math.MaxInt }
 
-// Slow syncs, not the CPUs, determine the latency here, so the rate is proportional to the window.
+func TestWindowCoversSlowWrites(t *testing.T) {
+	for diskLatency, expected := range map[time.Duration]int{10 * time.Millisecond: 100_000, 50 * time.Millisecond: 300_000} {
+		q := new(queues)
+		q.initialize(stockedBackend{diskLatency: diskLatency}, 1)
+		if calls, base := q.calls.GetStatus().Window, q.basePayments.GetStatus().Window; calls != expected || base/basePaymentCost != expected/basePaymentCost {
+			t.Errorf("with writes of %v the windows are %d and %d, expected %d", diskLatency, calls, base, expected)
+		}
+	}
+}
+
+// Waiting, not the CPUs, determines the latency here, so the rate is proportional to the window.
 func TestSteadyLoadOnBothChainsIsServedAfterAnOutage(t *testing.T) {
 	const latency, otherChainPeriod = 120 * time.Millisecond, 100
 	solanaBody, baseBody := []byte(`{"intent":{"payee":"1"}}`), []byte(`{"intent":{"payee":"0x"}}`)

@@ -207,6 +207,9 @@ func (n *Node) MarkIsolated() { n.isIsolated.Store(true) }
 // GetQuorumRoundTrip implements server.Backend.
 func (n *Node) GetQuorumRoundTrip() time.Duration { return 0 }
 
+// GetDiskLatency implements server.Backend.
+func (n *Node) GetDiskLatency() time.Duration { return 0 }
+
 // CountClearingPayments implements server.Backend.
 func (n *Node) CountClearingPayments(api.Chain) int { return int(n.ClearingCount.Load()) }
 
