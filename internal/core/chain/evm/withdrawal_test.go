@@ -27,6 +27,13 @@ func (transactionPool) ChainId() hexutil.Uint64              { return hexutil.Ui
 func (transactionPool) GasPrice() hexutil.Uint64             { return params.GWei / 2 }
 func (transactionPool) MaxPriorityFeePerGas() hexutil.Uint64 { return 1 }
 
+// Call returns the word 1, which is a successful transfer and an L1 data fee of one wei.
+func (transactionPool) Call(map[string]any, string) common.Hash { return common.Hash{31: 1} }
+
+func (transactionPool) GetBalance(_, _ string) *hexutil.Big {
+	return (*hexutil.Big)(new(big.Int).Mul(big.NewInt(40), big.NewInt(params.Ether)))
+}
+
 func (p transactionPool) GetTransactionCount(_, _ string) hexutil.Uint64 {
 	return hexutil.Uint64(len(p))
 }
