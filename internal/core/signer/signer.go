@@ -167,6 +167,8 @@ func (s *Signer) signRounds(rounds []*Round) {
 		if round.shares == nil {
 			var err error
 			if round.shares, err = s.Keyring.LoadShares(round.Keys); err != nil {
+				s.config.Alarms.Raise(alarm.BadKeyShare, round.Shard,
+					fmt.Sprintf("this operator abstains, because its shares of key batch %d do not load: %v", round.Keys.ID, err))
 				s.abstain(round)
 				continue
 			}
