@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
@@ -29,4 +31,26 @@ func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
 	}
 	checkOrigin(own, disk.OriginThisCluster)
 	checkOrigin(other, disk.OriginOtherCluster)
+}
+
+// The hash chain cannot be replayed without the first entries, and nothing else depends on the cluster ID.
+func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
+	own, other, memory := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}, memorydisk.New()
+	entry := disk.Entry{Index: 1, Term: 1, Data: wire.EncodeEntry(1, nil)}
+	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
+	memory.Sync()
+	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0)})
+	if err := errors.Join(err, applied.Apply(entry.Index, entry.Data), applied.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	memory.ArchiveLog(entry.Index)
+	origin, err := findOrigin(other, 0, memory.Log(), memory.State())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if origin != disk.OriginOtherCluster {
+		violation = fmt.Errorf("origin = %d, expected %d, so another cluster adopts the data", origin, disk.OriginOtherCluster)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
