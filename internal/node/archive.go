@@ -11,7 +11,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -23,14 +22,17 @@ const archiveRunsPerRetention = 8
 const archiveCheckInterval = time.Second
 
 // checkArchiveDirectory finds a failure of archive_dir long before the next archive run. It also reads the
-// free space, so that no scrape of the metrics waits for that file system.
+// free space and the device, so that neither a scrape of the metrics nor a leaving replica waits for them.
 func (n *Node) checkArchiveDirectory(context.Context) error {
 	directory, space := n.settings.ArchiveDir, new(unix.Statfs_t)
-	if err := cmp.Or(n.store.CreateArchiveDirectory(directory), unix.Statfs(directory, space), unix.Access(directory, unix.W_OK)); err != nil {
+	var archiveStat, dataStat unix.Stat_t
+	if err := cmp.Or(n.store.CreateArchiveDirectory(directory), unix.Statfs(directory, space), unix.Access(directory, unix.W_OK),
+		unix.Stat(directory, &archiveStat), unix.Stat(n.settings.DataDir, &dataStat)); err != nil {
 		n.archiveSpace.Store(nil)
 		return fmt.Errorf("archive_dir = %q: %w", directory, err)
 	}
 	n.archiveSpace.Store(space)
+	n.retirements.isArchiveSeparate.Store(archiveStat.Dev != dataStat.Dev)
 	return nil
 }
 
@@ -77,9 +79,9 @@ func (n *Node) archiveShard(ctx context.Context, id cluster.Shard, cutoff int64,
 	case <-ctx.Done():
 		return nil
 	}
-	baseIndex, err := n.store.ArchiveLog(id, throughIndex, n.settings.ArchiveDir, ledger.ReadAppliedIndex)
+	baseIndex, err := n.retirements.writeToArchiveDirectory(log, throughIndex, func() (uint64, error) { return n.store.MeasureArchive(log, throughIndex) })
 	if err != nil {
-		return fmt.Errorf("archive_dir = %q: %w", n.settings.ArchiveDir, err)
+		return err
 	}
 	n.baseIndexes[id].Store(baseIndex)
 	return nil

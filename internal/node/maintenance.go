@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,11 +73,16 @@ func (n *Node) repeatTask(ctx context.Context, repeated *task) {
 		if getStall == nil {
 			getStall = func() time.Duration { return time.Since(startedAt) }
 		}
-		result := startOperation(func() error { return repeated.run(ctx) })
-		err := awaitResult(result, getStall, taskStallTimeout)
-		if n.recordTaskResult(repeated, err); errors.Is(err, errStalled) {
-			n.recordTaskResult(repeated, <-result)
+		var runErr error // It bypasses awaitResult, because it may itself wrap errStalled.
+		finished := startOperation(func() error {
+			runErr = repeated.run(ctx)
+			return nil
+		})
+		if stallErr := awaitResult(finished, getStall, taskStallTimeout); stallErr != nil {
+			n.recordTaskResult(repeated, stallErr)
+			<-finished //nolint:errcheck // The operation always returns nil.
 		}
+		n.recordTaskResult(repeated, runErr)
 	}
 }
 

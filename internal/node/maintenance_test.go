@@ -25,3 +25,27 @@ func TestHungTaskIsReportedAndDoesNotBlockTheShutdown(t *testing.T) {
 		}
 	})
 }
+
+func TestPauseOfTheProcessIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		result := startOperation(func() error { time.Sleep(3 * stallPollInterval); return nil })
+		getStallAfterPause := func() time.Duration { return time.Hour }
+		if err := awaitResult(result, getStallAfterPause, taskStallTimeout); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestTaskThatReturnsAStallErrorIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nextErr := errStalled
+		repeated := &task{interval: time.Second, run: func(context.Context) (err error) {
+			err, nextErr = nextErr, nil
+			return err
+		}}
+		defer (&Node{logger: slog.New(slog.DiscardHandler), tasks: []*task{repeated}}).startTasks()()
+		if time.Sleep(time.Minute); repeated.isFailing.Load() {
+			t.Error("isFailing is true, although only the first run fails")
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	// retirementStallTimeout is how long a leaving replica waits for one operation on archive_dir.
+	// retirementStallTimeout is how long an archive waits for one operation on archive_dir.
 	retirementStallTimeout  = 30 * time.Second
 	retirementRetryInterval = 10 * time.Second
 	// reservedPercent is the part of data_dir's file system that archives leave free for the running replicas.
@@ -29,9 +30,10 @@ const (
 
 // archivingStore is the part of storage.Store that retirements uses.
 type archivingStore interface {
-	ArchiveLog(shard cluster.Shard, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error)
+	GetLog(cluster.Shard) (disk.Log, error)
+	ArchiveLog(log disk.Log, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error)
 	GetArchiveStall(directory string) time.Duration
-	MeasureArchive(cluster.Shard) (uint64, error)
+	MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error)
 	DeleteShard(cluster.Shard) error
 }
 
@@ -42,6 +44,8 @@ type retirements struct {
 	logger   *slog.Logger
 	statfs   func(path string, space *unix.Statfs_t) error
 
+	// isArchiveSeparate says that archive_dir is known to be on another file system than data_dir.
+	isArchiveSeparate atomic.Bool
 	// localMutex is held from a check of data_dir's free space to the end of that archive.
 	localMutex sync.Mutex
 	// failures maps each shard that waits for a retry to its error.
@@ -52,8 +56,13 @@ type retirements struct {
 // checkpoint. It retries until one directory has taken the archive, so an error is one of the store.
 func (r *retirements) retireShard(shard cluster.Shard) error {
 	defer r.failures.Delete(shard)
-	for measureArchive := sync.OnceValues(func() (uint64, error) { return r.store.MeasureArchive(shard) }); ; time.Sleep(retirementRetryInterval) {
-		switch err := r.archiveLog(shard, measureArchive); {
+	log, err := r.store.GetLog(shard)
+	if err != nil {
+		return err
+	}
+	measureArchive := sync.OnceValues(func() (uint64, error) { return r.store.MeasureArchive(log, math.MaxUint64) })
+	for ; ; time.Sleep(retirementRetryInterval) {
+		switch err := r.archiveLog(shard, log, measureArchive); {
 		case err == nil:
 			return r.store.DeleteShard(shard)
 		case errors.Is(err, storage.ErrClosed):
@@ -72,22 +81,35 @@ func (r *retirements) getFailure(context.Context) error {
 	return nil
 }
 
-// archiveLog writes to archive_dir or, if that is not set or does not work, to data_dir.
-func (r *retirements) archiveLog(shard cluster.Shard, measureArchive func() (uint64, error)) error {
-	writeArchive := func(directory string) error {
-		_, err := r.store.ArchiveLog(shard, math.MaxUint64, directory, ledger.ReadAppliedIndex)
-		return err
-	}
-	var archiveErr error
-	if directory := r.settings.ArchiveDir; directory != "" {
-		getStall := func() time.Duration { return r.store.GetArchiveStall(directory) }
-		if archiveErr = errStalled; getStall() < retirementStallTimeout {
-			archiveErr = awaitResult(startOperation(func() error { return writeArchive(directory) }), getStall, retirementStallTimeout)
+// writeToArchiveDirectory is Store.ArchiveLog for archive_dir. It abandons a call that hangs.
+func (r *retirements) writeToArchiveDirectory(log disk.Log, throughIndex uint64, measureArchive func() (uint64, error)) (uint64, error) {
+	if !r.isArchiveSeparate.Load() {
+		r.localMutex.Lock()
+		defer r.localMutex.Unlock()
+		if err := r.checkLocalSpace(measureArchive); err != nil {
+			return 0, err
 		}
-		if archiveErr == nil {
+	}
+	directory, baseIndex, err := r.settings.ArchiveDir, uint64(0), errStalled
+	if getStall := func() time.Duration { return r.store.GetArchiveStall(directory) }; getStall() < retirementStallTimeout {
+		err = awaitResult(startOperation(func() (err error) {
+			baseIndex, err = r.store.ArchiveLog(log, throughIndex, directory, ledger.ReadAppliedIndex)
+			return err
+		}), getStall, retirementStallTimeout)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("archive_dir = %q: %w", directory, err)
+	}
+	return baseIndex, nil
+}
+
+// archiveLog writes to archive_dir or, if that is not set or does not work, to data_dir.
+func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchive func() (uint64, error)) error {
+	var archiveErr error
+	if r.settings.ArchiveDir != "" {
+		if _, archiveErr = r.writeToArchiveDirectory(log, math.MaxUint64, measureArchive); archiveErr == nil {
 			return nil
 		}
-		archiveErr = fmt.Errorf("archive_dir = %q: %w", directory, archiveErr)
 	}
 
 	r.localMutex.Lock()
@@ -95,7 +117,7 @@ func (r *retirements) archiveLog(shard cluster.Shard, measureArchive func() (uin
 	localDirectory := filepath.Join(r.settings.DataDir, "archive")
 	err := r.checkLocalSpace(measureArchive)
 	if err == nil {
-		err = writeArchive(localDirectory)
+		_, err = r.store.ArchiveLog(log, math.MaxUint64, localDirectory, ledger.ReadAppliedIndex)
 	}
 	if err != nil {
 		return errors.Join(archiveErr, err)
@@ -115,7 +137,7 @@ func (r *retirements) checkLocalSpace(measureArchive func() (uint64, error)) err
 	// An archive that takes under 1% of the free space does not matter, however full the file system is.
 	free, reserved := space.Bavail*uint64(space.Bsize), space.Blocks*uint64(space.Bsize)/100*reservedPercent
 	if size+reserved > free && size > free/100 {
-		return fmt.Errorf("data_dir = %q has %d bytes free, expected %d and %d%% of its file system: free space, or set a working archive_dir",
+		return fmt.Errorf("data_dir = %q has %d bytes free, expected %d and %d%% of its file system: free space, or set a working archive_dir on another file system",
 			r.settings.DataDir, free, size, reservedPercent)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
@@ -22,7 +23,9 @@ type recordingStore struct {
 	operations    []string
 }
 
-func (s *recordingStore) ArchiveLog(_ cluster.Shard, _ uint64, directory string, _ func(disk.Reader) (uint64, error)) (uint64, error) {
+func (*recordingStore) GetLog(cluster.Shard) (disk.Log, error) { return memorydisk.New().Log(), nil }
+
+func (s *recordingStore) ArchiveLog(_ disk.Log, _ uint64, directory string, _ func(disk.Reader) (uint64, error)) (uint64, error) {
 	if directory == "/archive" {
 		if err := s.accessArchive(); err != nil {
 			return 0, err
@@ -34,7 +37,7 @@ func (s *recordingStore) ArchiveLog(_ cluster.Shard, _ uint64, directory string,
 
 func (s *recordingStore) GetArchiveStall(string) time.Duration { return time.Since(s.startedAt) }
 
-func (*recordingStore) MeasureArchive(cluster.Shard) (uint64, error) { return 100, nil }
+func (*recordingStore) MeasureArchive(disk.Log, uint64) (uint64, error) { return 100, nil }
 
 func (s *recordingStore) DeleteShard(cluster.Shard) error {
 	s.operations = append(s.operations, "delete")
@@ -83,4 +86,20 @@ func TestLeavingReplicaKeepsItsLogWhateverTheArchiveDoes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestArchiveDirectoryOnTheSameFileSystemKeepsTheReserve(t *testing.T) {
+	for _, c := range []struct {
+		isSeparate    bool
+		freeBytes     uint64
+		expectedCount int
+	}{{false, 149, 0}, {false, 150, 1}, {true, 149, 1}} {
+		store := &recordingStore{accessArchive: func() error { return nil }, startedAt: time.Now()}
+		r := newTestRetirements(store, "/archive", func() uint64 { return c.freeBytes })
+		r.isArchiveSeparate.Store(c.isSeparate)
+		_, err := r.writeToArchiveDirectory(nil, 1, func() (uint64, error) { return 100, nil })
+		if len(store.operations) != c.expectedCount || (err != nil) != (c.expectedCount == 0) {
+			t.Errorf("%+v: operations = %v, error = %v", c, store.operations, err)
+		}
+	}
 }

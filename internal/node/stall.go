@@ -18,16 +18,15 @@ func startOperation(operation func() error) <-chan error {
 	return result
 }
 
-// awaitResult returns an operation's result, or errStalled once getStall reaches timeout.
+// awaitResult returns an operation's result, or errStalled once getStall reaches timeout. Each poll adds
+// at most stallPollInterval, so that a pause of the whole process does not count as a stall.
 func awaitResult(result <-chan error, getStall func() time.Duration, timeout time.Duration) error {
-	for {
+	for stall := time.Duration(0); stall < timeout; stall = min(stall+stallPollInterval, getStall()) {
 		select {
 		case err := <-result:
 			return err
 		case <-time.After(stallPollInterval):
 		}
-		if getStall() >= timeout {
-			return fmt.Errorf("%w for %s", errStalled, timeout)
-		}
 	}
+	return fmt.Errorf("%w for %s", errStalled, timeout)
 }

@@ -79,17 +79,18 @@ func (s *Store) CreateArchiveDirectory(directory string) error {
 	return createDirectory(s.fileSystem, directory)
 }
 
-// ArchiveLog moves the shard's entries up to throughIndex into a new file in directory and returns
+// ArchiveLog moves log's entries up to throughIndex into a new file in directory and returns
 // the log's new BaseIndex. It never moves an entry that the state has not applied, which
-// readAppliedIndex reports, and it makes that state durable first.
+// readAppliedIndex reports, and it makes that state durable first. It takes a log and not a shard, so that a
+// call that has waited for directory returns ErrClosed instead of archiving a later replica of the shard.
 //
 // Shards share their segments, so disk space is freed up to the oldest entry that any shard keeps.
-func (s *Store) ArchiveLog(shard cluster.Shard, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error) {
+func (s *Store) ArchiveLog(log disk.Log, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error) {
 	writer := s.getArchiveWriter(directory)
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	defer writer.progressAt.Store(nil)
-	opened, err := s.getOpenedShard(shard)
+	shard, opened, err := s.findLogOwner(log)
 	if err != nil {
 		return 0, err
 	}
@@ -140,9 +141,9 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// MeasureArchive returns the size of an archive of the shard's whole log, all of which it reads.
-func (s *Store) MeasureArchive(shard cluster.Shard) (uint64, error) {
-	log, err := s.GetLog(shard)
+// MeasureArchive returns the size of an archive of log's entries up to throughIndex, all of which it reads.
+func (s *Store) MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error) {
+	shard, _, err := s.findLogOwner(log)
 	if err != nil {
 		return 0, err
 	}
@@ -151,7 +152,7 @@ func (s *Store) MeasureArchive(shard cluster.Shard) (uint64, error) {
 		return 0, err
 	}
 	var size byteCounter
-	_, err = writeArchive(&size, shard, log, state.BaseIndex+1, state.LastIndex)
+	_, err = writeArchive(&size, shard, log, state.BaseIndex+1, min(throughIndex, state.LastIndex))
 	return uint64(size), err
 }
 

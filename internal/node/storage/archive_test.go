@@ -30,9 +30,9 @@ func (a archivedRange) write(t *testing.T, fileSystem vfs.FS) {
 	mustSucceed(t, <-appended)
 	lastIndex := uint64(len(a.terms))
 	mustSucceed(t, replica.applyEntry(lastIndex))
-	_, err := store.ArchiveLog(0, a.baseIndex, "/other-archive", readAppliedIndex)
+	_, err := store.ArchiveLog(store.shards[0].log, a.baseIndex, "/other-archive", readAppliedIndex)
 	mustSucceed(t, err)
-	_, err = store.ArchiveLog(0, lastIndex, testArchiveDirectory, readAppliedIndex)
+	_, err = store.ArchiveLog(store.shards[0].log, lastIndex, testArchiveDirectory, readAppliedIndex)
 	mustSucceed(t, err)
 	mustSucceed(t, store.Close())
 }

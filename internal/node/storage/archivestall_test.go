@@ -24,7 +24,7 @@ func TestHungArchiveBlocksNoOtherDirectory(t *testing.T) {
 	})), "boot")
 	openReplica(t, store, 0).mustExtend(t, 1, 20)
 	archiveLog := func(throughIndex uint64, directory string) error {
-		_, err := store.ArchiveLog(0, throughIndex, directory, readAppliedIndex)
+		_, err := store.ArchiveLog(store.shards[0].log, throughIndex, directory, readAppliedIndex)
 		return err
 	}
 	go func() { result <- archiveLog(5, "/hung") }()
@@ -43,12 +43,25 @@ func TestHungArchiveBlocksNoOtherDirectory(t *testing.T) {
 	mustSucceed(t, store.Close())
 }
 
+func TestDelayedArchiveLeavesTheNextReplicaUnchanged(t *testing.T) {
+	store := mustOpen(t, vfs.NewMem(), "boot")
+	removed := openReplica(t, store, 0)
+	mustSucceed(t, store.DeleteShard(0))
+	next := openReplica(t, store, 0)
+	next.mustExtend(t, 1, 20)
+	_, err := store.ArchiveLog(removed.log, 20, testArchiveDirectory, readAppliedIndex)
+	if state := next.checkConsistent(t); !errors.Is(err, ErrClosed) || state.BaseIndex != 0 {
+		t.Errorf("error = %v, BaseIndex = %d, expected ErrClosed and 0", err, state.BaseIndex)
+	}
+	mustSucceed(t, store.Close())
+}
+
 func TestMeasureArchiveGivesTheFileSize(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	store := mustOpen(t, fileSystem, "boot")
 	openReplica(t, store, 0).mustExtend(t, 1, 20)
-	size, measureErr := store.MeasureArchive(0)
-	_, archiveErr := store.ArchiveLog(0, 20, testArchiveDirectory, readAppliedIndex)
+	size, measureErr := store.MeasureArchive(store.shards[0].log, 15)
+	_, archiveErr := store.ArchiveLog(store.shards[0].log, 15, testArchiveDirectory, readAppliedIndex)
 	data, readErr := readFile(fileSystem, listMatches(t, fileSystem, testArchiveDirectory, ".archive")[0])
 	if mustSucceed(t, errors.Join(measureErr, archiveErr, readErr, store.Close())); size != uint64(len(data)) {
 		t.Errorf("size is %d, expected %d", size, len(data))

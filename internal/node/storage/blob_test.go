@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
 // writeLargeValues sets the first count keys to values that go to a new blob file.
@@ -74,6 +77,34 @@ func TestDamagedBlobFileCausesRebuild(t *testing.T) {
 			store = mustOpen(t, fileSystem, "boot")
 			if len(store.ListShards()) != 0 || len(listMatches(t, fileSystem, testOptions.DataDir, "set-aside")) != 1 {
 				t.Error("the restart did not set the damaged data aside")
+			}
+			mustSucceed(t, store.Close())
+		})
+	}
+}
+
+func TestStoreWithoutClusterIDIsSetAsideIfABlobFileIsDamaged(t *testing.T) {
+	for name, edit := range map[string]func([]byte) []byte{
+		"missing": nil, "truncated": func(data []byte) []byte { return data[:10] },
+		"value": func(data []byte) []byte { clear(data[100:200]); return data },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem, options := vfs.NewMem(), testOptions
+			store := mustOpen(t, fileSystem, "boot")
+			mustSucceed(t, errors.Join(writeLargeValues(t, store, 50), store.Close()))
+			if path := listMatches(t, fileSystem, testStateDirectory, ".blob")[0]; edit == nil {
+				mustSucceed(t, fileSystem.Remove(path))
+			} else {
+				editFile(t, fileSystem, path, edit)
+			}
+			options.ClusterID = cluster.ID{1}
+			options.FindOrigin = func(_ cluster.Shard, _ disk.Log, state disk.Reader) (disk.Origin, error) {
+				_, _, err := state.Get(formatKey(0))
+				return disk.OriginThisCluster, err
+			}
+			store, err := openStore(options, environment{fileSystem, "boot", testSizes})
+			if mustSucceed(t, err); len(store.ListShards()) != 0 || len(listMatches(t, fileSystem, testOptions.DataDir, "set-aside")) != 1 {
+				t.Error("Open did not set the damaged data aside")
 			}
 			mustSucceed(t, store.Close())
 		})

@@ -34,7 +34,7 @@ func (w *workload) run(fileSystem vfs.FS) (err error) {
 		func() error { return w.extend(store, 0, 50) },
 		func() error { return w.extend(store, 1, 10) },
 		func() error {
-			_, err := store.ArchiveLog(0, 40, testArchiveDirectory, readAppliedIndex)
+			_, err := store.ArchiveLog(store.shards[0].log, 40, testArchiveDirectory, readAppliedIndex)
 			return err
 		},
 		func() error { return installState(store, 1, 30) },

@@ -44,6 +44,13 @@ func (s *Store) inspectStates(inspect func(*stateStore) error) error {
 	if err := states.openDatabase(s.directory, options); err != nil {
 		return err
 	}
+	// pebble.Open checks only its tables, and a read or a compaction would panic at a missing blob file.
+	for file := range states.database.DebugCurrentVersion().BlobFiles.All() {
+		path := filepath.Join(s.directory, stateDirectoryName, file.Physical.FileNum.String()+blobSuffix)
+		if _, err := s.fileSystem.Stat(path); err != nil {
+			return errors.Join(classifyReadError(path, err), states.database.Close())
+		}
+	}
 	return errors.Join(inspect(states), states.database.Close())
 }
 
@@ -62,13 +69,6 @@ func (s *Store) checkOrigin(states *stateStore) (result error) {
 }
 
 func (s *Store) checkStates(states *stateStore) error {
-	// pebble.Open checks only its tables, and a compaction would panic at a missing blob file.
-	for file := range states.database.DebugCurrentVersion().BlobFiles.All() {
-		path := filepath.Join(s.directory, stateDirectoryName, file.Physical.FileNum.String()+blobSuffix)
-		if _, err := s.fileSystem.Stat(path); err != nil {
-			return classifyReadError(path, err)
-		}
-	}
 	for generation, log := range s.logs.catalog.Logs {
 		if err := s.checkLogContinuesState(log, states.newShardState(generation)); err != nil {
 			return err

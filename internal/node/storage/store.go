@@ -104,20 +104,24 @@ func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, 
 
 // GetLog returns the shard's log, or ErrClosed if the shard is absent.
 func (s *Store) GetLog(shard cluster.Shard) (disk.Log, error) {
-	opened, err := s.getOpenedShard(shard)
-	if err != nil {
-		return nil, err
-	}
-	return opened.log, nil
-}
-
-func (s *Store) getOpenedShard(shard cluster.Shard) (*openedShard, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if opened := s.shards[shard]; opened != nil {
-		return opened, nil
+		return opened.log, nil
 	}
 	return nil, fmt.Errorf("shard %d: %w", shard, ErrClosed)
+}
+
+// findLogOwner returns the shard that has log, or ErrClosed if log has been deleted or replaced.
+func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard, opened := range s.shards {
+		if opened.log == log {
+			return shard, opened, nil
+		}
+	}
+	return 0, nil, ErrClosed
 }
 
 // SetAsideShard is DeleteShard, except that it first keeps a copy of the store in a "set-aside"

@@ -113,13 +113,13 @@ func TestArchiveLog(t *testing.T) {
 	replica.mustExtend(t, 1, 200)
 	mustSucceed(t, replica.appendEntry(201))
 	for _, step := range [][2]uint64{{50, 50}, {20, 50}, {120, 120}, {999, 200}} {
-		baseIndex, err := store.ArchiveLog(0, step[0], testArchiveDirectory, readAppliedIndex)
+		baseIndex, err := store.ArchiveLog(store.shards[0].log, step[0], testArchiveDirectory, readAppliedIndex)
 		if state := replica.checkConsistent(t); err != nil || baseIndex != step[1] || state.BaseIndex != step[1] {
 			t.Fatalf("ArchiveLog(%d) = %d, %v with log %+v, expected base index %d", step[0], baseIndex, err, state, step[1])
 		}
 	}
 	neighbor.checkConsistent(t)
-	_, err := store.ArchiveLog(1, 1, testArchiveDirectory, readAppliedIndex)
+	_, err := store.ArchiveLog(store.shards[1].log, 1, testArchiveDirectory, readAppliedIndex)
 	mustSucceed(t, errors.Join(err, store.Close()))
 	if segments := listMatches(t, fileSystem, testLogDirectory, segmentSuffix); len(segments) > 2 {
 		t.Errorf("%d segments remain, expected at most 2", len(segments))
