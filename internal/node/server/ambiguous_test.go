@@ -45,17 +45,21 @@ func TestUndeliveredCopyKeepsARejectionDefinite(t *testing.T) {
 }
 
 func TestAnswerAboveTheMessageSizeIsForwarded(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newSerialFixture(t, 1)
 	large := &api.Change{Kind: api.ChangeCloseWallet, Wallet: strings.Repeat("0123456", transport.MaxMessageSize/6)}
 	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(context.Context, *wire.Request) (ledger.Outcome, error) {
 			return ledger.Outcome{Pending: large}, nil
 		}
 	})
+	creation := api.CreateWalletsRequest{Wallets: []api.NewWallet{{ID: "new", Chain: api.ChainSolana, Policy: newWalletPolicy(1)}}}
 	for _, state := range []servertest.LinkState{servertest.LinkUp, servertest.LinkDown} {
+		if state == servertest.LinkDown && server.IsRaceBuild {
+			continue // The race detector makes the encoding take longer than a relayed call may.
+		}
 		f.SetLinks(state, f.entry, f.Nodes[0])
 		waitUntil(t, "the answer is not a timeout", func() bool {
-			response, err := f.httpClient.Do(f.newRequest(admin, "POST", walletPath+"/close", nil))
+			response, err := f.httpClient.Do(f.newRequest(admin, "POST", businessPath+"/wallets", creation))
 			must(0, err)
 			defer response.Body.Close()
 			if body := must(io.ReadAll(response.Body)); response.StatusCode != 503 && !bytes.Equal(body, must(api.Encode(large))) {

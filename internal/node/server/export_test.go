@@ -10,6 +10,9 @@ import (
 // The names that the external tests need.
 var AppendSignedPayment = appendSignedPayment
 
+// IsRaceBuild says that the race detector is on.
+var IsRaceBuild bool
+
 const MemoryShare = memoryWindow / admission.TenantsPerWindow
 
 // ListRoutes returns each route as its method and path.

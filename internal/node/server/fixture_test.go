@@ -73,6 +73,11 @@ type fixture struct {
 
 func newFixture(t *testing.T, entryIndex int) *fixture {
 	t.Parallel()
+	return newSerialFixture(t, entryIndex)
+}
+
+// newSerialFixture is for tests that move tens of megabytes within the server's timeouts, and so need the CPU.
+func newSerialFixture(t *testing.T, entryIndex int) *fixture {
 	f := &fixture{Cluster: servertest.Start(t), t: t}
 	f.entry = f.Nodes[entryIndex]
 	f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: f.RootCAs}}}

@@ -30,7 +30,7 @@ func (r *rawConnections) closeAll() {
 }
 
 func TestUnsignedBodiesAreBoundedAndSpareAuthenticatedConnections(t *testing.T) {
-	f := newFixture(t, 0)
+	f := newSerialFixture(t, 0)
 	var connections rawConnections
 	defer connections.closeAll()
 	sendIncompleteBody := func(size int) {
@@ -84,7 +84,7 @@ func putLargeBusinessPolicy(f *fixture, payeeCount int) {
 }
 
 func TestUnreadResponsesAreBounded(t *testing.T) {
-	f := newFixture(t, 0)
+	f := newSerialFixture(t, 0)
 	putLargeBusinessPolicy(f, api.MaxListedPayees)
 	var connections rawConnections
 	defer connections.closeAll()
