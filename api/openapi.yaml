@@ -7,7 +7,8 @@ info:
 
     Any node accepts any call. Reads are linearizable. JSON keys are case-sensitive, and an unknown
     or duplicate key, or an unknown query parameter of a read, is a 400. After a 429, a 503 or a
-    timeout the outcome is unknown: repeat the call unchanged.
+    timeout the outcome is unknown: repeat the call with the same path and body. Sign it again only
+    if its timestamp is too old, or if the `detail` says so.
 security:
   - {key: [], timestamp: [], signature: []}
 tags:
@@ -545,7 +546,7 @@ paths:
     delete:
       operationId: cancelPayment
       tags: [payments]
-      summary: Cancel a payment (admins and the agent)
+      summary: Cancel a payment (admins and the wallet's agents)
       description: Only a `pending_approval` or `approved` payment is canceled. Any other is returned unchanged.
       responses:
         "200": {$ref: "#/components/responses/Payment"}
