@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -38,7 +39,7 @@ func (c *Coordinator) updateStampClock() {
 		return
 	}
 	c.rejectRequestsBehindLogTime(now)
-	if now > steady && !c.isConfirmedByClient(now) {
+	if now > steady && !c.isConfirmedByClient(now, steady) {
 		//guard:effect I9 sim.TestBriefStepOfTheClocksLeavesLogTime
 		now = steady
 	}
@@ -52,13 +53,24 @@ func (c *Coordinator) updateStampClock() {
 
 // isConfirmedByClient reports whether a client's clock has made the same step as all connected operators' clocks.
 // Otherwise those may share a faulty time source.
-func (c *Coordinator) isConfirmedByClient(now int64) bool {
+func (c *Coordinator) isConfirmedByClient(now, steady int64) bool {
 	for _, submission := range c.intake.unchecked {
-		if peers.IsClockNear(submission.Request.Timestamp, now) {
-			c.stampClock.clientTime = submission.Request.Timestamp
+		request := submission.Request
+		if !peers.IsClockNear(request.Timestamp, now) {
+			continue
+		}
+		//guard:require I9 sim.TestOnlyAKeyWithARoleConfirmsAClockStep
+		if c.hasRole(request, steady) {
+			c.stampClock.clientTime = request.Timestamp
 		}
 	}
 	return peers.IsClockNear(c.stampClock.clientTime, now) || !peers.IsFarAhead(now, c.config.Ledger.GetHead().Time)
+}
+
+// hasRole reports whether the key of request has a role in its business or wallet at now, or is a platform key.
+func (c *Coordinator) hasRole(request *wire.Request, now int64) bool {
+	return c.config.Ledger.CheckAnyRole(request.Key, request.Business, request.Wallet, now) == nil ||
+		c.config.Ledger.CheckAnyRole(request.Key, "", "", now) == nil
 }
 
 func (c *Coordinator) hasUnsealedPayments() bool {

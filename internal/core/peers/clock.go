@@ -28,6 +28,9 @@ type clusterClock struct {
 	hasQuorum bool
 	// steadyOffset is the latest offset that was not part of a step, or zero. It outlasts the loss of a quorum.
 	steadyOffset int64
+	// steadyOperators have had a clock near steadyOffset since this node accepted it. The set is empty if the node
+	// started during a step, and knows steadyOffset only from reports.
+	steadyOperators cluster.OperatorSet
 	// stepStartedAt is when the clocks stopped being near steadyOffset, or zero.
 	stepStartedAt time.Duration
 }
@@ -47,7 +50,7 @@ func (v *View) HasCorrectClock(peer *Peer) bool {
 }
 
 // GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Unless three operators agree
-// with that median, or while one contradicts a step of it, it returns this node's own clock and false.
+// with that median, or while one contradicts a step of three, it returns this node's own clock and false.
 func (t *Table) GetClusterTime() (int64, bool) {
 	now, _, hasQuorum := t.GetClusterTimes()
 	return now, hasQuorum
@@ -73,25 +76,49 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	if len(reports) >= minReportCount {
 		reported = reports[len(reports)-minReportCount]
 	}
-	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported)}
+	next := clusterClock{steadyOffset: cmp.Or(c.steadyOffset, reported), steadyOperators: c.steadyOperators}
 	preferred := next.steadyOffset
 	if reported > preferred+reportMargin {
 		preferred = reported
 	}
 	if next.offset, next.hasQuorum = computeMedianOffset(peers, preferred, next.steadyOffset); !next.hasQuorum {
-		return clusterClock{steadyOffset: c.steadyOffset}
+		return clusterClock{steadyOffset: c.steadyOffset, steadyOperators: c.steadyOperators}
 	}
 	stepStartedAt := cmp.Or(c.stepStartedAt, now)
 	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !IsClockNear(offset, next.offset) })
 	isStep := next.steadyOffset != 0 && !IsClockNear(next.offset, next.steadyOffset) && len(agreeing) < minReportCount
+	majority := findOperatorsNear(peers, next.offset)
 	if !isStep || now-stepStartedAt >= ClockStepTimeout {
-		next.steadyOffset = next.offset
+		if !IsClockNear(next.offset, next.steadyOffset) {
+			next.steadyOperators = 0
+		}
+		next.steadyOffset, next.steadyOperators = next.offset, next.steadyOperators|majority
 		return next
 	}
 	next.stepStartedAt = stepStartedAt
 	//guard:effect I9 TestStepOfThreeClocksIsAcceptedOnlyIfItLasts
-	next.hasQuorum = findOperatorsNear(peers, next.steadyOffset) == 0
+	next.hasQuorum = findOperatorsNear(peers, next.steadyOffset) == 0 || next.isCorrection(majority)
 	return next
+}
+
+// isCorrection reports whether the median moved to majority because one or two clocks joined others that never had
+// the steady time. A node that started during the step did not see which clocks moved, and requires four.
+func (c clusterClock) isCorrection(majority cluster.OperatorSet) bool {
+	if c.steadyOperators == 0 {
+		return majority.Len() > cluster.Threshold
+	}
+	return (majority & c.steadyOperators).Len() < cluster.Threshold
+}
+
+// CheckClockStep returns an error while the clocks have no quorum because an operator contradicts their step.
+func (v *View) CheckClockStep() error {
+	clock := &v.clock
+	if clock.hasQuorum || clock.stepStartedAt == 0 {
+		return nil
+	}
+	step := (time.Duration(clock.offset-clock.steadyOffset) * time.Millisecond).Round(time.Second)
+	return fmt.Errorf("the clocks of operators %v stepped by %v, and those of operators %v did not: correct the wrong clocks, or the step counts after %v",
+		findOperatorsNear(v.Peers, clock.offset).ListNumbers(), step, findOperatorsNear(v.Peers, clock.steadyOffset).ListNumbers(), ClockStepTimeout)
 }
 
 // computeMedianOffset returns an offset that the median of all five clocks can have, given those that are connected.

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +97,29 @@ func TestStepOfThreeClocksIsAcceptedOnlyIfItLasts(t *testing.T) {
 	f.clock.now += time.Second
 	f.table.Refresh()
 	f.assertClusterTime(time.Hour)
+}
+
+func TestContradictedStepNamesItsOperators(t *testing.T) {
+	f := newClockFixture(t)
+	f.setClockErrors(time.Hour, time.Hour, 0, time.Hour, time.Hour)
+	const expected = "operators [1 2 4 5] stepped by 1h0m0s, and those of operators [3] did not"
+	if err := f.table.GetView().CheckClockStep(); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("CheckClockStep returned %v, expected %q", err, expected)
+	}
+}
+
+func TestThirdClockThatJoinsTwoOthersLeavesSteadyTime(t *testing.T) {
+	f := &clockFixture{T: t}
+	f.table, f.clock = newTestTable(nil)
+	f.setClockErrors(0, 0, 0, 24*time.Hour, 24*time.Hour)
+	f.clock.now += ClockStepTimeout
+	f.table.Refresh()
+	f.assertClusterTime(0)
+	f.setClockErrors(0, 0, 24*time.Hour, 24*time.Hour, 24*time.Hour)
+	f.assertClusterTime(24 * time.Hour)
+	if _, steady, _ := f.table.GetClusterTimes(); steady != f.getTime(0) {
+		t.Fatalf("the steady time is off by %d ms", steady-f.getTime(0))
+	}
 }
 
 // The monotonic clock stands still during a suspension, so all other clocks seem to step.

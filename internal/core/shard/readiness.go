@@ -139,7 +139,7 @@ func (s *Set) checkReplica(id cluster.Shard, isAcceptable func(*replicaHealth) b
 	case operatorCount < cluster.Threshold:
 		return errors.New("fewer than two other operators respond")
 	case !s.hasCorrectClock():
-		return errors.New("fewer than three operators have reported clocks that agree with this node's")
+		return cmp.Or(view.CheckClockStep(), errors.New("fewer than three operators have reported clocks that agree with this node's"))
 	case peers.IsFarAhead(health.LogTime, clusterTime):
 		return errors.New(peers.DescribeLogTimeAhead(id, health.LogTime, clusterTime))
 	case !isAcceptable(&health):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"strings"
 	"testing"
@@ -107,6 +108,51 @@ func TestBriefStepOfTheClocksLeavesLogTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCorrectionOfTwoOfThreeWrongClocksCausesNoPause(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(offset, " isRestarted=", isRestarted), func(t *testing.T) {
+				runScript(t, func(s *scenario) {
+					setClockOffsets(s.nodes[:cluster.Threshold], offset)
+					s.restartAfterOutage(s.nodes)
+					for _, n := range s.nodes[:2] {
+						if n.clockOffset = 0; isRestarted {
+							n.kill()
+							n.start()
+						}
+						s.runFor(2 * time.Second)
+					}
+					for _, n := range s.nodes {
+						now, hasQuorum := n.process.set.Peers.GetClusterTime()
+						clockError := time.Duration(now-s.getUnixMilli()) * time.Millisecond
+						s.require(hasQuorum && clockError.Abs() < time.Second, "node %v is off by %v with hasQuorum = %t", n.id, clockError, hasQuorum)
+					}
+					s.pay(s.newValidPayment(), api.StatusSigned)
+				})
+			})
+		}
+	}
+}
+
+func TestOnlyAKeyWithARoleConfirmsAClockStep(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		const step = 48 * time.Hour
+		submitWithNewTime := func(caller actor) {
+			p := s.newValidPayment()
+			s.submitTo(s.findLeader(0), s.signRequestAt(s.getUnixMilli()+step.Milliseconds(), caller, "PUT", p.getPath(), &p.body))
+		}
+		s.reserveUntilApproval()
+		setClockOffsets(s.nodes, step)
+		s.runFor(2 * time.Second)
+		private := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		submitWithNewTime(actor{key: api.Key(private[ed25519.SeedSize:]), private: private})
+		s.require(s.getLogTimeError() < time.Second, "a key without a role moved log time by %v", s.getLogTimeError())
+		submitWithNewTime(s.credentials.agent)
+		s.require(s.getLogTimeError() > step-time.Minute, "the agent moved log time by %v, expected %v", s.getLogTimeError(), step)
+	})
 }
 
 // advanceLogTime starts all nodes with clocks that are two days ahead, and then restarts them with correct ones.

@@ -61,11 +61,14 @@ func newCredentials(source *rand.ChaCha8, shardCount int) *credentials {
 
 // signRequest returns a call as the HTTP server would parse it. A nil value means an empty body.
 func (w *world) signRequest(caller actor, method, target string, value any) *wire.Request {
+	return w.signRequestAt(w.getUnixMilli(), caller, method, target, value)
+}
+
+func (w *world) signRequestAt(timestamp int64, caller actor, method, target string, value any) *wire.Request {
 	var body []byte
 	if value != nil {
 		body = must(api.Encode(value))
 	}
-	timestamp := w.getUnixMilli()
 	text := api.AppendSigningText(nil, api.Hash(w.credentials.clusterID), method, target, timestamp, body)
 	return must(wire.ParseRequest(method, target, caller.key, timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
 }
