@@ -11,12 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-const (
-	// maxStampStep, in milliseconds, is the largest step of the cluster's time that unsealed payments do not delay.
-	maxStampStep = 5000
-	// drainTimeout bounds that delay.
-	drainTimeout = 1500 * time.Millisecond
-)
+// drainTimeout bounds how long unsealed payments delay a step of the stamps by more than peers.MaxClockJitter.
+const drainTimeout = 1500 * time.Millisecond
 
 // stampClock is the time that the coordinator puts in its entries. It differs from the cluster's time only after a step
 // forward, because log time cannot go back.
@@ -26,8 +22,8 @@ type stampClock struct {
 	hasQuorum bool
 	// drainDeadline is set while a step waits for the unsealed payments, which it would expire. New requests wait too.
 	drainDeadline time.Duration
-	// clientTime is the timestamp of a request that agreed with the cluster's time during a step.
-	clientTime int64
+	// clientOffset is like offset, for the clock of a client that has confirmed the current step, or zero.
+	clientOffset int64
 }
 
 // updateStampClock runs at the start of each Process.
@@ -39,32 +35,35 @@ func (c *Coordinator) updateStampClock() {
 		return
 	}
 	c.rejectRequestsBehindLogTime(now)
-	if now > steady && !c.isConfirmedByClient(now, steady) {
+	if now <= steady {
+		clock.clientOffset = 0
+	} else if !c.isConfirmedByClient(now, steady) {
 		//guard:effect I9 sim.TestBriefStepOfTheClocksLeavesLogTime
 		now = steady
 	}
 	offset, deadline := now-c.now.Milliseconds(), cmp.Or(clock.drainDeadline, c.now+drainTimeout)
-	if clock.offset != 0 && offset > clock.offset+maxStampStep && c.now < deadline && c.hasUnsealedPayments() {
+	if clock.offset != 0 && offset > clock.offset+peers.MaxClockJitter && c.now < deadline && c.hasUnsealedPayments() {
 		clock.drainDeadline = deadline
 	} else {
 		clock.offset, clock.drainDeadline = offset, 0
 	}
 }
 
-// isConfirmedByClient reports whether a client's clock has made the same step as all connected operators' clocks.
+// isConfirmedByClient reports whether a client's clock has made the same step as the operators' clocks.
 // Otherwise those may share a faulty time source.
 func (c *Coordinator) isConfirmedByClient(now, steady int64) bool {
 	for _, submission := range c.intake.unchecked {
 		request := submission.Request
-		if !peers.IsClockNear(request.Timestamp, now) {
+		if !peers.SupportsTime(request.Timestamp, now, steady) {
 			continue
 		}
 		//guard:require I9 sim.TestOnlyAKeyWithARoleConfirmsAClockStep
 		if c.hasRole(request, steady) {
-			c.stampClock.clientTime = request.Timestamp
+			c.stampClock.clientOffset = request.Timestamp - c.now.Milliseconds()
 		}
 	}
-	return peers.IsClockNear(c.stampClock.clientTime, now) || !peers.IsFarAhead(now, c.config.Ledger.GetHead().Time)
+	return peers.SupportsTime(c.stampClock.clientOffset+c.now.Milliseconds(), now, steady) ||
+		peers.SupportsTime(min(c.config.Ledger.GetHead().Time, now), now, steady)
 }
 
 // hasRole reports whether the key of request has a role in its business or wallet at now, or is a platform key.
@@ -81,7 +80,7 @@ func (c *Coordinator) hasUnsealedPayments() bool {
 // rejectRequestsBehindLogTime answers the requests that the ledger would take for old only because log time is ahead of now.
 func (c *Coordinator) rejectRequestsBehindLogTime(now int64) {
 	logTime := c.config.Ledger.GetHead().Time
-	if logTime <= now+maxStampStep {
+	if logTime <= now+peers.MaxClockJitter {
 		return
 	}
 	for _, submission := range c.intake.unchecked {

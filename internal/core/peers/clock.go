@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// ClockStepTimeout is how long a step of the cluster's time by more than api.MaxClockSkew must last to be accepted.
+	// ClockStepTimeout is how long a step of the cluster's time must last to be accepted.
 	ClockStepTimeout = 5 * time.Minute
+	// MaxClockJitter is the largest change of the cluster's time, in milliseconds, that is never treated as a step.
+	MaxClockJitter = 5000
 	// minReportCount other operators are a quorum with this node.
 	minReportCount = cluster.Threshold - 1
 	// reportMargin, in milliseconds, exceeds the error of a peer's reported time. Without it, nodes that adopt each
@@ -31,18 +33,25 @@ type clusterClock struct {
 	// steadyOperators have had a clock near steadyOffset since this node accepted it. The set is empty if the node
 	// started during a step, and knows steadyOffset only from reports.
 	steadyOperators cluster.OperatorSet
-	// stepStartedAt is when the clocks stopped being near steadyOffset, or zero.
+	// stepStartedAt is when the clocks stepped away from steadyOffset, or zero.
 	stepStartedAt time.Duration
 }
 
 // IsClockNear reports whether two Unix times in milliseconds differ by at most api.MaxClockSkew.
 func IsClockNear(a, b int64) bool {
-	// The unsigned difference is exact even if a peer sent a value that overflows the signed one.
-	return uint64(max(a, b))-uint64(min(a, b)) <= uint64(api.MaxClockSkew.Milliseconds())
+	return computeDistance(a, b) <= uint64(api.MaxClockSkew.Milliseconds())
 }
 
 // IsFarAhead reports whether the Unix time a exceeds b by more than api.MaxClockSkew.
 func IsFarAhead(a, b int64) bool { return a > b && !IsClockNear(a, b) }
+
+// SupportsTime reports whether sample is near candidate, and nearer to it than to alternative. All are in milliseconds.
+func SupportsTime(sample, candidate, alternative int64) bool {
+	return IsClockNear(sample, candidate) && computeDistance(sample, candidate) < computeDistance(sample, alternative)
+}
+
+// computeDistance is exact even if a peer sent a value that overflows the signed difference.
+func computeDistance(a, b int64) uint64 { return uint64(max(a, b)) - uint64(min(a, b)) }
 
 // HasCorrectClock reports false if peer's clock is known to be too far from cluster time for it to sign.
 func (v *View) HasCorrectClock(peer *Peer) bool {
@@ -50,7 +59,8 @@ func (v *View) HasCorrectClock(peer *Peer) bool {
 }
 
 // GetClusterTime returns the median of the operators' clocks in Unix milliseconds. Unless three operators agree
-// with that median, or while one contradicts a step of three, it returns this node's own clock and false.
+// with that median, or while one contradicts a step of three by more than api.MaxClockSkew,
+// it returns this node's own clock and false.
 func (t *Table) GetClusterTime() (int64, bool) {
 	now, _, hasQuorum := t.GetClusterTimes()
 	return now, hasQuorum
@@ -85,8 +95,8 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 		return clusterClock{steadyOffset: c.steadyOffset, steadyOperators: c.steadyOperators}
 	}
 	stepStartedAt := cmp.Or(c.stepStartedAt, now)
-	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !IsClockNear(offset, next.offset) })
-	isStep := next.steadyOffset != 0 && !IsClockNear(next.offset, next.steadyOffset) && len(agreeing) < minReportCount
+	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !SupportsTime(offset, next.offset, next.steadyOffset) })
+	isStep := next.steadyOffset != 0 && next.hasStepped(peers) && len(agreeing) < minReportCount
 	majority := findOperatorsNear(peers, next.offset)
 	if !isStep || now-stepStartedAt >= ClockStepTimeout {
 		if !IsClockNear(next.offset, next.steadyOffset) {
@@ -97,8 +107,16 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	}
 	next.stepStartedAt = stepStartedAt
 	//guard:effect I9 TestStepOfThreeClocksIsAcceptedOnlyIfItLasts
-	next.hasQuorum = findOperatorsNear(peers, next.steadyOffset) == 0 || next.isCorrection(majority)
+	next.hasQuorum = IsClockNear(next.offset, next.steadyOffset) || findOperatorsNear(peers, next.steadyOffset) == 0 || next.isCorrection(majority)
 	return next
+}
+
+// hasStepped reports whether offset is far from steadyOffset, or is more than MaxClockJitter ahead of it while a
+// connected clock still supports steadyOffset.
+func (c clusterClock) hasStepped(peers []Peer) bool {
+	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter && slices.ContainsFunc(peers, func(peer Peer) bool {
+		return peer.receivedAt != 0 && SupportsTime(peer.computeOffset(peer.Status.WallTime), c.steadyOffset, c.offset)
+	})
 }
 
 // isCorrection reports whether the median moved to majority because one or two clocks joined others that never had

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
@@ -135,6 +136,33 @@ func TestCorrectionOfTwoOfThreeWrongClocksCausesNoPause(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSmallStepOfThreeClocksMovesLogTimeOnlyIfItLasts(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		const step = 4 * time.Minute
+		for _, offset := range []time.Duration{step, 0} {
+			setClockOffsets(s.nodes[:cluster.Threshold], offset)
+			s.runFor(time.Second)
+			s.pay(s.newValidPayment(), api.StatusSigned)
+			s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
+		}
+		setClockOffsets(s.nodes[:cluster.Threshold], step)
+		s.runFor(peers.ClockStepTimeout + time.Second)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.require((s.getLogTimeError()-step).Abs() < time.Second, "log time is off by %v, expected %v", s.getLogTimeError(), step)
+	})
+}
+
+func TestClientConfirmsSmallCorrectionOfThreeClocks(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		setClockOffsets(s.nodes, -4*time.Minute)
+		s.restartAfterOutage(s.nodes)
+		setClockOffsets(s.nodes[:cluster.Threshold], 0)
+		s.runFor(time.Second)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
+	})
 }
 
 func TestOnlyAKeyWithARoleConfirmsAClockStep(t *testing.T) {
