@@ -13,6 +13,6 @@ timestamp agrees with the new one. If log time is ahead anyway, commands get 503
 **Still open.** Nodes that start with wrong clocks see no step, and log time cannot be set back: the ledger has by then dropped the day's
 counters and the rejections that it remembered, so that would reopen spent caps and replays. The manual describes how to move the funds out.
 
-**Cost.** A real correction of three clocks by more than 5 minutes pauses the cluster until the others are corrected too, or for 5 minutes.
+**Cost.** A real correction of three or four clocks by more than 5 minutes pauses the cluster until the others are corrected too, or for 5 minutes.
 
 **Tests.** `sim.TestBriefStepOfTheClocksLeavesLogTime`, `sim.TestLogTimeThatIsAheadIsReported`, `peers.TestStepOfThreeClocksIsAcceptedOnlyIfItLasts`.

@@ -154,6 +154,19 @@ func TestSmallStepOfThreeClocksMovesLogTimeOnlyIfItLasts(t *testing.T) {
 	})
 }
 
+func TestSmallStepOfAllClocksLeavesLogTime(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		setClockOffsets(s.nodes, 4*time.Minute)
+		s.runFor(time.Second)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		var violation error
+		if s.getLogTimeError() > time.Second {
+			violation = fmt.Errorf("log time is ahead by %v", s.getLogTimeError())
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
 func TestClientConfirmsSmallCorrectionOfThreeClocks(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		setClockOffsets(s.nodes, -4*time.Minute)
