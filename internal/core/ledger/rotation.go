@@ -69,6 +69,25 @@ func (e *environment) checkRotatedWallets(caller api.Key, b *business, rotation 
 	return check
 }
 
+// EstimateRotationCost returns the work of a rotation in walletIDs, from 1 to maxCost. The unit is the rewrite of one
+// small policy. It loads no wallet beyond maxCost, and none unless caller is an admin.
+func (l *Ledger) EstimateRotationCost(caller api.Key, businessID string, walletIDs []string, maxCost int) int {
+	// updateDeadlines scans all deadlines of the shard, and computes those of the rotated wallets.
+	const itemsPerUnit, computedDeadlinesPerUnit, scannedDeadlinesPerUnit = 50, 16, 2000
+	l.TrimCaches()
+	b, problem := l.authorizeBusiness(caller, roleAdmin, businessID)
+	if problem != nil {
+		return 1
+	}
+	cost := max(len(walletIDs), 1) + len(l.deadlines)/scannedDeadlinesPerUnit
+	for i := 0; i < len(walletIDs) && cost < maxCost; i++ {
+		if w := l.loadWallet(b, walletIDs[i]); w != nil {
+			cost += w.policy.CountItems()/itemsPerUnit + w.openCount/computedDeadlinesPerUnit
+		}
+	}
+	return min(cost, maxCost)
+}
+
 // rotateAgent puts a rotation into effect. It visits the proposals and the reservations once, not once
 // for each wallet.
 func (l *Ledger) rotateAgent(b *business, change *api.Change) {

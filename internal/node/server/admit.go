@@ -44,7 +44,7 @@ type queues struct {
 	shedding *activity
 	// edits counts the large bodies that are being parsed, and pages the large responses being built.
 	edits, pages *admission.Queue
-	// creations counts the key batches of running wallet creations, and rotations the running agent rotations.
+	// creations counts the key batches of running wallet creations, and rotations the cost of running agent rotations.
 	creations, rotations *admission.Queue
 	// acceptedPayments holds the payments whose next call counts as a retry.
 	acceptedPayments admission.RecentSet
@@ -69,7 +69,7 @@ func (q *queues) initialize(backend Backend, coreCount int) {
 	q.edits = newFixedQueue(admission.TenantsPerWindow)
 	q.pages = newFixedQueue(admission.TenantsPerWindow)
 	q.creations = newFixedQueue(maxRunningKeyBatches)
-	q.rotations = newFixedQueue(admission.TenantsPerWindow)
+	q.rotations = newFixedQueue(admission.TenantsPerWindow * rotationShare)
 	q.lists = newFixedQueue(maxRunningLists)
 	q.heldPolls = newFixedQueue(maxHeldPolls)
 }

@@ -16,15 +16,61 @@ func newSingleCreation(id string, policy api.WalletPolicy) api.CreateWalletsRequ
 	return api.CreateWalletsRequest{Wallets: []api.NewWallet{{ID: id, Chain: api.ChainSolana, Policy: policy}}}
 }
 
-func TestBusinessRunsOneRotationAtATime(t *testing.T) {
+// newLargeRotation creates the wallets of a rotation that costs a business's whole share.
+func newLargeRotation(f *fixture) api.AgentRotation {
+	policy := newWalletPolicy(1)
+	for i := range 900 {
+		policy.Payees = append(policy.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i), byte(i >> 8)}})
+	}
+	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], NewKey: &listPublicKeys(roleless)[0]}
+	for i := range 16 {
+		rotation.Wallets = append(rotation.Wallets, fmt.Sprint("large-", i))
+		f.expect(200, admin, "POST", businessPath+"/wallets", newSingleCreation(rotation.Wallets[i], policy))
+	}
+	return rotation
+}
+
+func TestSmallRotationsRunConcurrently(t *testing.T) {
+	f := newFixture(t, 0)
+	const rotationCount = 20
+	runningCount, resume := blockSubmissions(f, func(*wire.Request) bool { return true })
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer resume()
+	for i := range byte(rotationCount) {
+		revocation := api.AgentRotation{OldKey: listPublicKeys(deriveKey(i))[0], Wallets: []string{"travel"}}
+		calls.Go(func() { f.send(f.newRequest(admin, "POST", businessPath+"/agent-rotations", revocation)) })
+	}
+	waitUntil(t, "all rotations run", func() bool { return runningCount.Load() == rotationCount })
+}
+
+func TestRevocationPrecedesItsSendersWaitingRotations(t *testing.T) {
+	f := newFixture(t, 0)
+	const path = businessPath + "/agent-rotations"
+	replacement, release := newLargeRotation(f), f.entry.Server.FillRotations()
+	_, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Rotation.NewKey != nil })
+	var calls sync.WaitGroup
+	calls.Go(func() { f.send(f.newRequest(admin, "POST", path, replacement)) })
+	waitUntil(t, "the replacement waits", func() bool { return f.entry.Server.GetWaitingRotationCost() == server.RotationShare })
+	calls.Go(func() {
+		defer resume()
+		f.expect(200, admin, "POST", path, api.AgentRotation{OldKey: replacement.OldKey, Wallets: []string{"travel"}})
+	})
+	waitUntil(t, "the revocation waits", func() bool { return f.entry.Server.GetWaitingRotationCost()%server.RotationShare == 1 })
+	release()
+	calls.Wait()
+}
+
+func TestBusinessRunsOneLargeRotationAtATime(t *testing.T) {
 	f := newFixture(t, 0)
 	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
 	f.expect(200, admin, "POST", otherBusinessPath+"/wallets", newSingleCreation("travel", newWalletPolicy(1)))
 	const path = "/agent-rotations"
 	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], Wallets: []string{"travel"}}
+	largeRotation := newLargeRotation(f)
 	runningCount, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
 	var calls sync.WaitGroup
-	calls.Go(func() { f.send(f.newRequest(secondAdmin, "POST", businessPath+path, rotation)) })
+	calls.Go(func() { f.send(f.newRequest(secondAdmin, "POST", businessPath+path, largeRotation)) })
 	waitUntil(t, "the first rotation runs", func() bool { return runningCount.Load() == 1 })
 	f.expect(429, admin, "POST", businessPath+path, rotation, "too many agent rotations")
 	f.expect(403, agent, "POST", businessPath+path, rotation)
