@@ -123,3 +123,17 @@ func TestHeldPollOfEventsIsAdmittedForEachRead(t *testing.T) {
 	f.pay(200, "order", api.Dollar)
 	poll.Wait()
 }
+
+// The 403 comes from the read behind the barrier, and the lists' queue admits nothing.
+func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
+	f := newFixture(t, 0)
+	readCount := f.entry.ReplicaReadCount.Load()
+	var poll sync.WaitGroup
+	poll.Go(func() { f.expect(403, approver, "GET", businessPath+"/events?after=99&wait=9s", nil) })
+	waitUntil(t, "the held poll's first read is admitted", func() bool { return f.entry.ReplicaReadCount.Load() > readCount })
+	defer f.entry.Server.FillLists()()
+	policy := newBusinessPolicy(2)
+	policy.Approvers = listPublicKeys(roleless)
+	f.expect(200, admin, "PUT", businessPath, policy)
+	poll.Wait()
+}

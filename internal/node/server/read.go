@@ -113,7 +113,17 @@ func (s *Server) awaitChange(changed <-chan struct{}, holdEnd time.Time) {
 }
 
 func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
+	caller, business := c.key, c.business
+	checkRole := func(l *ledger.Ledger, now int64) (any, error) {
+		return nil, l.CheckAnyRole(caller, business, r.listedWallet, now)
+	}
+	needsBarrier := !c.readsOwnReplica
 	if c.hold > 0 { // c.ticket pays only for the waiting, and each event of the business causes another read.
+		// The barrier comes first, or else a business's polls would complete only one share of queues.lists in each round trip.
+		if _, err := readLedger(ctx, s, c, checkRole, func(any) {}); err != nil {
+			return s.newErrorResponse(c, err)
+		}
+		needsBarrier = false
 		ticket, isAdmitted := s.queues.lists.Admit(newAdmissionRequest(c, 1), c.deadline)
 		if !isAdmitted {
 			return overloadedResponse
@@ -124,19 +134,18 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 		return unavailableResponse
 	}
 	defer s.snapshots.leave()
-	caller, business := c.key, c.business
 	closeLister := func(lister *ledger.Lister) {
 		if err := lister.Close(); err != nil {
 			s.config.Logger.Warn("cannot close a snapshot", "error", err)
 		}
 	}
 	openLister := func(l *ledger.Ledger, now int64) (*ledger.Lister, error) {
-		if err := l.CheckAnyRole(caller, business, r.listedWallet, now); err != nil {
+		if _, err := checkRole(l, now); err != nil {
 			return nil, err
 		}
 		return l.OpenLister(caller, business, now)
 	}
-	lister, err := readLedger(ctx, s, c, openLister, closeLister)
+	lister, err := readLedgerState(ctx, s, c, needsBarrier, openLister, closeLister)
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
@@ -160,13 +169,19 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 // readLedger runs get behind a read barrier, unless c.readsOwnReplica. If get succeeds after the backend
 // has given up on it, its result goes to discard.
 func readLedger[T any](ctx context.Context, s *Server, c *call, get func(*ledger.Ledger, int64) (T, error), discard func(T)) (T, error) {
+	return readLedgerState(ctx, s, c, !c.readsOwnReplica, get, discard)
+}
+
+// readLedgerState is readLedger with a barrier only if needsBarrier. A read that follows a barrier of the same call is
+// linearizable without another.
+func readLedgerState[T any](ctx context.Context, s *Server, c *call, needsBarrier bool, get func(*ledger.Ledger, int64) (T, error), discard func(T)) (T, error) {
 	var result T
 	var getErr error
 	// isSettled is set by the callback when it has a result, or by this goroutine when it gives up.
 	var isSettled atomic.Bool
 	now, hasClockQuorum := s.config.Backend.GetClusterTime()
 	read := s.config.Backend.Read
-	if c.readsOwnReplica {
+	if !needsBarrier {
 		read = s.config.Backend.ReadReplica
 	} else if !hasClockQuorum {
 		return result, ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
