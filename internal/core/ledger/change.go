@@ -194,13 +194,19 @@ func (l *Ledger) storeChange(b *business, c *ChangeRecord) {
 			b.provenAdmins = b.selectProven(change.BusinessPolicy.Admins, change.SentBy)
 		}
 		l.updateDataLoss(b, c, change.BusinessPolicy)
+		if b.policy != nil {
+			l.reportRemovedKeys(b.id, "", b.policy.Admins, change.BusinessPolicy.Admins)
+			l.reportRemovedKeys(b.id, "", b.policy.Approvers, change.BusinessPolicy.Approvers)
+		}
 		b.policy, b.senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
 		l.setShared(l.makeBusinessKey(prefixBusinessPolicy, b.number), c.content)
 		l.businesses.put(b, len(c.content))
 	case api.ChangeWalletPolicy:
 		w := l.loadWallet(b, c.Wallet)
 		b.countDependencies(w.policy, -1)
+		previousAgents := w.policy.Agents
 		w.policy = policy.NewWallet(l.describeChange(c, l.head.Time).WalletPolicy)
+		l.reportRemovedKeys(b.id, c.Wallet, previousAgents, l.listUnexpiredAgents(w))
 		b.countDependencies(w.policy, 1)
 		links.inWallet, w.lastChange = w.lastChange, sequence
 		l.setShared(l.makeWalletKey(prefixWalletPolicy, w.walletKey), c.content)

@@ -18,6 +18,8 @@ type Observer interface {
 	HandleKeyBatch(*KeyBatch)
 	// HandleEvent reports that a business has a new event, or another change that a long poll may await.
 	HandleEvent(business string)
+	// HandleKeyRemoval reports that topic.Key has lost a role.
+	HandleKeyRemoval(topic Topic)
 	// HandleCheckpoint reports a wire.Checkpoint in the entry being applied.
 	HandleCheckpoint()
 }
@@ -39,6 +41,9 @@ func (NoObserver) HandleKeyBatch(*KeyBatch) {}
 
 // HandleEvent implements Observer.
 func (NoObserver) HandleEvent(string) {}
+
+// HandleKeyRemoval implements Observer.
+func (NoObserver) HandleKeyRemoval(Topic) {}
 
 // HandleCheckpoint implements Observer.
 func (NoObserver) HandleCheckpoint() {}

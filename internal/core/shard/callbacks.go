@@ -106,6 +106,8 @@ func (o observer) HandleEvent(business string) {
 	o.shard.watchers.wake(ledger.Topic{Business: business})
 }
 
+func (o observer) HandleKeyRemoval(topic ledger.Topic) { o.shard.watchers.wake(topic) }
+
 func (o observer) HandleCheckpoint() {
 	//guard:require I10 sim.TestDivergedReplicaOffersNoCheckpoint group=offer
 	o.isCheckpointDue = o.status.IsTrusted()

@@ -10,8 +10,8 @@ import (
 const (
 	// A topic without changes keeps its channel, so all are closed when there are maxWatchers, and
 	// every watcherLifetime. A watcher that wakes without a change watches again, so maxWatchers must
-	// be well above the number of long polls that a node holds.
-	maxWatchers     = 1 << 16
+	// be well above three topics for each long poll that a node holds.
+	maxWatchers     = 1 << 18
 	watcherLifetime = time.Minute
 )
 

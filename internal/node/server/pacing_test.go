@@ -137,3 +137,21 @@ func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 	f.expect(200, admin, "PUT", businessPath, policy)
 	poll.Wait()
 }
+
+func TestRemovalOfAKeyWakesOnlyItsPollsOfPayments(t *testing.T) {
+	f := newFixture(t, 0)
+	keys := listPublicKeys(secondAdmin, approver, agent, admin)
+	var isWoken []func() bool
+	for _, key := range keys {
+		isWoken = append(isWoken, f.entry.Server.WatchPayment(key, "acme", "travel", "order"))
+	}
+	policy := newBusinessPolicy(2)
+	policy.Admins, policy.Approvers = listPublicKeys(admin), listPublicKeys(roleless)
+	f.expect(200, admin, "PUT", businessPath, policy)
+	f.expect(200, admin, "POST", businessPath+"/agent-rotations", api.AgentRotation{OldKey: keys[2], Wallets: []string{"travel"}})
+	for i, expected := range []bool{true, true, true, false} {
+		if actual := isWoken[i](); actual != expected {
+			t.Errorf("the poll of keys[%d] is woken: %t, expected %t", i, actual, expected)
+		}
+	}
+}

@@ -44,9 +44,9 @@ func (s *Server) read(c *call) response {
 		r = prepareCheckAdmin(c)
 	}
 	for holdEnd := time.Now().Add(c.hold); ; {
-		var changed <-chan struct{}
+		var changed *pollWatch
 		if time.Now().Before(holdEnd) && s.stopping.Err() == nil {
-			changed = s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, RequestID: c.requestID})
+			changed = s.watchTopics(c)
 		}
 		if answer := s.readOnce(c, &r); answer.wait == 0 || changed == nil {
 			return answer
@@ -102,14 +102,29 @@ func (s *Server) buildLargeResponse(c *call, build func() response) response {
 	return answer
 }
 
-func (s *Server) awaitChange(changed <-chan struct{}, holdEnd time.Time) {
+// pollWatch holds the channels that wake a long poll: for what it reads, and for its caller's roles.
+type pollWatch struct{ result, businessRole, walletRole <-chan struct{} }
+
+func (s *Server) watchTopics(c *call) *pollWatch {
+	return &pollWatch{
+		result:       s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, RequestID: c.requestID}),
+		businessRole: s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Key: c.key}),
+		walletRole:   s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, Key: c.key}),
+	}
+}
+
+func (s *Server) awaitChange(changed *pollWatch, holdEnd time.Time) {
 	rereadAt := time.Now().Add(rereadInterval)
 	select {
-	case <-changed:
-		time.Sleep(time.Until(rereadAt))
+	case <-changed.result:
+	case <-changed.businessRole:
+	case <-changed.walletRole:
 	case <-time.After(time.Until(holdEnd)):
+		return
 	case <-s.stopping.Done():
+		return
 	}
+	time.Sleep(time.Until(rereadAt))
 }
 
 func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
