@@ -32,7 +32,7 @@ func (n *Node) loadCertificate() error {
 		return nil
 	}
 	// A defect that is not new is only logged: a proxy in front of the node may accept such a certificate.
-	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous))
+	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous, nil))
 	for _, check := range []func(*tls.Certificate) error{n.checkCertificateHost, checkLeafPeriod, checkServerUsage, checkIntermediates} {
 		if previous == nil || check(previous) == nil {
 			defects = errors.Join(defects, check(&loaded))
@@ -70,27 +70,59 @@ func checkPEMBlocks(text []byte) error {
 	return nil
 }
 
-// checkIssuerIsKept detects a file that ends after the leaf. previous may be nil.
-func checkIssuerIsKept(chain, previous *tls.Certificate) error {
-	if len(chain.Certificate) > 1 || previous == nil || len(previous.Certificate) == 1 {
+// checkIssuerIsKept detects a chain that ends below an intermediate of previous, which may be nil. A chain that ends
+// below one of roots has only lost a cross-signed copy of that root. If roots is nil, the system's are used.
+func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) error {
+	if previous == nil {
 		return nil
 	}
-	if issuer, err := x509.ParseCertificate(previous.Certificate[1]); err == nil && isIssuer(issuer, chain.Leaf) && !isIssuer(issuer, issuer) {
-		return fmt.Errorf("chain lacks the intermediate certificate %q", issuer.Subject)
+	// checkIntermediates reports parse errors.
+	intermediates, _ := parseIntermediates(chain)
+	previousIntermediates, _ := parseIntermediates(previous)
+	last, _ := followSignatures(chain.Leaf, intermediates)
+	if isSelfIssued(last) || !slices.ContainsFunc(previousIntermediates, func(c *x509.Certificate) bool { return isIssuer(c, last) && !isSelfIssued(c) }) {
+		return nil
+	}
+	if _, err := last.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return fmt.Errorf("chain lacks the intermediate certificate %q", last.Issuer)
 	}
 	return nil
 }
 
-func isIssuer(issuer, issued *x509.Certificate) bool {
+func parseIntermediates(chain *tls.Certificate) ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(slices.Concat(chain.Certificate[1:]...))
+}
+
+// followSignatures returns the last certificate of the path from leaf through intermediates, which may be in any
+// order, and the intermediates that are not on that path.
+func followSignatures(leaf *x509.Certificate, intermediates []*x509.Certificate) (last *x509.Certificate, unused []*x509.Certificate) {
+	index := slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) })
+	if index < 0 {
+		return leaf, intermediates
+	}
+	return followSignatures(intermediates[index], slices.Concat(intermediates[:index], intermediates[index+1:]))
+}
+
+func hasIssuerName(issuer, issued *x509.Certificate) bool {
 	return bytes.Equal(issuer.RawSubject, issued.RawIssuer)
 }
 
+func isSelfIssued(c *x509.Certificate) bool { return hasIssuerName(c, c) }
+
+func isIssuer(issuer, issued *x509.Certificate) bool {
+	return hasIssuerName(issuer, issued) && issuer.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature) == nil
+}
+
 func checkIntermediates(chain *tls.Certificate) error {
-	intermediates, err := x509.ParseCertificates(slices.Concat(chain.Certificate[1:]...))
+	intermediates, err := parseIntermediates(chain)
 	for _, intermediate := range intermediates {
 		err = errors.Join(err, checkValidityPeriod(intermediate))
 	}
-	if len(intermediates) > 0 && !slices.ContainsFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, chain.Leaf) }) {
+	last, unused := followSignatures(chain.Leaf, intermediates)
+	if slices.ContainsFunc(unused, func(c *x509.Certificate) bool { return hasIssuerName(c, last) && !isSelfIssued(c) }) {
+		return fmt.Errorf("the key of the intermediate certificate %q did not sign %q", last.Issuer, last.Subject)
+	}
+	if last == chain.Leaf && len(intermediates) > 0 {
 		return fmt.Errorf("chain lacks the leaf's issuer %q", chain.Leaf.Issuer)
 	}
 	return err

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -92,6 +93,55 @@ func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
 		good := n.certificate.Load()
 		if err := renewChain(intermediates); err == nil || !strings.Contains(err.Error(), cause) || n.certificate.Load() != good {
 			t.Errorf("the renewal returns %v, expected %q and the previous certificate", err, cause)
+		}
+	}
+}
+
+func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
+	keys := make(map[*x509.Certificate]ed25519.PrivateKey)
+	issueCertificate := func(subject string, key ed25519.PrivateKey, issuer *x509.Certificate) *x509.Certificate {
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true}
+		if key == nil {
+			_, key, _ = ed25519.GenerateKey(rand.Reader)
+		}
+		if issuer == nil {
+			issuer, keys[template] = template, key
+		}
+		data, createErr := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), keys[issuer])
+		certificate, parseErr := x509.ParseCertificate(data)
+		if err := errors.Join(createErr, parseErr); err != nil {
+			t.Fatal(err)
+		}
+		keys[certificate] = key
+		return certificate
+	}
+	makeChain := func(issuer *x509.Certificate, intermediates ...*x509.Certificate) *tls.Certificate {
+		leaf := issueCertificate("leaf", nil, issuer)
+		chain := &tls.Certificate{Leaf: leaf, Certificate: [][]byte{leaf.Raw}}
+		for _, intermediate := range intermediates {
+			chain.Certificate = append(chain.Certificate, intermediate.Raw)
+		}
+		return chain
+	}
+	root, roots := issueCertificate("root", nil, nil), x509.NewCertPool()
+	roots.AddCert(root)
+	upper := issueCertificate("upper", nil, root)
+	lower := issueCertificate("lower", nil, upper)
+	reissued := issueCertificate("lower", nil, issueCertificate("upper", nil, root))
+	previous := makeChain(lower, lower, upper, issueCertificate("root", keys[root], issueCertificate("old root", nil, nil)))
+	for name, test := range map[string]struct {
+		chain         *tls.Certificate
+		expectedError string
+	}{
+		"without the cross-signed root": {makeChain(lower, lower, upper), ""},
+		"in another order":              {makeChain(lower, root, upper, lower), ""},
+		"truncated":                     {makeChain(lower, lower), `lacks the intermediate certificate "CN=upper"`},
+		"old key of lower":              {makeChain(reissued, lower, upper), `"CN=lower" did not sign`},
+		"old key of upper":              {makeChain(reissued, reissued, upper), `"CN=upper" did not sign`},
+	} {
+		err := errors.Join(checkIssuerIsKept(test.chain, previous, roots), checkIntermediates(test.chain))
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s: error = %v, expected %q", name, err, test.expectedError)
 		}
 	}
 }
