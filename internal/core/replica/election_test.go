@@ -205,15 +205,19 @@ func TestLeaderWithStalledDiskResigns(t *testing.T) {
 
 func TestQuorumNeedsThreeUnmarkedVotesOrAnyFour(t *testing.T) {
 	r := newSettledCluster(t, 1, 2*time.Millisecond).nodes[0].replica
-	for total := range 6 {
-		for unmarked := range total + 1 {
-			r.grants = []message{{from: newID(0x102, 7)}} // A learner's vote never counts.
-			for i, voter := range r.membership.voters[:total] {
-				r.grants = append(r.grants, message{from: voter})
-				r.grants[i+1].setFlag(flagMarked, i >= unmarked)
-			}
-			if got, expected := r.hasQuorum(r.membership.voters), unmarked >= 3 || total >= 4; got != expected {
-				t.Errorf("%d votes of which %d are unmarked: quorum is %t, expected %t", total, unmarked, got, expected)
+	for voterCount, markedQuorum := range map[int]int{5: 4, 4: 3} {
+		var voters voterSet
+		copy(voters[:], r.membership.voters[:voterCount])
+		for total := range voterCount + 1 {
+			for unmarked := range total + 1 {
+				r.grants = []message{{from: newID(0x102, 7)}} // A learner's vote never counts.
+				for i, voter := range voters[:total] {
+					r.grants = append(r.grants, message{from: voter})
+					r.grants[i+1].setFlag(flagMarked, i >= unmarked)
+				}
+				if got, expected := r.hasQuorum(voters), unmarked >= 3 || total >= markedQuorum; got != expected {
+					t.Errorf("%d of %d votes, of which %d are unmarked: quorum is %t, expected %t", total, voterCount, unmarked, got, expected)
+				}
 			}
 		}
 	}
