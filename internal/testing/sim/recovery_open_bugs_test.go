@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// The isolated leader has appended two payments, of which the daily cap allows one. The others sign the second, and are then lost.
+func TestUncommittedEntryRefusesNoSignedPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(paymentAmount)
+		s.network.partition(s.nodes[:2], s.nodes[2:])
+		first, second := s.newValidPayment(), s.newValidPayment()
+		for _, p := range []*payment{first, second} {
+			s.nodes[0].process.set.Submit(0, s.signPayment(p), func(ledger.Outcome, error) {})
+			s.runFor(20 * time.Millisecond)
+		}
+		s.runFor(2 * time.Second)
+		s.nodes[0].kill()
+		s.nodes[1].kill()
+		s.pay(second, api.StatusSigned)
+
+		s.recoverFromLoss(1, s.nodes[2:]...)
+		s.network.heal()
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+		var violation error
+		s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
+			outcome.Payment, err = state.GetPayment(s.credentials.agent.key, s.wallet.business.name, s.wallet.name, second.requestID, now)
+			return outcome, err
+		}, func(answer response) {
+			if answer.Payment != nil && answer.Payment.Status == api.StatusRefused {
+				violation = fmt.Errorf("a signed payment reads as refused with %s", answer.Payment.Reason.Code)
+			}
+		})
+		s.waitForCalls(completionTimeout)
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// Operator 5 returns with a certificate of the first recovery's log, which has the same epoch as the second's.
+func TestReplicaOfAnotherRecoveryFromTheSameBackupStopsNoPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.wallet = s.addWallet(1000 * paymentAmount)
+		s.runFor(time.Second)
+		s.killAll()
+		source := s.nodes[0].storage
+		backup := source.disks.clone()
+		recoverFromBackup := func(operators cluster.OperatorSet) {
+			s.killAll()
+			s.monitor.references = nil
+			for _, n := range s.listNodes(operators) {
+				n.storage.wipe()
+			}
+			source.disks, source.trust = backup.clone(), disk.TrustRestored
+			approvals := s.approvePlans(s.inspectNodes(nil)[:4])
+			must(s.nodes[0].newParticipant().ApplyToStore(stoppedStore{source}, nil, approvals))
+			s.startInOrder(s.listNodes(operators)...)
+			s.waitForRecovery(operators)
+			owner := s.wallet.business
+			policy := *owner.policy
+			policy.Version++ // The recovery's freeze.
+			for _, policy.Frozen = range []bool{true, false} {
+				policy.Version++
+				s.submitChange(s.credentials.admin, "PUT", owner.getPath(), &policy, func(response) {})
+				s.waitForCalls(completionTimeout)
+			}
+			mustSucceed(s.checkPaymentIsSigned(s.wallet))
+		}
+		recoverFromBackup(cluster.AllOperators)
+		s.nodes[1].kill()
+		s.nodes[2].kill()
+		s.runFor(2 * time.Second)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.runFor(time.Second)
+		recoverFromBackup(cluster.AllOperators.Without(5))
+		s.startInOrder(s.nodes[4])
+		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+	})
+}
