@@ -44,13 +44,13 @@ type side struct {
 	lossRisk int
 }
 
-// listUnknownOperators returns the operators whose voter in dropped's membership has no log. Another replica of
+// listUnknownOperators returns the operators whose voter in reference's membership has no log. Another replica of
 // such an operator, such as a rebuilt one, does not know what that voter has released.
-func listUnknownOperators(dropped Log, logs []Log) cluster.OperatorSet {
+func listUnknownOperators(reference Log, logs []Log) cluster.OperatorSet {
 	unknown := cluster.AllOperators
 	for _, log := range logs {
 		//guard:require I10 only=Contains TestForkPlanDistrustsOperatorsThatLostData
-		if log.IsMember && slices.Contains(dropped.Voters, replica.ID(log.Replica).String()) {
+		if log.IsMember && slices.Contains(reference.Voters, replica.ID(log.Replica).String()) {
 			unknown = unknown.Without(log.getNode().Operator())
 		}
 	}
@@ -60,7 +60,7 @@ func listUnknownOperators(dropped Log, logs []Log) cluster.OperatorSet {
 // evaluateSide takes the unknown operators as taking part in every side. A dishonest
 // operator can avoid being identified, so the reports of up to maxDishonestOperators that are not banned may be false.
 func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, error) {
-	result, unknown := side{source: source}, cluster.OperatorSet(0)
+	result, unknown := side{source: source}, listUnknownOperators(*source, logs)
 	for _, log := range logs {
 		hasHead, headErr := source.containsHead(log.getHead())
 		hasCertificate, certificateErr := source.containsHead(log.Certified)
@@ -113,5 +113,11 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 			best = next
 		}
 	}
-	return best.source, &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0}, nil
+	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0}
+	// No report describes the other side, so neither its voters nor its signatures are known.
+	//guard:reject I10 TestForkPlanFreezesWithoutReportOfDroppedSide
+	if best.droppedHeads == 0 {
+		plan.MayLosePayments = true
+	}
+	return best.source, plan, nil
 }

@@ -86,3 +86,22 @@ func TestForkPlanDistrustsOperatorsThatLostData(t *testing.T) {
 		}
 	}
 }
+
+func TestForkPlanFreezesWithoutReportOfDroppedSide(t *testing.T) {
+	for _, test := range []struct {
+		name, logs    string
+		restoredCount int
+	}{
+		{"two operators have no report", "ax/ ax/", 0},
+		{"two operators restored backups", "a/ a/ ax/ ax/", 2},
+		{"two operators were rolled back with their anchors", "a/ a/ ax/ ax/", 0},
+	} {
+		logs := newForkedLogs(test.logs)
+		for i := range test.restoredCount {
+			logs[i].IsMember = false
+		}
+		if _, plan, err := planFork(logs, cluster.NewOperatorSet(1)); err != nil || !plan.MayLosePayments || len(plan.Kept) != len(logs) {
+			t.Errorf("%s: plan %+v with error %v, expected MayLosePayments and all nodes in Kept", test.name, plan, err)
+		}
+	}
+}
