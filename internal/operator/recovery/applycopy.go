@@ -70,7 +70,8 @@ func readCommitIndex(store Store, shard cluster.Shard) (uint64, error) {
 }
 
 // buildImportBase returns the start of a log that continues copied's state of the plan's shard. isAvailable is
-// false if copied has no such state, or one from before the source's log.
+// false if copied has no such state, one from before the source's log, or one that the plan does not keep.
+// Each shard keeps its own side of a fork, so such a copy may still supply other shards.
 func buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable bool, err error) {
 	if copied == nil || !slices.Contains(copied.ListShards(), plan.Shard) {
 		return base, false, nil
@@ -80,7 +81,7 @@ func buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable b
 	case err != nil || appliedIndex < plan.BaseIndex:
 		return base, false, err
 	case plan.Fork != nil && !slices.Contains(plan.Fork.Kept, owner):
-		return base, false, fmt.Errorf("it belongs to node %s: expected a copy from before apply of one of %v", owner, plan.Fork.Kept)
+		return base, false, nil
 	case appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
 		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
 	}
