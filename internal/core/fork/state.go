@@ -55,3 +55,10 @@ func InspectState(data []byte) (certifiedIndex uint64, isBlocked bool, err error
 	stored, err := decodeState(data)
 	return stored.certificate.GetLowestHead().Index, stored.isBlocked, err
 }
+
+// NeedsAdmission reports whether a voter with this stored state releases nothing until three other operators
+// have sent heads on its log.
+func NeedsAdmission(data []byte) (bool, error) {
+	stored, err := decodeState(data)
+	return stored.role == roleJoining || stored.role == roleRetired, err
+}

@@ -79,9 +79,28 @@ func ListStableVoters(scope Scope, log disk.Log, applied uint64) ([]ID, error) {
 	return slices.DeleteFunc(stored.membership.voters[:], func(voter ID) bool { return !last.getNextVoters().contains(voter) }), nil
 }
 
+// openSurvivingLog is openLog without a trailing placeholder of BuildTruncatingRejoinWrite, whose term would
+// outrank longer logs. The placeholder is empty and uncommitted, and its term is a recovery's step ahead.
+func openSurvivingLog(log disk.Log) (*logStore, metadata, error) {
+	store, stored, err := openLog(log)
+	if err != nil || store.lastIndex <= max(store.hardState.Commit, store.baseIndex) {
+		return store, stored, err
+	}
+	previousTerm, err := store.Term(store.lastIndex - 1)
+	if err != nil || store.getLastTerm() < previousTerm+recoveryTermStep-1 {
+		return store, stored, err
+	}
+	entries, err := log.Entries(store.lastIndex, store.lastIndex+1, MaxEntryBytes)
+	if err == nil && len(entries[0].Data) == 0 {
+		store.lastIndex--
+		store.termRuns = []position{{previousTerm, store.lastIndex}}
+	}
+	return store, stored, err
+}
+
 // InspectLog describes the log of a stopped replica.
 func InspectLog(log disk.Log) (Survivor, error) {
-	store, stored, err := openLog(log)
+	store, stored, err := openSurvivingLog(log)
 	if err != nil {
 		return Survivor{}, err
 	}
@@ -127,7 +146,7 @@ type RecoverySignatures [cluster.OperatorCount][ed25519.SignatureSize]byte
 
 // BuildRecoveryWrite returns the write that carries out plan on the log of node self.
 func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan RecoveryPlan, signatures RecoverySignatures) (disk.LogWrite, error) {
-	store, stored, err := openLog(log)
+	store, stored, err := openSurvivingLog(log)
 	if err != nil {
 		return disk.LogWrite{}, err
 	}

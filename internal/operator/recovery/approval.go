@@ -135,7 +135,12 @@ func countVoters(logs []Log, newest *Log) int {
 			lowestBase = min(lowestBase, voter.BaseIndex)
 		}
 	}
-	return len(slices.DeleteFunc(voters, func(voter Log) bool { return voter.CommitIndex < lowestBase }))
+	voters = slices.DeleteFunc(voters, func(voter Log) bool { return voter.CommitIndex < lowestBase })
+	// Admission takes the heads of cluster.Threshold other operators.
+	if len(voters) <= cluster.Threshold {
+		voters = slices.DeleteFunc(voters, func(voter Log) bool { return voter.NeedsAdmission })
+	}
+	return len(voters)
 }
 
 // A signedPlan has the valid signatures of at least three operators.

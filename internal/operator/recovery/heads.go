@@ -140,6 +140,9 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	if err != nil {
 		return err
 	}
+	if described.NeedsAdmission, err = fork.NeedsAdmission(hostState); err != nil {
+		return err
+	}
 	applied, err := p.openLedger(store, described.Shard)
 	if err != nil {
 		return err

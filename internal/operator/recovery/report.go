@@ -41,6 +41,8 @@ type Log struct {
 
 	// IsBlocked says that the replica has proof of a fork.
 	IsBlocked bool `json:"blocked"`
+	// NeedsAdmission is the result of fork.NeedsAdmission.
+	NeedsAdmission bool `json:"needs_admission,omitempty"`
 	// Heads holds the last applied head, and then earlier ones at doubling distances.
 	Heads []Head `json:"heads,omitempty"`
 	// Certified is the head up to which the replica may have released plain mask shares.
