@@ -8,6 +8,6 @@
 
 **Fix.** The businesses of a shard share 256 MiB of decisions on reserved payments. Beyond its share, a business's approvals get `quota_exceeded`, and its retractions work without being stored.
 
-**Cost.** One business can hold 128 MiB, which is about 250,000 ordinary approvals.
+**Cost.** One business can hold 128 MiB, which is about 250,000 ordinary approvals. With 2,000 such padded payments, near that limit, the other business waited 0.22 s.
 
 **Tests.** `ledger.TestDecisionsOfAShardAreBounded`.
