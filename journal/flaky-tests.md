@@ -38,3 +38,8 @@ These figures are from before ECDSA got its own workers; afterwards `cli` passed
 `go test -race` does not instrument the node processes that tests start. With `GOFLAGS=-race` and a `GORACE` log path it
 does, and most of `e2e`, `cli`, `demo` and `cmd/cuvane-bench` then reported no race. Three tests, those with ten nodes or a
 Base payment, timed out in that build, and a few tests of `e2e` were not run.
+
+## `audit.TestVerifyRejectsReusedVotesAndApprovals`
+
+It failed once on two cores with "was executed before". The in-memory shard of `servertest` answered three calls within one millisecond, so an
+admin's second vote had the timestamp, and thus the signature, of its first. That shard now takes a millisecond for each change.

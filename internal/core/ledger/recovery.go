@@ -57,6 +57,9 @@ func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.Business
 		l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
 	} else if !next.Frozen && b.policy != nil && l.mayHaveLostPayments(b) {
 		l.delete(l.makeBusinessKey(prefixDataLoss, b.number))
+		// These votes may belong to a lost withdrawal, so they must not count toward one that is signed.
+		//guard:effect I3 TestVotesForALostWithdrawalEndWithTheFreeze
+		l.removeProposals(b, func(p *proposal) bool { return p.kind == api.ChangeWithdrawal })
 	}
 }
 

@@ -115,3 +115,12 @@ func TestRefusalQuotaDoesNotStopAReconciliation(t *testing.T) {
 	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "ok")
 	f.expectUnknownOutcome(f.submitAsLeader(f.signPayment(agent1, "lost", "lost", 1)))
 }
+
+func TestVotesForALostWithdrawalEndWithTheFreeze(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.recoverAfter(time.Hour)
+	f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "pending")
+	unfreeze := f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }).Pending.BusinessPolicy
+	f.expect(f.call(admin2, "PUT", "", unfreeze), "ok")
+	f.expect(f.call(admin2, "PUT", withdrawalPath, testWithdrawal), "pending")
+}

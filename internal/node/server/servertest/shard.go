@@ -69,6 +69,10 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 		return outcome, err
 	}
 	s.apply(s.ledger.AppendRequest(nil, request))
+	if request.Kind != wire.PutPayment {
+		// A real commit outlasts a timestamp's resolution. Otherwise the caller's next equal call would be a replay.
+		time.Sleep(time.Millisecond)
+	}
 	switch {
 	case s.outcome.Open != nil:
 		s.sign(s.outcome.Open)
