@@ -43,3 +43,9 @@ Base payment, timed out in that build, and a few tests of `e2e` were not run.
 
 It failed once on two cores with "was executed before". The in-memory shard of `servertest` answered three calls within one millisecond, so an
 admin's second vote had the timestamp, and thus the signature, of its first. That shard now takes a millisecond for each change.
+
+## `e2e.TestOldPaymentsSurviveArchivingAndRebuilds`
+
+It failed once with a `replica_rebuilt` alarm on a node that it had not wiped. The machine's disk had 15% free, so the nodes archived what four
+operators had applied, as documented, and the fifth lagged for longer than the test's retention of 1 s. Archiving tests now set
+`min_free_percent` to 1 unless they test a low disk. No assertion changed.

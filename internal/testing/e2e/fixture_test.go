@@ -298,6 +298,7 @@ func (f *fixture) scrapeMetrics(index int) map[string]*dto.MetricFamily {
 
 func enableArchiving(_ cluster.NodeID, settings *config.Node) {
 	settings.ArchiveDir, settings.LogRetention = settings.DataDir+"-archive", "1s"
+	settings.MinFreePercent = 1 // Otherwise the test machine's free space would decide whether a lagging node is rebuilt.
 }
 
 // waitForLogs waits until a metric of each shard, on each of the first nodeCount nodes, reaches the highest
