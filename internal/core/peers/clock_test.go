@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // clockFixture is the table of node 1.1.
@@ -97,6 +99,31 @@ func TestStepOfThreeClocksIsAcceptedOnlyIfItLasts(t *testing.T) {
 	f.clock.now += time.Second
 	f.table.Refresh()
 	f.assertClusterTime(time.Hour)
+}
+
+func TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime(t *testing.T) {
+	const step = 4 * time.Minute
+	checkSteadyTime := func(shouldRestart bool) error {
+		f := newClockFixture(t)
+		f.setClockErrors(step, step, step, 0, 0)
+		if shouldRestart {
+			f.table, f.clock = newTestTable(nil)
+		}
+		// The statuses of the stepped nodes arrive first. Every peer reports the SteadyTime from before the step.
+		f.deliverStatus(getFirstNode(1), wire.NodeStatus{WallTime: f.getTime(step)})
+		for i, clockError := range []time.Duration{step, step, 0, 0} {
+			f.deliverStatus(getFirstNode(i+2), wire.NodeStatus{WallTime: f.getTime(clockError), SteadyTime: f.getTime(0)})
+		}
+		f.assertClusterTime(step)
+		if _, steady, _ := f.table.GetClusterTimes(); steady != f.getTime(0) {
+			return fmt.Errorf("the steady time is off by %d ms with shouldRestart = %t, expected 0 ms", steady-f.getTime(0), shouldRestart)
+		}
+		return nil
+	}
+	if err := checkSteadyTime(false); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, checkSteadyTime(true))
 }
 
 func TestContradictedStepNamesItsOperators(t *testing.T) {

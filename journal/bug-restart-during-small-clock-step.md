@@ -1,0 +1,18 @@
+# Restarts during a small step of three clocks put the step in the log
+
+**Status.** Open. No fix was tried.
+
+**Found by** a model that tested the clock fixes.
+
+**How it showed.** Three clocks were 240 s ahead, two were correct, and the stepped nodes restarted one at a time.
+Log time jumped by 240 s, and stayed 238 s ahead after the correction. It is a race: 1 of 4 runs with plain restarts,
+and 4 of 5 with two or more restarts if the correct nodes paused for 0.4 s at each start.
+
+**Cause.** A starting node that first hears the two other stepped nodes finds no clock that supports the old time in
+`hasStepped`, although both report the old `SteadyTime`. It accepts the step permanently. By reading, two such nodes
+satisfy `agreeing` on all others.
+
+**Suggested fix.** In `hasStepped`, also count a peer's `SteadyTime` as support while this node knows `steadyOffset` only from reports.
+
+**Test.** `peers.TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime` expects the failure on one node's steady time,
+and checks that the same statuses leave it correct without the restart.
