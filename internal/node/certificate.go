@@ -80,11 +80,11 @@ func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) e
 	intermediates, _ := parseIntermediates(chain)
 	previousIntermediates, _ := parseIntermediates(previous)
 	last, _ := followSignatures(chain.Leaf, intermediates)
-	if isSelfIssued(last) || !slices.ContainsFunc(previousIntermediates, func(c *x509.Certificate) bool { return isIssuer(c, last) && !isSelfIssued(c) }) {
+	if isSelfIssued(last) || !slices.ContainsFunc(previousIntermediates, func(c *x509.Certificate) bool { return hasIssuerName(c, last) && !isSelfIssued(c) }) {
 		return nil
 	}
 	if _, err := last.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
-		return fmt.Errorf("chain lacks the intermediate certificate %q", last.Issuer)
+		return fmt.Errorf("chain lacks the intermediate certificate %q; if clients trust that issuer, restart the node to adopt the chain", last.Issuer)
 	}
 	return nil
 }

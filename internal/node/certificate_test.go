@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // renewCertificate writes a good certificate as changed by edit, and has n load it.
@@ -136,6 +137,7 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		"without the cross-signed root": {makeChain(lower, lower, upper), ""},
 		"in another order":              {makeChain(lower, root, upper, lower), ""},
 		"truncated":                     {makeChain(lower, lower), `lacks the intermediate certificate "CN=upper"`},
+		"lone leaf of a new key":        {makeChain(reissued), `lacks the intermediate certificate "CN=lower"`},
 		"old key of lower":              {makeChain(reissued, lower, upper), `"CN=lower" did not sign`},
 		"old key of upper":              {makeChain(reissued, reissued, upper), `"CN=upper" did not sign`},
 	} {
@@ -144,4 +146,14 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 			t.Errorf("%s: error = %v, expected %q", name, err, test.expectedError)
 		}
 	}
+	t.Run("lone leaf of a renamed issuer", func(t *testing.T) {
+		var violation error
+		if chain := makeChain(issueCertificate("renamed", nil, upper)); errors.Join(checkIssuerIsKept(chain, previous, roots), checkIntermediates(chain)) == nil {
+			violation = errors.New("a chain without its intermediate is adopted")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+	t.Run("without the cross-signed copy of a private root", func(t *testing.T) {
+		knownbug.ExpectFailure(t, checkIssuerIsKept(makeChain(lower, lower, upper), previous, x509.NewCertPool()))
+	})
 }
