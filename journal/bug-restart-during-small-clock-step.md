@@ -1,7 +1,5 @@
 # Restarts during a small step of three clocks put the step in the log
 
-**Status.** Open. No fix was tried.
-
 **Found by** a model that tested the clock fixes.
 
 **How it showed.** Three clocks were 240 s ahead, two were correct, and the stepped nodes restarted one at a time.
@@ -12,7 +10,9 @@ and 4 of 5 with two or more restarts if the correct nodes paused for 0.4 s at ea
 `hasStepped`, although both report the old `SteadyTime`. It accepts the step permanently. By reading, two such nodes
 satisfy `agreeing` on all others.
 
-**Suggested fix.** In `hasStepped`, also count a peer's `SteadyTime` as support while this node knows `steadyOffset` only from reports.
+**Fix.** Every forward change of more than 5 s is a step, whether or not a connected clock still has the old time. That removes the
+condition that the race depended on, and also covers [a step of all clocks](bug-small-clock-step-stops-log-time.md).
 
-**Test.** `peers.TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime` expects the failure on one node's steady time,
-and checks that the same statuses leave it correct without the restart.
+**Cost.** As there: a real correction of all clocks reaches log time with the first command that has the new time, or after 5 minutes.
+
+**Test.** `peers.TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime`.

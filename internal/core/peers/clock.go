@@ -96,7 +96,7 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	}
 	stepStartedAt := cmp.Or(c.stepStartedAt, now)
 	agreeing := slices.DeleteFunc(reports, func(offset int64) bool { return !SupportsTime(offset, next.offset, next.steadyOffset) })
-	isStep := next.steadyOffset != 0 && next.hasStepped(peers) && len(agreeing) < minReportCount
+	isStep := next.steadyOffset != 0 && next.hasStepped() && len(agreeing) < minReportCount
 	majority := findOperatorsNear(peers, next.offset)
 	if !isStep || now-stepStartedAt >= ClockStepTimeout {
 		if !IsClockNear(next.offset, next.steadyOffset) {
@@ -111,12 +111,9 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	return next
 }
 
-// hasStepped reports whether offset is far from steadyOffset, or is more than MaxClockJitter ahead of it while a
-// connected clock still supports steadyOffset.
-func (c clusterClock) hasStepped(peers []Peer) bool {
-	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter && slices.ContainsFunc(peers, func(peer Peer) bool {
-		return peer.receivedAt != 0 && SupportsTime(peer.computeOffset(peer.Status.WallTime), c.steadyOffset, c.offset)
-	})
+// hasStepped reports whether offset is far from steadyOffset, or more than MaxClockJitter ahead of it.
+func (c clusterClock) hasStepped() bool {
+	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter
 }
 
 // isCorrection reports whether the median moved to majority because one or two clocks joined others that never had

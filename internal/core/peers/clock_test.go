@@ -10,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // clockFixture is the table of node 1.1.
@@ -120,10 +119,11 @@ func TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkSteadyTime(false); err != nil {
-		t.Fatal(err)
+	for _, shouldRestart := range []bool{false, true} {
+		if err := checkSteadyTime(shouldRestart); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.ExpectFailure(t, checkSteadyTime(true))
 }
 
 func TestContradictedStepNamesItsOperators(t *testing.T) {

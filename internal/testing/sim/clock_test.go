@@ -159,23 +159,26 @@ func TestSmallStepOfAllClocksLeavesLogTime(t *testing.T) {
 		setClockOffsets(s.nodes, 4*time.Minute)
 		s.runFor(time.Second)
 		s.pay(s.newValidPayment(), api.StatusSigned)
-		var violation error
-		if s.getLogTimeError() > time.Second {
-			violation = fmt.Errorf("log time is ahead by %v", s.getLogTimeError())
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.require(s.getLogTimeError() <= time.Second, "log time is ahead by %v", s.getLogTimeError())
 	})
 }
 
 func TestClientConfirmsSmallCorrectionOfThreeClocks(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		setClockOffsets(s.nodes, -4*time.Minute)
-		s.restartAfterOutage(s.nodes)
-		setClockOffsets(s.nodes[:cluster.Threshold], 0)
-		s.runFor(time.Second)
-		s.pay(s.newValidPayment(), api.StatusSigned)
-		s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
-	})
+	runScript(t, func(s *scenario) { s.checkSmallCorrection(s.nodes[:cluster.Threshold]) })
+}
+
+func TestClientConfirmsSmallCorrectionOfAllClocks(t *testing.T) {
+	runScript(t, func(s *scenario) { s.checkSmallCorrection(s.nodes) })
+}
+
+// checkSmallCorrection starts all nodes with slow clocks, and then corrects those of corrected.
+func (s *scenario) checkSmallCorrection(corrected []*node) {
+	setClockOffsets(s.nodes, -4*time.Minute)
+	s.restartAfterOutage(s.nodes)
+	setClockOffsets(corrected, 0)
+	s.runFor(time.Second)
+	s.pay(s.newValidPayment(), api.StatusSigned)
+	s.require(s.getLogTimeError().Abs() < time.Second, "log time is off by %v", s.getLogTimeError())
 }
 
 func TestOnlyAKeyWithARoleConfirmsAClockStep(t *testing.T) {
