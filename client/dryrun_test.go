@@ -59,7 +59,14 @@ func TestRevokedAgentRetriesDespiteDryRun(t *testing.T) {
 	if !bytes.Equal(retried.Signature, signed.Signature) {
 		t.Errorf("the retry returned signature %x, expected %x", retried.Signature, signed.Signature)
 	}
-	_, err := f.wallet.Pay(ctx, "order", signed.Intent, transfer)
+	_, payErr := f.wallet.Pay(ctx, "order", signed.Intent, transfer)
+	_, resumeErr := f.wallet.ResumePayment(ctx, "order", signed.Intent, transfer)
+	for _, err := range []error{payErr, resumeErr} {
+		if _, isProblem := errors.AsType[*api.Problem](err); isProblem || !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrAccessRevoked) {
+			t.Errorf("a retry with fresh bytes returned %v, expected ErrOutcomeUnknown and ErrAccessRevoked", err)
+		}
+	}
+	_, err := f.wallet.Pay(ctx, "unused", signed.Intent, transfer)
 	expectProblem(t, err, api.ProblemForbidden)
 }
 

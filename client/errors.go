@@ -12,6 +12,10 @@ import (
 // It is not a failure: repeat the call with the same request ID, never with a new one.
 var ErrOutcomeUnknown = errors.New("outcome unknown")
 
+// ErrAccessRevoked matches an [ErrOutcomeUnknown] that a retry with the same key cannot resolve, because the
+// key has lost its role.
+var ErrAccessRevoked = fmt.Errorf("%w: the payment may be signed, and only a key that still has the role can resume it, with the same request ID", ErrOutcomeUnknown)
+
 // newUnknownOutcomeError wraps cause, unless that says that nothing changed: a caller that tests for
 // *api.Problem or *InvalidTransactionError first must not mistake an unknown outcome for one.
 func newUnknownOutcomeError(cause error) error {
@@ -29,6 +33,9 @@ func newUnknownOutcomeError(cause error) error {
 func wrapErrorAfterEffect(err error) error {
 	if err == nil || isInvalidTransaction(err) || getProblemCode(err) == api.ProblemReconciliationRequired {
 		return err
+	}
+	if getProblemCode(err) == api.ProblemForbidden {
+		return fmt.Errorf("%w: %s", ErrAccessRevoked, err.Error())
 	}
 	return newUnknownOutcomeError(err)
 }

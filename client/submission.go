@@ -129,11 +129,8 @@ func (w *Wallet) submitOrResume(ctx context.Context, s *submission) (*api.Paymen
 			return stored, nil
 		case readErr == nil:
 			return nil, err
-		case getProblemCode(readErr) == api.ProblemForbidden && count == 1: // A removed agent's retries would never end.
-			return nil, api.NewProblem(api.ProblemForbidden,
-				"payment %q exists and may be signed, but this key can no longer read it; use a current agent's key with the same ID", s.requestID)
 		case getProblemCode(readErr) != api.ProblemNotFound || count == maxSubmissionCount:
-			return nil, newUnknownOutcomeError(readErr)
+			return nil, wrapErrorAfterEffect(readErr)
 		}
 		// The conflict was false, and the node that reported it may still pass the request on.
 		if payment, err = w.submit(ctx, s); getProblemCode(err) != api.ProblemRequestIDConflict {

@@ -6,9 +6,14 @@
 
 **Cause.** Fresh bytes get 409, and the read that follows gets 403.
 
-**Fix.** The SDKs return `forbidden`, and say that the payment exists, may be signed, and can be resumed with a current key. Letting the old
-key read it was rejected: the thief of a revoked key could then fetch signed transactions that were never submitted.
+**Fix.** A 403 for a payment that may exist is an unknown outcome of its own kind, `ErrAccessRevoked` in Go and `isAccessRevoked` in
+TypeScript. Its message, the command line and MCP ask for a current key and the same request ID, not for a retry.
 
-**Cost.** The old key still gets the result only with the exact bytes.
+**Failed attempt.** The first fix returned `forbidden`. Programs read that as "not paid", although the payment was signed.
+
+**Rejected.** Letting the old key read its payments: the thief of a revoked key could then fetch signed transactions that were never submitted.
+Sending the stored bytes with the 409, for the SDK to repeat: one dishonest node could then choose the bytes of a new payment, and get it refused for good.
+
+**Cost.** The old key gets the result only with the exact bytes.
 
 **Tests.** `client.TestRevokedAgentRetriesDespiteDryRun`, and TypeScript's `retry.test.ts`.

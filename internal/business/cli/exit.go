@@ -63,6 +63,9 @@ func newExitError(err error) error {
 	if pending, ok := errors.AsType[*client.PendingChangeError](err); ok {
 		return &exitError{exitPending, fmt.Errorf("%w; another admin runs: cuvane change sign %s", err, abbreviateID(pending.Change.ID))}
 	}
+	if errors.Is(err, client.ErrAccessRevoked) {
+		return &exitError{exitOutcomeUnknown, err}
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return &exitError{exitOutcomeUnknown, fmt.Errorf("%w; repeat this command unchanged", err)}
 	}

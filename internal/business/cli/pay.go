@@ -71,7 +71,9 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 		return err
 	}
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, walletID)
-	if err != nil {
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemForbidden {
+		return fmt.Errorf("%w; an earlier command may have paid, so keep request ID %s and use a current agent's key", err, requestID)
+	} else if err != nil {
 		return err
 	}
 	if options.funds {

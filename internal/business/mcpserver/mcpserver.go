@@ -131,6 +131,9 @@ func addNextStep(err error) error {
 	if _, ok := errors.AsType[*client.QuotaError](err); ok {
 		return fmt.Errorf("%w. This is not a refusal. Report it, and after that time repeat pay with the same arguments", err)
 	}
+	if errors.Is(err, client.ErrAccessRevoked) {
+		return fmt.Errorf("%w. Do not repeat pay or use a new request_id; report it to a person", err)
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w. Repeat pay with the same arguments, never with a new request_id", err)
 	}

@@ -9,8 +9,16 @@ import type { Change, OpenPayment, Payment, Problem, ProblemCode, Reason, Signed
 export class OutcomeUnknownError extends Error {
   override readonly name = "OutcomeUnknownError";
 
-  constructor(cause: unknown, detail = getErrorMessage(cause)) {
-    super(`outcome unknown, retry with the same ID: ${detail}`, { cause });
+  /** `isAccessRevoked` means that a retry with the same key cannot resolve it, because the key has lost its role. */
+  constructor(
+    cause: unknown,
+    detail = getErrorMessage(cause),
+    readonly isAccessRevoked = false,
+  ) {
+    const advice = isAccessRevoked
+      ? "the payment may be signed, and only a key that still has the role can resume it, with the same ID"
+      : "retry with the same ID";
+    super(`outcome unknown, ${advice}: ${detail}`, { cause });
   }
 }
 
@@ -183,7 +191,7 @@ export function wrapErrorAfterEffect(error: unknown, context = ""): unknown {
   ];
   return resultTypes.some((type) => error instanceof type) || isProblem(error, "reconciliation_required")
     ? error
-    : new OutcomeUnknownError(error, context + getErrorMessage(error));
+    : new OutcomeUnknownError(error, context + getErrorMessage(error), isProblem(error, "forbidden"));
 }
 
 export function isProblem(error: unknown, code: ProblemCode): boolean {

@@ -339,11 +339,6 @@ export class Wallet {
         }
       }
       const stored = await this.#getStoredPayment(requestId, { signal: call.signal }).catch((error: unknown) => {
-        if (isProblem(error, "forbidden") && count === 1) {
-          // A removed agent's retries would never end.
-          const detail = `payment "${requestId}" exists and may be signed, but this key can no longer read it; use a current agent's key with the same ID`;
-          throw new ProblemError({ status: 403, code: "forbidden", detail });
-        }
         if (!isProblem(error, "not_found") || count === MAX_SUBMISSION_COUNT) {
           throw wrapErrorAfterEffect(error);
         }

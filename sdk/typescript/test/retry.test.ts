@@ -142,8 +142,9 @@ test("an error while a payment waits for approvers is an unknown outcome, and pa
   fixture.proxies.intercept = ({ method, forward }) => (method === "GET" ? createProblem(403, "forbidden") : forward());
   await assert.rejects(fixture.wallet.pay("order-1", intent, builder), OutcomeUnknownError);
   await assert.rejects(fixture.wallet.pay("order-1", intent, builder), {
-    code: "forbidden",
-    detail: /exists and may be signed/,
+    name: "OutcomeUnknownError",
+    isAccessRevoked: true,
+    message: /may be signed, and only a key that still has the role/,
   });
   fixture.proxies.intercept = ({ forward }) => forward();
   await Promise.all([fixture.wallet.pay("order-1", intent, builder), decideNextPayment(fixture, "approve")]);
