@@ -207,7 +207,9 @@ paths:
       summary: Follow a business's events, oldest first
       description: >
         Admins get all events, and approvers those of payments. `wait` holds the call until there is
-        an event. `next_cursor` is always set, and is the `after` of the next call.
+        an event. `next_cursor` is always set, and is the `after` of the next call. A cursor that a
+        recovery has invalidated gets 409 `version_conflict`, whose `detail` names the `after` to continue
+        with. Events that the caller already has can then return under new sequence numbers.
       parameters:
         - {name: after, in: query, description: The last sequence number seen., schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: include, in: query, description: Adds the votes for changes that wait for a quorum. Without it their sequence numbers are skipped., schema: {type: string, enum: [pending_changes]}}

@@ -10,14 +10,17 @@
 lost number, also for a business that is created again, and after two recoveries from one backup. A fork recovery without a freeze appends a `Renumbering` for
 the same effect. Positions in the hash chain stay dense, so the format of exports is unchanged.
 
-**Rejected.** An error for a cursor beyond the end misses a consumer that returns later. An epoch in the cursor misses every program that stores the bare
-`sequence`, as the manual tells it to.
+The jump misses three cases: entries that the source held uncommitted, the kept side of a fork, and a cursor from a lost freeze with a far-future time.
+For the first two, the command `Divergence` names the log time from which the logs may differ, and the events since then are also read with the new offset. A cursor that lies between their old and new numbers gets 409
+with the last number that is certainly common. So does a cursor beyond the last event, with zero.
 
-**Cost.** One jump in the numbers, and 8 bytes in each later event. An entry that the source held uncommitted precedes the jump, so a consumer can still miss its event,
-but it sees the freeze.
+**Rejected.** An error for a cursor beyond the end alone misses a consumer that returns later. An epoch in the cursor misses every program that stores the bare
+`sequence`, as the manual tells it to. Rewriting uncommitted entries forks every replica that holds them. Renumbering without the error would make consumers count payments twice.
 
-**Open.** That event, and after a fork the kept side's events, can be missed (`sim.TestCursorSkipsNoEventOfUncommittedEntries`). No survivor knows whether such an entry was committed, and the cursor is the
-same either way, so any fix must repeat events. Two were designed and rejected. Rewriting the first uncommitted entry with a `Renumbering` forks every replica, archive and export that holds the original. Renumbering at
-read time gives one event two numbers, so consumers would count payments twice after the usual recovery, in which those entries were committed.
+**Cost.** One jump in the numbers, and 8 bytes in each later event. After a loss under load most consumers get the error, although their events usually survived. If the start of a fork is archived or unreported, all events are renumbered.
+`audit verify` shows a renumbered event under its first number.
 
-**Tests.** `ledger.TestCursorOfLostEventsSkipsNoEventAfterRecovery`, `e2e.TestRecoveryFromBackups`, `e2e.TestRecoveryOfAForkThatSignedOnOneSide`.
+**Not covered, by reading.** A fork recovery that is begun again after its source is lost no longer knows where the fork began.
+
+**Tests.** `ledger.TestCursorOfLostEventsSkipsNoEventAfterRecovery`, `ledger.TestCursorIsAConflictExactlyIfItsEventWasRenumbered`, `ledger.TestCursorAfterALostLargeNonceIsAConflict`,
+`sim.TestCursorSkipsNoEventOfUncommittedEntries`, `e2e.TestRecoveryFromBackups`, `e2e.TestRecoveryOfAForkThatSignedOnOneSide`.

@@ -1,29 +1,26 @@
-# An uncommitted entry refuses a payment that the lost log signed (open)
+# An uncommitted entry refused a payment that the lost log signed
 
 **Found by** a model that tested the recovery's fixes. 6bd499d has it too.
 
 **Symptom.** A leader appends two $60 payments under a $100 cap, and fails before it commits them. Three others sign the second on its retry, and lose their disks.
-After a recovery from the old leader, that payment reads `refused` with `daily_cap_exceeded`, so the agent may pay again under a new request ID.
-By reading, an uncommitted freeze, cancellation, rejection or expiry has the same effect.
+After a recovery from the old leader, that payment read `refused` with `daily_cap_exceeded`, so the agent could pay again under a new request ID.
+An uncommitted freeze, cancellation, rejection or expiry had the same effect.
 
 **Cause.** `PlanRecovery` continues after the source's last entry, so its uncommitted tail gets ordinary verdicts before the freeze. `endAllReservations` reaches only payments that are still open then.
 
-**Rejected, by reading.** No survivor knows whether the tail was committed.
+**Fix.** The source's report has the log time of its first uncommitted entry. Three operators sign it in the new command `Divergence`, which is valid only in the freeze's entry, so no leader can void refusals with it.
+That entry gives each refusal since that time a second final event, `failed` with `outcome_unknown`. Reads, retries, lists and events then show only the second. The next entry charges it, so that the charge falls on the day of the recovery.
+
+**Rejected.** No survivor knows whether the tail was committed.
 
 - Truncating it drops committed seals that a survivor holds.
 - Changing its verdicts in place forks any replica that has applied it.
 - Appending it again after the freeze changes verdicts, and with them the serial numbers that its seals name.
+- Pointing the request key at the second event is impossible, because the value of a hashed key never changes. A separate key links the two events.
 
-**Design, not built.** Keep the tail's verdicts, and supersede its refusals.
+**Cost.** A refusal that was committed and returned, but lies beyond the source's stored commit index, also becomes `outcome_unknown`. It then counts up to the rest of its wallet's daily cap.
+Its `day` is that of the last surviving entry. An export holds both events, and each read of a refusal looks up one more key.
 
-1. The plan names the highest commit index in the reports. A new command of entry version 3 carries it next to the freeze, signed by the source. `wire.FreezeAll` is stored in change records, and stays as it is.
-2. Events hold no log index, so the command also names the log time at that index. Each refusal decided at or after it gets a second final event through `markOutcomeUnknown`, in the first stamped entry after the freeze, so that the charge falls on the right day.
-3. The request key then leads to the new event. `paymentIndex.addFinal` must replace a key, where it now assumes distinct ones, and lists must skip a superseded event.
-4. `consumeRequestID` in the audit, the history checker and event consumers must accept `refused` followed by `outcome_unknown`, but only across a recovery's freeze.
-5. No node may answer a read or sign a receipt between the tail and step 2.
+**Not covered, by reading.** A second recovery from a replica that had committed part of the tail, but had not received the first recovery's freeze.
 
-**Cost of that design.** A refusal in the tail that was committed and returned also becomes `outcome_unknown`, and a consumer of events still sees the refusal first.
-
-**Until then.** After a recovery, check the chain before paying again under a new request ID, also for a refusal from shortly before the loss.
-
-**Test.** `sim.TestUncommittedEntryRefusesNoSignedPayment`, expected to fail.
+**Tests.** `sim.TestUncommittedEntryRefusesNoSignedPayment`, `ledger.TestUncommittedRefusalsEndWithAnUnknownOutcome`, `ledger.TestDivergenceNeedsThreeSignaturesAndItsIndex`, `audit.TestOnlyAnUnknownOutcomeSupersedesARefusal`.

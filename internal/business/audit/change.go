@@ -60,8 +60,8 @@ type walletHistory struct {
 	isClosed      bool
 	// grants holds the authorized withdrawals that have no payment yet, by request ID.
 	grants map[string]withdrawalGrant
-	// finalRequestIDs holds the final payments that admins or approvers decided.
-	finalRequestIDs map[string]bool
+	// finalRequestIDs holds the statuses of the final payments that admins or approvers decided.
+	finalRequestIDs map[string]api.Status
 }
 
 // checkCall returns the request of a call that its key signed for this business.
@@ -226,7 +226,7 @@ func (h *policyHistory) apply(change *api.Change, logTime int64) error {
 		if created := &change.Wallets[i]; h.wallets[created.ID] == nil {
 			h.wallets[created.ID] = &walletHistory{
 				chain: created.Chain, spendingByDay: make(map[string]daySpending),
-				grants: make(map[string]withdrawalGrant), finalRequestIDs: make(map[string]bool),
+				grants: make(map[string]withdrawalGrant), finalRequestIDs: make(map[string]api.Status),
 			}
 			if err := h.wallets[created.ID].addPolicy(&created.Policy, logTime); err != nil {
 				return fmt.Errorf("wallet %q: %w", created.ID, err)

@@ -39,12 +39,16 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 
 // consumeRequestID rejects a second payment from one set of votes or approvals, which name only the request ID.
 func (w *walletHistory) consumeRequestID(record *ledger.PaymentRecord) error {
+	previousStatus := w.finalRequestIDs[record.RequestID]
+	// checkSealedPayment has shown that such a record has no signature.
+	supersedesRefusal := previousStatus == api.StatusRefused && record.Status == api.StatusFailed &&
+		record.Refusal != nil && record.Refusal.Code == api.ReasonOutcomeUnknown
 	//guard:reject I3 TestVerifyRejectsReusedVotesAndApprovals
-	if w.finalRequestIDs[record.RequestID] {
+	if previousStatus != "" && !supersedesRefusal {
 		return errors.New("its request ID is already final")
 	}
 	if record.Status.IsFinal() && (record.Withdrawal != nil || len(record.Approvals) > 0 || len(record.Veto) > 0) {
-		w.finalRequestIDs[record.RequestID] = true
+		w.finalRequestIDs[record.RequestID] = record.Status
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 func TestVerifyRejectsReusedVotesAndApprovals(t *testing.T) {
@@ -42,6 +43,24 @@ func TestVerifyRejectsReusedVotesAndApprovals(t *testing.T) {
 			e[approvedPayment-1], e[approvedPayment] = moveToPreviousDay(e[approvedPayment]), moveToPreviousDay(e[approvedPayment])
 		},
 	})
+}
+
+func TestOnlyAnUnknownOutcomeSupersedesARefusal(t *testing.T) {
+	records := map[string]*ledger.PaymentRecord{
+		"refused": {Status: api.StatusRefused}, "signed": {Status: api.StatusSigned},
+		"unknown":   {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown}},
+		"bad share": {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonBadShare}},
+	}
+	for firstName, first := range records {
+		for secondName, second := range records {
+			history := walletHistory{finalRequestIDs: map[string]api.Status{}}
+			first.Withdrawal = new(api.Withdrawal)
+			must(0, history.consumeRequestID(first))
+			if err := history.consumeRequestID(second); (err == nil) != (firstName == "refused" && secondName == "unknown") {
+				t.Errorf("consumeRequestID of %q after %q = %v", secondName, firstName, err)
+			}
+		}
+	}
 }
 
 func moveToPreviousDay(event *ledger.Event) *ledger.Event {

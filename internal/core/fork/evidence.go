@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,9 +46,9 @@ type operatorHeads struct {
 }
 
 // getAgreedHead returns the operator's latest head that is known to be on the log, or nil.
-func (o *operatorHeads) getAgreedHead(epoch uint64) *trackedHead {
+func (o *operatorHeads) getAgreedHead(epoch wire.Epoch) *trackedHead {
 	//guard:reject I10 only=relation TestClearingNeedsThreeVerifiedHeadsOnTheLog
-	if o.compared == nil || o.compared.relation != relationOnLog || o.compared.Epoch != epoch {
+	if o.compared == nil || o.compared.relation != relationOnLog || o.compared.GetEpoch() != epoch {
 		return nil
 	}
 	return o.compared
@@ -64,7 +65,7 @@ type evidence struct {
 }
 
 func isLater(head, other *wire.SignedHead) bool {
-	return head.Epoch > other.Epoch || head.Epoch == other.Epoch && head.Index > other.Index
+	return cmp.Or(head.GetEpoch().Compare(other.GetEpoch()), cmp.Compare(head.Index, other.Index)) > 0
 }
 
 func (r *Releaser) compareHead(head *wire.SignedHead) relation {
@@ -74,7 +75,9 @@ func (r *Releaser) compareHead(head *wire.SignedHead) relation {
 	}
 	switch {
 	//guard:require I10 TestHeadOfAMissedRecoveryIsAConflict
-	case head.Epoch > r.epoch && head.Epoch <= r.epochIndex: // The replica has applied another entry at that recovery's index.
+	case head.GetEpoch().Compare(r.epoch) > 0 && head.Epoch <= r.epochIndex: // The replica has applied another entry at that recovery's index.
+		return relationConflict
+	case head.GetEpoch().Compare(r.epoch) < 0 && head.Epoch >= r.epoch.Index: // The latest recovery has dropped that one.
 		return relationConflict
 	case isAhead():
 		return relationAhead
@@ -108,7 +111,7 @@ func (r *Releaser) acceptHead(head wire.SignedHead) *trackedHead {
 	}
 	h := &trackedHead{SignedHead: head}
 	//guard:reject I10 TestBlockLastsUntilARecovery TestOnlyVerifiedHeadsOfTwoOperatorsBlock
-	if head.Epoch < r.epoch || r.updateRelation(h) != relationOnLog && !r.verifyHead(h) {
+	if head.GetEpoch().Compare(r.epoch) < 0 || r.updateRelation(h) != relationOnLog && !r.verifyHead(h) {
 		return nil
 	}
 	return h
@@ -118,7 +121,8 @@ func (r *Releaser) acceptHead(head wire.SignedHead) *trackedHead {
 func (r *Releaser) recordHeads(operator cluster.Operator, message *wire.Heads) {
 	o := &r.byOperator[operator-1]
 	// Such a head blocks nothing. It raises an alarm, because a sender that has missed two recoveries cannot see the conflict.
-	if head := &message.Head; head.Epoch < r.epoch && !o.hasDroppedLog && r.compareHead(head) == relationConflict && r.verifyHead(&trackedHead{SignedHead: *head}) {
+	if head := &message.Head; head.GetEpoch().Compare(r.epoch) < 0 && !o.hasDroppedLog &&
+		r.compareHead(head) == relationConflict && r.verifyHead(&trackedHead{SignedHead: *head}) {
 		o.hasDroppedLog = true
 		r.raiseConflict(head)
 	}
@@ -193,8 +197,8 @@ func (r *Releaser) reportConflicts() {
 
 func (r *Releaser) raiseConflict(head *wire.SignedHead) {
 	r.config.Alarms.Raise(alarm.HeadConflict, r.config.Scope.Shard, fmt.Sprintf(
-		"operator %d signed a head that is not on this replica's log: epoch %d, index %d, hash %x, signature %x",
-		head.Operator, head.Epoch, head.Index, head.Hash, head.Signature))
+		"operator %d signed a head that is not on this replica's log: epoch %d, epoch time %d, index %d, hash %x, signature %x",
+		head.Operator, head.Epoch, head.EpochTime, head.Index, head.Hash, head.Signature))
 }
 
 // hasTwoDissenters reports whether heads holds heads of two operators that are still not on the log.

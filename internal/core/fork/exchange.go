@@ -42,7 +42,7 @@ type query struct {
 
 // restartExchange begins the wait for every operator's heads.
 func (r *Releaser) restartExchange() {
-	r.own.Operator, r.own.Epoch = r.config.Self, r.epoch
+	r.own.Operator, r.own.Epoch, r.own.EpochTime = r.config.Self, r.epoch.Index, r.epoch.Time
 	r.hasStarted, r.heard, r.startDeadline = false, cluster.NewOperatorSet(r.config.Self), r.tickCount+TimeoutTicks+1
 	r.isAnnouncementDue, r.queried = true, cluster.AllOperators
 }

@@ -7,11 +7,15 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-const stateVersion = 1
+const (
+	stateVersion = 1
+	// stateVersionWithEpochTime replaces it in a state whose epoch has a time, which follows it.
+	stateVersionWithEpochTime = 2
+)
 
 // state is what a Releaser stores.
 type state struct {
-	epoch     uint64
+	epoch     wire.Epoch
 	role      role
 	isBlocked bool
 	// own is the operator's latest signed head.
@@ -27,7 +31,11 @@ func (r *Releaser) SaveCertificate() {
 }
 
 func (r *Releaser) saveState() {
-	data := binary.AppendUvarint([]byte{stateVersion, byte(r.role)}, r.epoch)
+	data := []byte{stateVersion}
+	if r.epoch.Time != 0 {
+		data = binary.AppendUvarint([]byte{stateVersionWithEpochTime}, r.epoch.Time)
+	}
+	data = binary.AppendUvarint(append(data, byte(r.role)), r.epoch.Index)
 	r.config.Store.SaveHostState(r.certificate.Append(r.own.Append(wire.AppendBool(data, r.isBlocked))))
 	r.hasUnsavedCertificate = false
 }
@@ -38,8 +46,10 @@ func decodeState(data []byte) (stored state, err error) {
 		return state{}, nil
 	}
 	d := wire.NewDecoder(data)
-	d.ReadVersion(stateVersion)
-	stored.role, stored.epoch, stored.isBlocked = role(d.ReadUint8()), d.ReadUvarint(), d.ReadBool()
+	if d.ReadVersion(stateVersionWithEpochTime) == stateVersionWithEpochTime {
+		stored.epoch.Time = d.ReadUvarint()
+	}
+	stored.role, stored.epoch.Index, stored.isBlocked = role(d.ReadUint8()), d.ReadUvarint(), d.ReadBool()
 	stored.own.SignedHead, stored.certificate = d.ReadSignedHead(), d.ReadCertificate()
 	if stored.role > roleRetired {
 		d.Fail("unknown role")

@@ -50,8 +50,8 @@ func (r *Releaser) setRole(next role) {
 
 // followReplica takes the changes of the replica's epoch and membership.
 func (r *Releaser) followReplica(status *replica.Status) {
-	if status.Epoch != r.epoch {
-		r.state, r.evidence, r.clearing = state{epoch: status.Epoch, role: r.role}, evidence{}, clearing{}
+	if epoch := (wire.Epoch{Time: status.EpochTime, Index: status.Epoch}); epoch != r.epoch {
+		r.state, r.evidence, r.clearing = state{epoch: epoch, role: r.role}, evidence{}, clearing{}
 		r.notDue, r.due = nil, nil
 		r.restartExchange()
 		r.saveState()
@@ -116,7 +116,7 @@ func (r *Releaser) sendHandover() {
 // handleHandover takes the heads of the operator's previous replica. That one may have held heads of
 // other operators which this one lacks, so the wait after a start begins again.
 func (r *Releaser) handleHandover(message *wire.Heads) {
-	if r.role != roleJoining || message.Head.Epoch != r.epoch {
+	if r.role != roleJoining || message.Head.GetEpoch() != r.epoch {
 		return
 	}
 	r.own, r.certificate = trackedHead{SignedHead: message.Head}, message.Certificate

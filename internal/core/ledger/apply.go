@@ -60,6 +60,8 @@ func (l *Ledger) applyCommand(command wire.Command) {
 		l.applyFreezeAll(*command)
 	case *wire.Renumbering:
 		l.acceptRecoveryNonce(wire.FreezeAll(*command), command.AppendStatement(nil, l.clusterID, l.shard))
+	case *wire.Divergence:
+		l.applyDivergence(command)
 	case *wire.Checkpoint:
 		if l.err == nil {
 			l.observer.HandleCheckpoint()

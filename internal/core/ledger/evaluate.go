@@ -233,6 +233,7 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 	if l.mayHaveLostPayments(p.business) {
 		l.markOutcomeUnknown(p)
+		l.chargeUnknownOutcome(p)
 	}
 	l.finishPayment(p)
 }
@@ -249,7 +250,9 @@ func (l *Ledger) finishPayment(p *Payment) {
 	}
 	l.markWalletDirty(w)
 	l.deleteOpenRecord(p)
-	l.index.addFinal(p.requestKey, sequence)
+	if p.requestKey != (indexKey{}) { // The key of a superseded refusal is stored already.
+		l.index.addFinal(p.requestKey, sequence)
+	}
 	if p.record.Status != api.StatusRefused && p.payloadKey != (indexKey{}) {
 		l.index.addFinal(p.payloadKey, sequence)
 	}

@@ -98,6 +98,10 @@ func (s *store) loadFinalSequence(key indexKey) (sequence uint64) {
 // loadFinalPayment returns the payment in the event that key leads to. It returns nil only after an error.
 func (s *store) loadFinalPayment(b *business, w *wallet, key indexKey, sequence uint64) *Payment {
 	event, _ := s.loadEvent(b, sequence)
+	//guard:reject I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
+	if successor := s.findSupersedingEvent(b, sequence, event); successor != 0 {
+		event, _ = s.loadEvent(b, successor)
+	}
 	if event == nil || event.Payment == nil {
 		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
 		return nil

@@ -60,6 +60,9 @@ type metadata struct {
 	walletCount uint64
 	// sequenceOffset is the SequenceOffset of the next event.
 	sequenceOffset uint64
+	renumbered     renumberedPeriods
+	// unchargedIndex is that of the entry whose superseded refusals are not charged yet, or zero.
+	unchargedIndex uint64
 }
 
 // Ledger is the state machine of one shard. It is not safe for concurrent use. After a disk error
@@ -146,6 +149,8 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
 			l.deriveDecisionTimes()
 		}
+		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
+		l.chargeSupersededRefusals()
 		l.expireOverduePayments()
 		l.expireRejections()
 		l.applyCommands(entry)
@@ -226,6 +231,12 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 	} else if l.walletCount > 0 {
 		data = appendUvarints(data, l.walletCount)
 	}
+	if len(l.renumbered) > 0 {
+		data = appendUvarints(data, l.unchargedIndex)
+	}
+	for _, period := range l.renumbered {
+		data = appendUvarints(data, period.startTime, period.sequenceOffset)
+	}
 	return data
 }
 
@@ -242,6 +253,12 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 	}
 	if d.Len() > 0 {
 		l.sequenceOffset = d.ReadUvarint()
+	}
+	if d.Len() > 0 {
+		l.unchargedIndex = d.ReadUvarint()
+	}
+	for d.Len() > 0 && d.Err() == nil {
+		l.renumbered = append(l.renumbered, renumberedPeriod{d.ReadUvarint(), d.ReadUvarint()})
 	}
 }
 

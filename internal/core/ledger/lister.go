@@ -37,6 +37,7 @@ type Lister struct {
 	now        int64
 	// sequenceOffset is the SequenceOffset of the shard's next event.
 	sequenceOffset uint64
+	renumbered     renumberedPeriods
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
 	budget        int
@@ -61,7 +62,7 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	snapshot := l.state.NewSnapshot()
 	return &Lister{
 		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(),
+		caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), renumbered: l.renumbered,
 	}, nil
 }
 
@@ -226,11 +227,16 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 	if err != nil {
 		return page, err
 	}
-	if count := r.countEventsThrough(b, after); count < b.eventCount {
+	count := r.countEventsThrough(b, after)
+	if err := r.checkRead(r.checkEventCursor(b, after, count)); err != nil {
+		return page, err
+	}
+	if count < b.eventCount {
 		r.scanEvents(b, count+1, false, func(position uint64, event *Event) bool {
-			sequence := event.SequenceOffset + position
+			sequence := r.renumbered.getSequence(event, position)
 			item := api.Event{Sequence: sequence, Time: convertTime(event.Time)}
 			switch {
+			case r.isSuperseded(b, position, event):
 			case event.Payment != nil:
 				item.Payment = r.describePayment(b, event.Payment)
 			case !b.policy.IsAdmin(r.caller):

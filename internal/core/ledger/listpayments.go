@@ -147,7 +147,11 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 	if !q.decode(q.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
 		return
 	}
-	if event := q.readEvent(q.business, sequence); event != nil && event.Payment != nil {
+	event := q.readEvent(q.business, sequence)
+	if successor := q.findSupersedingEvent(q.business, sequence, event); successor != 0 {
+		event = q.readEvent(q.business, successor)
+	}
+	if event != nil && event.Payment != nil {
 		q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
 	}
 }
@@ -173,7 +177,7 @@ func (q *paymentQuery) scanFinal(start uint64) {
 		if q.isTooOld(event.Time) || q.endPageIfFull(cursorFinal, sequence) {
 			return false
 		}
-		if event.Payment != nil && event.Payment.Status.IsFinal() {
+		if event.Payment != nil && event.Payment.Status.IsFinal() && !q.isSuperseded(q.business, sequence, event) {
 			q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
 		}
 		return true
@@ -226,7 +230,9 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 		if q.isTooOld(event.Time) {
 			break
 		}
-		q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
+		if !q.isSuperseded(q.business, sequence, event) {
+			q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
+		}
 		sequence = getNext(event.links)
 	}
 	return true

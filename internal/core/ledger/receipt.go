@@ -6,7 +6,7 @@ import (
 )
 
 // LookUpVerdict returns the Merkle leaf of a refusal, of a seal or of an admin request that has taken effect.
-// None of them ever changes, so all replicas that have the verdict return the same leaf, whatever their heads.
+// Only a recovery changes one, so all replicas that have the verdict return the same leaf, whatever their heads.
 func (l *Ledger) LookUpVerdict(key *wire.VerdictKey) (leaf api.Hash, found bool, err error) {
 	if key.Business == "" {
 		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.err

@@ -73,16 +73,13 @@ func (l *Ledger) endAllReservations() {
 	l.updateDeadlines(nil)
 }
 
-// markOutcomeUnknown treats a detached, unsealed payment as one whose signature is not known: it counts against
-// the caps, and no other request ID can have its bytes.
+// markOutcomeUnknown treats a detached, unsealed payment as one whose signature is not known, so that no other
+// request ID can have its bytes.
 func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	r, w, now := &p.record, p.wallet, l.head.Time
 	r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
 	r.PolicyVersion = getPolicyVersion(p.business, w)
-	charged := r.Intent
-	if p.ID == 0 { // No evaluation has reached its amount or its bytes.
-		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
-		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(w.spending.GetDayTotal(now), w.policy.DailyCap))
+	if p.ID == 0 { // No evaluation has reached its bytes.
 		c := candidate{business: p.business, wallet: w, intent: &r.Intent, requestID: r.RequestID, transaction: p.transaction}
 		transfer, limits := w.makeTransfer(&r.Intent), w.policy.GetChainLimits(now)
 		if r.Withdrawal != nil {
@@ -93,7 +90,17 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 			l.recordPayloadKey(w)
 		}
 	}
-	if r.usesBudget() {
+}
+
+// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps.
+func (l *Ledger) chargeUnknownOutcome(p *Payment) {
+	w, charged := p.wallet, p.record.Intent
+	if p.ID == 0 { // No evaluation has allowed its amount.
+		used := w.spending.GetDayTotal(l.head.Time) + w.reservations.Total
+		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
+		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(used, w.policy.DailyCap))
+	}
+	if p.record.usesBudget() {
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.chargePayment(p, &charged)
 	}

@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -18,6 +19,8 @@ const (
 	// leaves 10^15 events before a sequence number is no longer exact in a float64.
 	maxNonceTime = 1 << 52
 	nonceDivisor = 8
+	// sequenceLimit exceeds every sequence number.
+	sequenceLimit = 1 << 53
 )
 
 // getSequenceOffset returns the SequenceOffset of the next event. It never decreases.
@@ -52,11 +55,58 @@ func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uin
 	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
 }
 
+// A renumberedPeriod holds the events from the log time startTime up to a recovery. Another log may have given their
+// numbers to other events, so they take that recovery's sequenceOffset. A cursor then shows which log it is from.
+type renumberedPeriod struct{ startTime, sequenceOffset uint64 }
+
+// renumberedPeriods is only appended to, so a Lister can share it.
+type renumberedPeriods []renumberedPeriod
+
+// getSequence returns the sequence number in the API of the event at position.
+func (periods renumberedPeriods) getSequence(event *Event, position uint64) uint64 {
+	offset := event.SequenceOffset
+	for _, period := range periods {
+		if uint64(event.Time) >= period.startTime {
+			offset = max(offset, period.sequenceOffset)
+		}
+	}
+	return offset + position
+}
+
+// checkEventCursor returns a problem if the consumer that holds after may have followed another log than this one, and
+// would miss or repeat events. count is the result of countEventsThrough.
+func (r *Lister) checkEventCursor(b *business, after, count uint64) *api.Problem {
+	if last := r.sequenceOffset + b.eventCount; r.sequenceOffset > 0 && after > last && after < sequenceLimit {
+		return api.NewProblem(api.ProblemVersionConflict,
+			"after is %d, but the last sequence number is %d, so it is from a history that a recovery has dropped: "+
+				"continue with after=0, and expect events that you already have", after, last)
+	}
+	if len(r.renumbered) == 0 || count == b.eventCount {
+		return nil
+	}
+	// The next event's original number is at most after only if that event was renumbered.
+	if next, _ := r.loadEvent(b, count+1); next == nil || after <= next.SequenceOffset+count {
+		return nil
+	}
+	var previousSequence uint64
+	if count > 0 {
+		if previous, _ := r.loadEvent(b, count); previous != nil {
+			previousSequence = r.renumbered.getSequence(previous, count)
+		}
+	}
+	if after == previousSequence {
+		return nil
+	}
+	return api.NewProblem(api.ProblemVersionConflict,
+		"after is %d, but a recovery may have replaced the events that follow %d: "+
+			"continue with after=%[2]d, and expect events that you already have under new sequence numbers", after, previousSequence)
+}
+
 // countEventsThrough returns the number of b's events whose sequence number in the API is at most sequence.
 func (r *Lister) countEventsThrough(b *business, sequence uint64) uint64 {
 	isAfter := func(position uint64) bool {
 		event, _ := r.loadEvent(b, position)
-		return event == nil || event.SequenceOffset+position > sequence
+		return event == nil || r.renumbered.getSequence(event, position) > sequence
 	}
 	offset := r.sequenceOffset
 	if offset == 0 {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // readEventsAfter reads pages of one event, and returns the events and the last cursor.
@@ -97,14 +95,10 @@ func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 	}
 }
 
-func TestCursorAfterALostLargeNonceGetsTheFreeze(t *testing.T) {
+func TestCursorAfterALostLargeNonceIsAConflict(t *testing.T) {
 	lost, recovered := newFixture(t), newFixture(t)
 	lost.apply(lost.signFreezeAll(1, 1, math.MaxUint64))
 	_, cursor := lost.readEventsAfter(0)
 	recovered.apply(recovered.signFreezeAll(2, 2, recovered.ChooseFreezeNonce(2, time.UnixMilli(recovered.now))))
-	var violation error
-	if events, _ := recovered.readEventsAfter(cursor); len(events) == 0 {
-		violation = errors.New("the cursor is ahead of all events")
-	}
-	knownbug.ExpectFailure(t, violation)
+	recovered.expectCursorConflict(cursor, 0)
 }

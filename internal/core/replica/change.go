@@ -24,8 +24,8 @@ const (
 	changeEnterJoint
 	// changeLeaveJoint completes the replacement. It has no body.
 	changeLeaveJoint
-	// changeRecover makes one replica the only voter. Its body is a RecoveryPlan's source and the
-	// operators' signatures.
+	// changeRecover makes one replica the only voter. Its body is a RecoveryPlan's source, the
+	// operators' signatures and, unless it is zero, the plan's time.
 	changeRecover
 	// changeExpand gives the only voter after a recovery at least three others. Its body is a sequence of
 	// bodies of changeEnterJoint.
@@ -70,9 +70,13 @@ func (s Scope) buildStatement(domain string, words ...uint64) []byte {
 }
 
 // buildPromotion returns what an operator signs to make id its voter. It names the current voter
-// and its generation, so the signature is void after any change to the operator's slot.
+// and its generation, so the signature is void after any change to the operator's slot. It also names the
+// latest recovery, because the logs of two recoveries from one backup have the same indexes and terms.
 func (m *membership) buildPromotion(scope Scope, id ID) []byte {
 	slot := id.getSlot()
+	if m.recoveryTime != 0 {
+		return scope.buildStatement("cuvane/replica/promote/v2\x00", uint64(id), uint64(m.voters[slot]), m.generations[slot], m.recoveryTime)
+	}
 	return scope.buildStatement("cuvane/replica/promote/v1\x00", uint64(id), uint64(m.voters[slot]), m.generations[slot])
 }
 

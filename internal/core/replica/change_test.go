@@ -173,7 +173,7 @@ func TestOfflineRecoveryOfThreeLostVoters(t *testing.T) {
 		}
 		c.runFor(time.Second)
 		clear(c.isCut)
-		plan, err := PlanRecovery(logs)
+		plan, err := PlanRecovery(logs, 0)
 		if err != nil || plan.Source.Node() != c.nodes[4].id {
 			c.fail("plan is %+v, error %v", plan, err)
 		}

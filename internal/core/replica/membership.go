@@ -10,8 +10,12 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// formatVersion is the version of the membership, metadata and change encodings.
-const formatVersion = 1
+const (
+	// formatVersion is the version of the membership, metadata and change encodings.
+	formatVersion = 1
+	// formatVersionWithTime replaces it in a membership that has a recoveryTime, which is its last word.
+	formatVersionWithTime = 2
+)
 
 // voterSet has one slot for each operator, so no operator can hold two votes. A slot is empty only
 // before the first entry is applied and after an offline recovery.
@@ -48,7 +52,9 @@ type membership struct {
 	changedAt position
 	// recoveryIndex is the index of the latest offline recovery entry, or zero.
 	recoveryIndex uint64
-	voters        voterSet
+	// recoveryTime is the Time of that entry's RecoveryPlan.
+	recoveryTime uint64
+	voters       voterSet
 	// generations holds the index at which each slot of voters was last assigned.
 	generations [cluster.OperatorCount]uint64
 	// incoming, if not zero, is replacing its operator's voter, and the configuration is joint.
@@ -83,23 +89,40 @@ func (m *membership) toConfState() *raftpb.ConfState {
 
 const membershipBytes = 1 + 8*(4+2*cluster.OperatorCount)
 
+// getMembershipSize returns the size of the encoded membership with which data starts.
+func getMembershipSize(data []byte) int {
+	if len(data) > 0 && data[0] == formatVersionWithTime {
+		return membershipBytes + 8
+	}
+	return membershipBytes
+}
+
 func (m *membership) encode() []byte {
 	buffer := appendWords([]byte{formatVersion}, m.changedAt.term, m.changedAt.index, m.recoveryIndex, uint64(m.incoming))
 	for slot, voter := range m.voters {
 		buffer = appendWords(buffer, uint64(voter), m.generations[slot])
 	}
+	if m.recoveryTime != 0 {
+		buffer[0] = formatVersionWithTime
+		buffer = appendWords(buffer, m.recoveryTime)
+	}
 	return buffer
 }
 
 func decodeMembership(data []byte) (membership, error) {
-	if len(data) != membershipBytes || data[0] != formatVersion {
-		return membership{}, fmt.Errorf("membership of %d bytes is not in format version %d", len(data), formatVersion)
+	if len(data) != getMembershipSize(data) || data[0] != formatVersion && data[0] != formatVersionWithTime {
+		return membership{}, fmt.Errorf("membership of %d bytes is not in format version %d or %d", len(data), formatVersion, formatVersionWithTime)
 	}
 	words := data[1:]
 	m := membership{
 		changedAt:     position{getWord(words, 0), getWord(words, 1)},
 		recoveryIndex: getWord(words, 2),
 		incoming:      ID(getWord(words, 3)),
+	}
+	if data[0] == formatVersionWithTime {
+		if m.recoveryTime = getWord(data[membershipBytes:], 0); m.recoveryTime == 0 {
+			return membership{}, fmt.Errorf("membership of format version %d has recovery time 0", formatVersionWithTime)
+		}
 	}
 	for slot := range m.voters {
 		voter := ID(getWord(words, 4+2*slot))
@@ -134,12 +157,13 @@ func (m metadata) encodeMetadata() []byte {
 }
 
 func decodeMetadata(data []byte) (metadata, error) {
-	const size = membershipBytes + 16
+	membershipSize := getMembershipSize(data)
+	size := membershipSize + 16
 	if len(data) < size {
 		return metadata{}, fmt.Errorf("metadata has %d bytes, expected at least %d", len(data), size)
 	}
-	decoded, err := decodeMembership(data[:membershipBytes])
-	words := data[membershipBytes:]
+	decoded, err := decodeMembership(data[:membershipSize])
+	words := data[membershipSize:]
 	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded, hostState: string(data[size:])}, err
 }
 

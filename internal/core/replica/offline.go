@@ -29,8 +29,8 @@ type Survivor struct {
 	Term, LastIndex, LastTerm uint64
 	// BaseIndex is the last index that was archived or came as a checkpoint.
 	BaseIndex uint64
-	// Epoch is that of Status.
-	Epoch uint64
+	// Epoch and EpochTime are those of Status.
+	Epoch, EpochTime uint64
 	// IsMember says that the replica's own membership counts it as a voter.
 	IsMember bool
 	// HostState is the stored argument of SaveHostState.
@@ -40,9 +40,11 @@ type Survivor struct {
 func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.LastIndex} }
 
 // LacksRecoveryOf reports whether the latest recovery in other's log is missing from this one. The log's terms
-// may exceed those from which that recovery was planned, so the step between the two can be smaller.
+// may exceed those from which that recovery was planned, so the step between the two can be smaller. It is
+// zero if this log has another recovery from the same backup.
 func (s Survivor) LacksRecoveryOf(other Survivor) bool {
-	return other.Epoch > 0 && s.LastTerm+recoveryTermStep/2 < other.LastTerm && s.Epoch != other.Epoch
+	return s.Epoch > 0 && s.EpochTime < other.EpochTime ||
+		other.Epoch > 0 && s.LastTerm+recoveryTermStep/2 < other.LastTerm && s.Epoch != other.Epoch
 }
 
 // GetIDOnNode returns the ID under which the log can be a recovery's source on node. A log that was copied
@@ -105,7 +107,8 @@ func InspectLog(log disk.Log) (Survivor, error) {
 		return Survivor{}, err
 	}
 	return Survivor{
-		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(), Epoch: stored.membership.recoveryIndex,
+		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
+		Epoch: stored.membership.recoveryIndex, EpochTime: stored.membership.recoveryTime,
 		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id), HostState: stored.hostState,
 	}, nil
 }
@@ -115,15 +118,18 @@ func InspectLog(log disk.Log) (Survivor, error) {
 type RecoveryPlan struct {
 	Source      ID
 	Index, Term uint64
+	// Time orders recoveries, also those that are not in each other's logs. It is a Unix time in milliseconds,
+	// and zero in the plans of earlier releases.
+	Time uint64
 }
 
 // PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first that starts
-// at index 1, or else the first.
-func PlanRecovery(survivors []Survivor) (RecoveryPlan, error) {
+// at index 1, or else the first. The plan's Time is at least minTime, and exceeds that of every survivor's epoch.
+func PlanRecovery(survivors []Survivor, minTime uint64) (RecoveryPlan, error) {
 	var source Survivor
 	var term uint64
 	for _, survivor := range survivors {
-		term = max(term, survivor.Term)
+		term, minTime = max(term, survivor.Term), max(minTime, survivor.EpochTime+1)
 		avoidsCopy := source.getLastPosition() == survivor.getLastPosition() && source.BaseIndex > 0 && survivor.BaseIndex == 0
 		if survivor.ID.isValid() && (avoidsCopy || source.getLastPosition().isBehind(survivor.getLastPosition())) {
 			source = survivor
@@ -132,11 +138,14 @@ func PlanRecovery(survivors []Survivor) (RecoveryPlan, error) {
 	if source.ID == 0 {
 		return RecoveryPlan{}, errors.New("no survivor has both a replica ID and a log")
 	}
-	return RecoveryPlan{Source: source.ID, Index: source.LastIndex + 1, Term: term + recoveryTermStep}, nil
+	return RecoveryPlan{Source: source.ID, Index: source.LastIndex + 1, Term: term + recoveryTermStep, Time: min(minTime, maxCounter)}, nil
 }
 
 // BuildStatement returns the bytes that each approving operator signs with its identity key.
 func (p RecoveryPlan) BuildStatement(scope Scope) []byte {
+	if p.Time != 0 {
+		return scope.buildStatement("cuvane/replica/recover/v2\x00", uint64(p.Source), p.Index, p.Term, p.Time)
+	}
 	return scope.buildStatement("cuvane/replica/recover/v1\x00", uint64(p.Source), p.Index, p.Term)
 }
 
@@ -153,6 +162,9 @@ func BuildRecoveryWrite(scope Scope, self cluster.NodeID, log disk.Log, plan Rec
 	body := appendWords(nil, uint64(plan.Source))
 	for _, signature := range signatures {
 		body = append(body, signature[:]...)
+	}
+	if plan.Time != 0 {
+		body = appendWords(body, plan.Time)
 	}
 	change := encodeChange(changeRecover, body)
 	recovered, err := stored.membership.applyChange(scope, position{plan.Term, plan.Index}, change)
@@ -196,7 +208,7 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 	baseTerm, err := store.Term(applied)
 	// A recovery after applied may be begun again at a lower index, and a replica's epoch must not fall.
 	if stored.membership.recoveryIndex > applied {
-		stored.membership.recoveryIndex, stored.membership.changedAt = 0, position{baseTerm, applied}
+		stored.membership.recoveryIndex, stored.membership.recoveryTime, stored.membership.changedAt = 0, 0, position{baseTerm, applied}
 	}
 	return disk.LogState{
 		HardState: disk.HardState{Term: term, Commit: applied}, Metadata: metadata{membership: stored.membership}.encodeMetadata(),
@@ -208,10 +220,13 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 // without applying the entries before it.
 func (m *membership) applyRecovery(scope Scope, body []byte) error {
 	const size = 8 + cluster.OperatorCount*ed25519.SignatureSize
-	if len(body) != size {
-		return fmt.Errorf("recovery has %d bytes, expected %d", len(body), size)
+	if len(body) != size && len(body) != size+8 {
+		return fmt.Errorf("recovery has %d bytes, expected %d or %d", len(body), size, size+8)
 	}
 	plan := RecoveryPlan{Source: ID(getWord(body, 0)), Index: m.changedAt.index, Term: m.changedAt.term}
+	if len(body) > size {
+		plan.Time = getWord(body[size:], 0)
+	}
 	if !plan.Source.isValid() {
 		return fmt.Errorf("recovery has invalid source %v", plan.Source)
 	}
@@ -225,7 +240,7 @@ func (m *membership) applyRecovery(scope Scope, body []byte) error {
 	if signerCount < cluster.Threshold {
 		return fmt.Errorf("recovery has %d valid operator signatures, expected at least %d", signerCount, cluster.Threshold)
 	}
-	*m = membership{changedAt: m.changedAt, recoveryIndex: plan.Index}
+	*m = membership{changedAt: m.changedAt, recoveryIndex: plan.Index, recoveryTime: plan.Time}
 	m.voters[plan.Source.getSlot()] = plan.Source
 	for slot := range m.generations {
 		m.generations[slot] = plan.Index

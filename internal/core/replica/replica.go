@@ -91,6 +91,8 @@ type Status struct {
 	IsReplaced bool
 	// Epoch is the index of the latest offline recovery in the replica's membership, or zero.
 	Epoch uint64
+	// EpochTime is the Time of that recovery's RecoveryPlan.
+	EpochTime uint64
 	// IsEpochUnknown means that Epoch is zero although the applied entries may include a recovery.
 	IsEpochUnknown bool
 	// IsRemoved means that another node of this operator has taken over, and that three operators
@@ -320,6 +322,7 @@ func (r *Replica) GetStatus() Status {
 		IsVoter:      r.membership.hasVoter(r.id) && r.isActive(),
 		IsReplaced:   r.isReplaced || r.isRemoved,
 		Epoch:        r.membership.recoveryIndex,
+		EpochTime:    r.membership.recoveryTime,
 		IsRemoved:    r.isRemoved,
 		NeedsRebuild: r.leaderBaseIndex > r.log.hardState.Commit,
 		Commit:       r.log.hardState.Commit,

@@ -36,6 +36,7 @@ const (
 	tagSignedAbort // from EntryVersion2 on
 	tagRejection
 	tagRenumbering // from EntryVersion3 on
+	tagDivergence
 )
 
 // ErrUnknownVersion reports data that a later release wrote. It must not be skipped like malformed
@@ -75,7 +76,7 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, KeyMessage, FreezeAll,
-// Checkpoint, Rejection or Renumbering.
+// Checkpoint, Rejection, Renumbering or Divergence.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -139,6 +140,10 @@ func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
 	case tagRenumbering:
 		if version >= EntryVersion3 {
 			return new(Renumbering(d.ReadFreezeAll()))
+		}
+	case tagDivergence:
+		if version >= EntryVersion3 {
+			return d.readDivergence()
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)

@@ -14,26 +14,63 @@ type SignedHead struct {
 	Operator cluster.Operator
 	// Epoch is the index of the shard's latest offline recovery, or zero.
 	Epoch, Index uint64
-	Hash         [32]byte
-	Signature    [64]byte
+	// EpochTime is the Time of that recovery's Epoch.
+	EpochTime uint64
+	Hash      [32]byte
+	Signature [64]byte
 }
+
+// Epoch identifies an offline recovery. The index alone does not, because two recoveries can continue from
+// one backup, and a later one from an older backup.
+type Epoch struct {
+	// Time is the Unix time of the plan in milliseconds. It is zero for a recovery by an earlier release.
+	Time, Index uint64
+}
+
+// Compare orders epochs from the earliest recovery to the latest.
+func (e Epoch) Compare(other Epoch) int {
+	return cmp.Or(cmp.Compare(e.Time, other.Time), cmp.Compare(e.Index, other.Index))
+}
+
+// GetEpoch returns the recovery after which h was signed.
+func (h *SignedHead) GetEpoch() Epoch { return Epoch{h.EpochTime, h.Epoch} }
+
+// flagEpochTime is set in the operator's byte of an encoded head if an EpochTime follows.
+const flagEpochTime = 0x80
 
 // AppendStatement appends the bytes that h.Signature signs.
 func (h *SignedHead) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
-	statement = append(append(statement, "cuvane-head-v2\n"...), clusterID[:]...)
+	if h.EpochTime == 0 {
+		statement = append(statement, "cuvane-head-v2\n"...)
+	} else {
+		statement = binary.BigEndian.AppendUint64(append(statement, "cuvane-head-v3\n"...), h.EpochTime)
+	}
+	statement = append(statement, clusterID[:]...)
 	statement = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(statement, uint16(shard)), h.Epoch)
 	return append(binary.BigEndian.AppendUint64(statement, h.Index), h.Hash[:]...)
 }
 
 // Append appends the encoding of h.
 func (h *SignedHead) Append(data []byte) []byte {
-	data = binary.AppendUvarint(binary.AppendUvarint(append(data, byte(h.Operator)), h.Epoch), h.Index)
+	if h.EpochTime == 0 {
+		data = append(data, byte(h.Operator))
+	} else {
+		data = binary.AppendUvarint(append(data, byte(h.Operator)|flagEpochTime), h.EpochTime)
+	}
+	data = binary.AppendUvarint(binary.AppendUvarint(data, h.Epoch), h.Index)
 	return append(append(data, h.Hash[:]...), h.Signature[:]...)
 }
 
 // ReadSignedHead reads what SignedHead.Append wrote.
 func (d *Decoder) ReadSignedHead() SignedHead {
-	head := SignedHead{Operator: cluster.Operator(d.ReadUint8()), Epoch: d.ReadUvarint(), Index: d.ReadUvarint()}
+	operatorByte := d.ReadUint8()
+	head := SignedHead{Operator: cluster.Operator(operatorByte &^ flagEpochTime)}
+	if operatorByte&flagEpochTime != 0 {
+		if head.EpochTime = d.ReadUvarint(); head.EpochTime == 0 {
+			d.Fail("head has epoch time 0")
+		}
+	}
+	head.Epoch, head.Index = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(head.Hash[:])
 	d.ReadFixed(head.Signature[:])
 	if !head.Operator.IsValid() {

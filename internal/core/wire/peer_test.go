@@ -37,6 +37,7 @@ func listSampleMessages() []Message {
 		&MaskShare{Payment: 1, Share: group.Scalar{2}, IsFast: true},
 		&KeyProposal{KeyMessage{Kind: KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
 		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true},
+		&Heads{Head: SignedHead{Operator: 1, Epoch: 2, EpochTime: 3}},
 		&Heads{
 			Head:        SignedHead{Operator: 1, Epoch: 2, Index: 3, Hash: [32]byte{4}, Signature: [64]byte{5}},
 			Certificate: Certificate{{Operator: 1, Index: 6}, {Operator: 2, Index: 7}, {Operator: 3, Index: 8}}, Query: 9, Answer: 10, NeedsHeads: true,
@@ -77,7 +78,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "ee75c480c96c2b5a"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "66dc15920c5b9682"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -122,7 +122,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 		}
 		result.SourceCount++
 		var freeze disk.Entry
-		freeze, err = p.buildFreezeEntry(store, plan.Plan)
+		freeze, err = p.buildFreezeEntry(store, plan)
 		write.Entries = append(write.Entries, freeze)
 	}
 	return func() error { return appendDurably(log, write) }, err
@@ -137,7 +137,7 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 // buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
 // the entry only renumbers the events.
-func (p *Participant) buildFreezeEntry(store Store, plan Plan) (disk.Entry, error) {
+func (p *Participant) buildFreezeEntry(store Store, plan *signedPlan) (disk.Entry, error) {
 	applied, err := p.openLedger(store, plan.Shard)
 	if err != nil {
 		return disk.Entry{}, err
@@ -151,5 +151,7 @@ func (p *Participant) buildFreezeEntry(store Store, plan Plan) (disk.Entry, erro
 		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
 		command = wire.AppendFreezeAll(nil, freeze)
 	}
-	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: wire.EncodeEntry(0, command)}, nil
+	divergence := plan.buildDivergence()
+	divergence.Signatures = plan.divergenceSignatures
+	return disk.Entry{Index: divergence.Index, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendDivergence(command, divergence))}, nil
 }

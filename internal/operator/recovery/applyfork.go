@@ -42,13 +42,7 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
 func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) (path string, err error) {
-	var commonIndex uint64
-	for _, head := range plan.Fork.Heads {
-		if dropped.compareHead(head).IsOnLog {
-			commonIndex = max(commonIndex, head.Index)
-		}
-	}
-	payments, err := dropped.ListSealedPayments(commonIndex)
+	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads))
 	if err := cmp.Or(dropped.err, err); err != nil {
 		return "", err
 	}

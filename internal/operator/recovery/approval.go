@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Approval is one operator's signature on the plan of each shard that needs recovery.
@@ -18,13 +19,15 @@ type Approval struct {
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
 	Signatures [][]byte         `json:"signatures"`
+	// DivergenceSignatures holds a signature on the wire.Divergence of each plan.
+	DivergenceSignatures [][]byte `json:"divergence_signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
 	// LaggingNodes lists the nodes with a replica that ends before its source's log begins. They need a copy too.
 	LaggingNodes []string `json:"lagging_nodes,omitempty"`
 	// Banned lists the operators that each node bans when it applies the plans.
 	Banned []int `json:"banned,omitempty"`
-	// Signature covers all other fields. Those in Signatures cover only what goes into a shard's log.
+	// Signature covers all other fields. The others cover only what goes into a shard's log.
 	Signature []byte `json:"signature"`
 }
 
@@ -40,6 +43,10 @@ type Plan struct {
 	Source uint64        `json:"source,string"`
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
+	Time   uint64        `json:"time"`
+	// EventTime and RefusalTime are those of a wire.Divergence.
+	EventTime   uint64 `json:"event_time,omitempty"`
+	RefusalTime uint64 `json:"refusal_time,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
 	BaseIndex uint64 `json:"base_index"`
@@ -51,7 +58,12 @@ type Plan struct {
 func (p Plan) GetSourceNode() cluster.NodeID { return replica.ID(p.Source).Node() }
 
 func (p Plan) convert() replica.RecoveryPlan {
-	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term}
+	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
+}
+
+// buildDivergence returns the command without its signatures.
+func (p Plan) buildDivergence() *wire.Divergence {
+	return &wire.Divergence{Index: p.Index + 1, EventTime: p.EventTime, RefusalTime: p.RefusalTime}
 }
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
@@ -66,9 +78,13 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 		return nil, fmt.Errorf("operator %d is to be banned: leave out the report of node %s", reports[index].Operator, reports[index].getNodeID())
 	}
 	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
+	var reportTime uint64
+	for _, report := range reports {
+		reportTime = max(reportTime, report.Time)
+	}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
 		isForked := detectFork(logs[shard])
-		plan, err := planShard(logs[shard], isForked, banned)
+		plan, err := planShard(logs[shard], isForked, banned, reportTime)
 		if isForked && err != nil {
 			return nil, err
 		} else if err != nil {
@@ -85,6 +101,8 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 			}
 		}
 		approval.Signatures = append(approval.Signatures, ed25519.Sign(p.keys.Identity, plan.convert().BuildStatement(p.getScope(shard))))
+		approval.DivergenceSignatures = append(approval.DivergenceSignatures,
+			ed25519.Sign(p.keys.Identity, plan.buildDivergence().AppendStatement(nil, p.clusterID, shard)))
 	}
 	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
 	switch {
@@ -96,7 +114,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork, so no recovery is needed: start the nodes")
 }
 
-func planShard(logs []Log, isForked bool, banned cluster.OperatorSet) (plan Plan, err error) {
+func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
 	var source *Log
 	if isForked {
 		if source, plan.Fork, err = planFork(logs, banned); err != nil {
@@ -105,17 +123,21 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet) (plan Plan
 	}
 	survivors := make([]replica.Survivor, len(logs))
 	for i := range logs {
-		// After a fork, the other logs only raise the plan's term.
+		// After a fork, the other logs only raise the plan's term and time.
 		if survivors[i] = logs[i].convert(); isForked && source != &logs[i] {
-			survivors[i] = replica.Survivor{Term: logs[i].Term}
+			survivors[i] = replica.Survivor{Term: logs[i].Term, EpochTime: logs[i].EpochTime}
 		}
 	}
-	chosen, err := replica.PlanRecovery(survivors)
+	chosen, err := replica.PlanRecovery(survivors, reportTime)
 	if err != nil {
 		return Plan{}, err
 	}
 	plan.Shard, plan.Source, plan.Index, plan.Term = logs[0].Shard, uint64(chosen.Source), chosen.Index, chosen.Term
-	plan.BaseIndex = findSourceLog(logs, plan).BaseIndex
+	source = findSourceLog(logs, plan)
+	plan.Time, plan.BaseIndex, plan.RefusalTime = chosen.Time, source.BaseIndex, source.UncommittedTime
+	if plan.EventTime = source.UncommittedTime; isForked {
+		plan.EventTime = selectEarlierTime(plan.EventTime, plan.Fork.Time)
+	}
 	return plan, nil
 }
 
@@ -146,7 +168,7 @@ func countVoters(logs []Log, newest *Log) int {
 // A signedPlan has the valid signatures of at least three operators.
 type signedPlan struct {
 	Plan
-	signatures replica.RecoverySignatures
+	signatures, divergenceSignatures replica.RecoverySignatures
 }
 
 // combineApprovals checks that three operators signed the same plans.
@@ -164,6 +186,7 @@ func (p *Participant) combineApprovals(approvals []*Approval) (map[cluster.Shard
 		for i, plan := range approval.Plans {
 			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &signedPlan{Plan: plan})
 			copy(plans[plan.Shard].signatures[approval.Operator-1][:], approval.Signatures[i])
+			copy(plans[plan.Shard].divergenceSignatures[approval.Operator-1][:], approval.DivergenceSignatures[i])
 		}
 	}
 	if operators.Len() < cluster.Threshold {
@@ -176,12 +199,14 @@ func (p *Participant) checkApproval(approval *Approval) error {
 	if err := p.checkHeader(approval.header, approvalFormat); err != nil {
 		return err
 	}
-	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || len(approval.Signatures) != len(approval.Plans) {
-		return fmt.Errorf("it has %d plans and %d signatures: expected an operator from 1 to %d, and one signature for each plan",
-			len(approval.Plans), len(approval.Signatures), cluster.OperatorCount)
+	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || len(approval.Signatures) != len(approval.Plans) ||
+		len(approval.DivergenceSignatures) != len(approval.Plans) {
+		return fmt.Errorf("it has %d plans and %d signatures: expected an operator from 1 to %d, and two signatures for each plan",
+			len(approval.Plans), len(approval.Signatures)+len(approval.DivergenceSignatures), cluster.OperatorCount)
 	}
 	for i, plan := range approval.Plans {
-		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) {
+		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
+			!p.verifySignature(approval.Operator, plan.buildDivergence().AppendStatement(nil, p.clusterID, plan.Shard), approval.DivergenceSignatures[i]) {
 			return fmt.Errorf("the signature on the plan of shard %d is invalid", plan.Shard)
 		}
 	}

@@ -19,6 +19,8 @@ type ForkPlan struct {
 	Heads []Head `json:"heads"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
+	// Time is a lower bound on the log time at which the fork began. It is zero if an earlier recovery has dropped the other sides.
+	Time uint64 `json:"time,omitempty"`
 }
 
 func (l *Log) getNode() cluster.NodeID { return replica.ID(l.Replica).Node() }
@@ -113,11 +115,11 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 			best = next
 		}
 	}
-	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0}
+	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0, Time: best.source.ForkTime}
 	// No report describes the other side, so neither its voters nor its signatures are known.
 	//guard:reject I10 TestForkPlanFreezesWithoutReportOfDroppedSide
 	if best.droppedHeads == 0 {
-		plan.MayLosePayments = true
+		plan.MayLosePayments, plan.Time = true, earliestLogTime
 	}
 	return best.source, plan, nil
 }

@@ -11,10 +11,15 @@ import (
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node"
 )
 
-const ledgerCacheSize = 64 << 20
+const (
+	ledgerCacheSize = 64 << 20
+	// earliestLogTime precedes all events.
+	earliestLogTime = 1
+)
 
 // Head is an applied index with the stored hash of the log up to it. Index zero is on every log.
 type Head struct {
@@ -103,6 +108,51 @@ func (a *appliedLog) compareHead(head Head) ComparedHead {
 	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
 }
 
+// readStamp returns the stamp of the stored entry at index, or zero if it has none.
+func (a *appliedLog) readStamp(index uint64) uint64 {
+	entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
+	if a.err = cmp.Or(a.err, err); err != nil {
+		return 0
+	}
+	stamp, _ := wire.ReadStamp(replica.GetPayload(entries[0]))
+	return uint64(stamp)
+}
+
+// findUncommittedTime returns the log time of the first entry with a stamp that is not known to be committed, or zero.
+func (a *appliedLog) findUncommittedTime() uint64 {
+	for index := a.GetHead().Index + 1; index <= a.stored.LastIndex; index++ {
+		if stamp := a.readStamp(index); stamp != 0 {
+			return max(stamp, uint64(a.GetHead().Time))
+		}
+	}
+	return 0
+}
+
+// findForkTime returns a positive lower bound on the log time of the first entry that other lacks.
+func (a *appliedLog) findForkTime(other Log) uint64 {
+	for index := a.findCommonIndex(other.Heads); index > a.stored.BaseIndex; index-- {
+		if stamp := a.readStamp(index); stamp != 0 {
+			return stamp
+		}
+	}
+	return earliestLogTime
+}
+
+// findCommonIndex returns the highest index of the heads that are on the log, or zero.
+func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
+	for _, head := range heads {
+		if head.Index > index && a.compareHead(head).IsOnLog {
+			index = head.Index
+		}
+	}
+	return index
+}
+
+// selectEarlierTime takes zero for never.
+func selectEarlierTime(first, second uint64) uint64 {
+	return min(cmp.Or(first, second), cmp.Or(second, first))
+}
+
 // findFirstHashedIndex returns the lowest index for which readHead can succeed.
 func (a *appliedLog) findFirstHashedIndex() uint64 {
 	return uint64(sort.Search(int(a.GetHead().Index), func(index int) bool { return a.GetStoredHash(uint64(index)) != nil }))
@@ -155,7 +205,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
-	described.CommitIndex = last
+	described.CommitIndex, described.UncommittedTime = last, applied.findUncommittedTime()
 	for distance := uint64(0); distance < last; distance = max(1, 2*distance) {
 		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)
@@ -166,6 +216,10 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 			if head.Index != 0 {
 				described.Compared = append(described.Compared, applied.compareHead(head))
 			}
+		}
+		// The log's latest recovery has already accounted for the cursors of a log that lacks it.
+		if !described.findComparison(other.getHead()).IsOnLog && other.EpochTime >= described.EpochTime {
+			described.ForkTime = selectEarlierTime(described.ForkTime, applied.findForkTime(other))
 		}
 	}
 	return cmp.Or(applied.err, applied.GetError())

@@ -59,15 +59,7 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 	} {
 		p, reports := newParticipants(), []*Report(nil)
 		for range 2 {
-			earlier := reports
-			reports = nil
-			for i, description := range strings.Fields(test.logs) {
-				report, err := p[i].InspectStore(newMemoryStore(p[i].node.Operator(), description), earlier)
-				if err != nil {
-					t.Fatal(err)
-				}
-				reports = append(reports, report)
-			}
+			reports = inspectLogs(t, p, test.logs, reports)
 		}
 		plan := new(ForkPlan)
 		approval, err := p[0].Approve(reports, 0)
@@ -78,4 +70,28 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 			t.Errorf("%+v: nodes %v are kept, MayLosePayments = %t, error = %v", test, plan.Kept, plan.MayLosePayments, err)
 		}
 	}
+}
+
+// An entry's stamp is its character.
+func TestForkPlanRenumbersEventsFromTheLastCommonHead(t *testing.T) {
+	p, reports := newParticipants(), []*Report(nil)
+	for range 2 {
+		reports = inspectLogs(t, p, "abcdeh abcdeh abcdeh abcfg abcdg", reports)
+	}
+	if plan := approve(t, p[0], reports...).Plans[0]; plan.EventTime != 'c' || plan.RefusalTime != 0 {
+		t.Errorf("EventTime = %d and RefusalTime = %d, expected %d and 0", plan.EventTime, plan.RefusalTime, 'c')
+	}
+}
+
+// inspectLogs takes one description of newMemoryStore for each operator, separated by spaces.
+func inspectLogs(t *testing.T, p []*Participant, descriptions string, earlier []*Report) (reports []*Report) {
+	t.Helper()
+	for i, description := range strings.Fields(descriptions) {
+		report, err := p[i].InspectStore(newMemoryStore(p[i].node.Operator(), description), earlier)
+		if err != nil {
+			t.Fatal(err)
+		}
+		reports = append(reports, report)
+	}
+	return reports
 }

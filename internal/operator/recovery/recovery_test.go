@@ -3,10 +3,12 @@ package recovery
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
@@ -17,7 +19,10 @@ func newParticipants() (participants []*Participant) {
 	manifest, keys := keyfiletest.NewCluster(1)
 	manifest.ShardCount = 3
 	for _, own := range keys {
-		participants = append(participants, &Participant{manifest: manifest, keys: own, clusterID: manifest.ID(), node: cluster.NewNodeID(own.Operator, 1)})
+		participants = append(participants, &Participant{
+			manifest: manifest, keys: own, clusterID: manifest.ID(), node: cluster.NewNodeID(own.Operator, 1),
+			logger: slog.New(slog.DiscardHandler), now: time.Now,
+		})
 	}
 	return participants
 }
@@ -61,6 +66,24 @@ func TestPlansCoverOnlyShardsWithoutQuorum(t *testing.T) {
 	}
 	if _, err := p[0].Approve(append(reports, reports[0]), 0); err == nil || !strings.Contains(err.Error(), "has two reports") {
 		t.Errorf("Approve = %v, expected an error about two reports", err)
+	}
+}
+
+func TestPlanTimeFollowsReportsAndEarlierRecoveries(t *testing.T) {
+	p, now, hour := newParticipants()[0], uint64(time.Now().UnixMilli()), uint64(time.Hour.Milliseconds())
+	newTimedReport := func(reportTime, epochTime uint64) *Report {
+		report := newReport(p, 9)
+		report.Time, report.Logs[0].EpochTime = reportTime, epochTime
+		report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+		return report
+	}
+	for epochTime, expected := range map[uint64]uint64{now - hour: now, now + hour: now + hour + 1} {
+		if actual := approve(t, p, newTimedReport(now, epochTime)).Plans[0].Time; actual != expected {
+			t.Errorf("the plan after epoch time %d has time %d, expected %d", epochTime, actual, expected)
+		}
+	}
+	if _, err := p.Approve([]*Report{newTimedReport(now+hour, 0)}, 0); err == nil || !strings.Contains(err.Error(), "correct the clocks") {
+		t.Errorf("Approve = %v, expected an error about the report's time", err)
 	}
 }
 

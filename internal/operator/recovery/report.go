@@ -5,7 +5,9 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -18,6 +20,8 @@ type Report struct {
 	header
 	Operator cluster.Operator `json:"operator"`
 	Node     uint8            `json:"node"`
+	// Time is the Unix time of the inspection, in milliseconds.
+	Time uint64 `json:"time"`
 	// IsRestored says that the data has no anchor. It may lack acknowledged entries, so none of its logs is a voter.
 	IsRestored bool   `json:"restored"`
 	Logs       []Log  `json:"logs"`
@@ -34,8 +38,11 @@ type Log struct {
 	LastIndex uint64        `json:"last_index"`
 	LastTerm  uint64        `json:"last_term"`
 	Epoch     uint64        `json:"epoch"`
+	EpochTime uint64        `json:"epoch_time,omitempty"`
 	// CommitIndex is the last index that the replica knows to be committed.
 	CommitIndex uint64 `json:"commit_index"`
+	// UncommittedTime is the log time of the first entry with a stamp after CommitIndex, or zero.
+	UncommittedTime uint64 `json:"uncommitted_time,omitempty"`
 	// Voters is the result of replica.ListStableVoters.
 	Voters []string `json:"voters,omitempty"`
 
@@ -50,6 +57,8 @@ type Log struct {
 	// Signed is the head at the result of ledger.FindLastSignedIndex.
 	Signed   Head           `json:"signed"`
 	Compared []ComparedHead `json:"compared,omitempty"`
+	// ForkTime is the earliest result of findForkTime for the compared logs whose heads are not on this one, or zero.
+	ForkTime uint64 `json:"fork_time,omitempty"`
 
 	// isRestored is that of the log's report.
 	isRestored bool
@@ -65,7 +74,8 @@ func (r *Report) buildStatement() []byte {
 
 func (l *Log) convert() replica.Survivor {
 	return replica.Survivor{
-		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm, Epoch: l.Epoch,
+		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm,
+		Epoch: l.Epoch, EpochTime: l.EpochTime,
 	}
 }
 
@@ -87,6 +97,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report) (*Report, err
 	}
 	report := &Report{
 		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
+		Time: uint64(p.now().UnixMilli()),
 	}
 	for _, shard := range store.ListShards() {
 		described, err := p.inspectShard(store, shard, others[shard])
@@ -108,7 +119,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	}
 	described := Log{
 		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
-		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch,
+		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch, EpochTime: stored.EpochTime,
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {
@@ -157,6 +168,11 @@ func (p *Participant) checkReport(report *Report) error {
 	}
 	if !report.getNodeID().IsValid() || !p.verifySignature(report.Operator, report.buildStatement(), report.Signature) {
 		return fmt.Errorf("signature is not one by operator %d", report.Operator)
+	}
+	// A later recovery that does not know this one must still get a later time.
+	if now := p.now(); report.Time > uint64(now.Add(api.MaxClockSkew).UnixMilli()) {
+		return fmt.Errorf("its time %s is over %s ahead of this machine's %s: correct the clocks, and run inspect again",
+			time.UnixMilli(int64(report.Time)).UTC().Format(time.RFC3339), api.MaxClockSkew, now.UTC().Format(time.RFC3339))
 	}
 	for _, log := range report.Logs {
 		if int(log.Shard) >= p.manifest.ShardCount || replica.ID(log.Replica).Node() != report.getNodeID() {

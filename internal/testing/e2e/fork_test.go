@@ -150,13 +150,24 @@ func TestRecoveryOfAForkThatSignedOnOneSide(t *testing.T) {
 			must(f.wallets[number%shardCount].StartPayment(f.Context(), fmt.Sprint("pending-", number), newIntent(200*api.Dollar), builder))
 		}
 	})
+	stoppedAt := time.Now()
 	approvals := f.approveForkRecovery("Nodes [2.1 3.1 4.1] keep their replicas.\n  No dropped side can have signed")
 	for index := 2; index <= 5; index++ {
 		f.runRecoveryStep(0, "were set aside", "apply", index, approvals...)
 	}
 	f.startNodes(2, 3, 4, 5)
 	f.checkWithOnly(3, 4, 5)
-	f.expectEventsAfterLostCursor()
+	const droppedCursor = 1_000_000
+	_, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], droppedCursor, 0)
+	_, advice, _ := strings.Cut(fmt.Sprint(err), "continue with ")
+	var cursor uint64
+	if _, scanErr := fmt.Sscanf(advice, "after=%d", &cursor); scanErr != nil {
+		t.Fatalf("the events after %d have error %v, expected one that names another cursor", droppedCursor, err)
+	}
+	events, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], cursor, 0)
+	if err != nil || !slices.ContainsFunc(events, func(event api.Event) bool { return event.Payment != nil && event.Time.Before(stoppedAt) }) {
+		t.Errorf("the events after %d are %v with error %v, expected the payment of the kept side", cursor, events, err)
+	}
 }
 
 func startArchivingFixture(t *testing.T, minFreePercent int) *fixture {

@@ -55,7 +55,7 @@ func (w *world) recoverShards() {
 				disks, survivors = append(disks, stored), append(survivors, must(replica.InspectLog(stored.Log())))
 			}
 		}
-		plan := must(replica.PlanRecovery(survivors))
+		plan := must(replica.PlanRecovery(survivors, 0))
 		scope := replica.Scope{Cluster: w.credentials.clusterID, Shard: committed.shard, Manifest: w.credentials.manifest}
 		var signatures replica.RecoverySignatures
 		for i, secrets := range w.credentials.secrets {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
@@ -103,16 +101,18 @@ func TestApproveDetectsDataFromBeforeARecovery(t *testing.T) {
 // The isolated leader has appended a refusal. The others number another event alike, and are then lost.
 func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		listEvents := func(after uint64) (events []api.Event) {
+		listEvents := func(after uint64) (page api.Page[api.Event], err error) {
 			s.read(0, func(state *ledger.Ledger, now int64) (ledger.Outcome, error) {
 				lister := must(state.OpenLister(s.credentials.admin.key, s.businesses[0].name, now))
 				defer lister.Close()
-				events = must(lister.ListEvents(after, 100)).Items
+				page, err = lister.ListEvents(after, 100)
 				return ledger.Outcome{}, nil
 			}, func(response) {})
 			s.waitForCalls(completionTimeout)
-			return events
+			return page, err
 		}
+		s.runFor(time.Second)
+		lastCommon := must(listEvents(0)).LastSequence
 		s.network.partition(s.nodes[:2], s.nodes[2:])
 		uncommitted := s.newValidPayment()
 		uncommitted.body.Intent.Amount--
@@ -122,20 +122,18 @@ func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
 		s.nodes[1].kill()
 		s.pay(s.newValidPayment(), api.StatusSigned)
 		s.runFor(time.Second)
-		seen := listEvents(0)
+		seen := must(listEvents(0)).Items
 
 		s.recoverFromLoss(1, s.nodes[2:]...)
 		s.network.heal()
 		s.startInOrder(s.nodes...)
 		s.waitForRecovery(cluster.AllOperators)
-		isRefusal := func(event api.Event) bool {
+		isUncommitted := func(event api.Event) bool {
 			return event.Payment != nil && event.Payment.RequestID == uncommitted.requestID
 		}
-		s.require(slices.ContainsFunc(listEvents(0), isRefusal) && !slices.ContainsFunc(seen, isRefusal), "expected the refusal only on the recovered log")
-		var violation error
-		if !slices.ContainsFunc(listEvents(seen[len(seen)-1].Sequence), isRefusal) {
-			violation = errors.New("the cursor skips the refusal")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.require(slices.ContainsFunc(must(listEvents(lastCommon)).Items, isUncommitted) && !slices.ContainsFunc(seen, isUncommitted),
+			"expected the uncommitted payment only on the recovered log")
+		_, err := listEvents(seen[len(seen)-1].Sequence)
+		s.require(strings.Contains(fmt.Sprint(err), fmt.Sprintf("after=%d,", lastCommon)), "ListEvents = %v, expected an error that names %d", err, lastCommon)
 	})
 }

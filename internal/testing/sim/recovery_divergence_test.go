@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The isolated leader has appended two payments, of which the daily cap allows one. The others sign the second, and are then lost.
@@ -31,27 +31,38 @@ func TestUncommittedEntryRefusesNoSignedPayment(t *testing.T) {
 		s.network.heal()
 		s.startInOrder(s.nodes...)
 		s.waitForRecovery(cluster.AllOperators)
-		var violation error
 		s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
 			outcome.Payment, err = state.GetPayment(s.credentials.agent.key, s.wallet.business.name, s.wallet.name, second.requestID, now)
 			return outcome, err
 		}, func(answer response) {
-			if answer.Payment != nil && answer.Payment.Status == api.StatusRefused {
-				violation = fmt.Errorf("a signed payment reads as refused with %s", answer.Payment.Reason.Code)
+			if answer.Payment == nil || answer.Payment.Status != api.StatusFailed {
+				s.fail("the signed payment reads as %+v, expected the status failed", answer.Payment)
 			}
 		})
 		s.waitForCalls(completionTimeout)
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 
-// Operator 5 returns with a certificate of the first recovery's log, which has the same epoch as the second's.
-func TestReplicaOfAnotherRecoveryFromTheSameBackupStopsNoPayment(t *testing.T) {
+// Operator 5 returns with a certificate of the first recovery's log, which the second recovery knows nothing of.
+func TestReplicaOfALostRecoveryStopsNoPayment(t *testing.T) {
+	t.Parallel()
+	for _, usesOlderBackup := range []bool{false, true} {
+		for _, paymentCount := range []int{1, 20} {
+			t.Run(fmt.Sprint(usesOlderBackup, paymentCount), func(t *testing.T) { runReturnAfterTwoRecoveries(t, usesOlderBackup, paymentCount) })
+		}
+	}
+}
+
+func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup bool, paymentCount int) {
+	t.Helper()
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
 		s.runFor(time.Second)
-		s.killAll()
 		source := s.nodes[0].storage
+		olderBackup := source.disks.clone()
+		s.payFromEachWallet()
+		s.runFor(time.Second)
+		s.killAll()
 		backup := source.disks.clone()
 		recoverFromBackup := func(operators cluster.OperatorSet) {
 			s.killAll()
@@ -78,10 +89,27 @@ func TestReplicaOfAnotherRecoveryFromTheSameBackupStopsNoPayment(t *testing.T) {
 		s.nodes[1].kill()
 		s.nodes[2].kill()
 		s.runFor(2 * time.Second)
-		s.pay(s.newValidPayment(), api.StatusSigned)
-		s.runFor(time.Second)
+		var lost *payment
+		for range paymentCount {
+			lost = s.newValidPayment()
+			s.pay(lost, api.StatusSigned)
+		}
+		if s.runFor(time.Second); usesOlderBackup {
+			backup = olderBackup
+		}
 		recoverFromBackup(cluster.AllOperators.Without(5))
 		s.startInOrder(s.nodes[4])
-		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+		mustSucceed(s.checkPaymentIsSigned(s.wallet))
+		s.require(s.hasAlarm(alarm.ReplicaHalted, s.nodes[4]), "the returning replica has not halted")
+		s.require(s.hasAlarm(alarm.HeadConflict, s.nodes[:4]...), "no recovered replica reports the conflict")
+		for _, n := range s.nodes[:4] {
+			n.kill()
+			s.runFor(2 * time.Second)
+			mustSucceed(s.checkPaymentIsSigned(s.wallet))
+			s.startInOrder(n)
+		}
+		s.require(!s.hasAlarm(alarm.ReplicaHalted, s.nodes[:4]...), "a recovered replica has halted")
+		s.monitor.references = nil
+		s.expectDroppedPayment(t, lost)
 	})
 }
