@@ -36,5 +36,7 @@ func (v *verifier) checkWithdrawal(record *ledger.PaymentRecord, transaction []b
 	case !business.IsAdmin(record.Agent):
 		return fmt.Errorf("key %s was not an admin", record.Agent)
 	}
-	return v.checkTransaction(transaction, chain.NewWithdrawalTransfer(address, withdrawal), policy.GetWithdrawalLimits(withdrawal, record.EvaluatedAt))
+	limits := policy.GetWithdrawalLimits(withdrawal, record.EvaluatedAt)
+	limits.AllowsUnexecutableSOL = true // The withdrawal may precede entry version 3, and such a transaction moves no money.
+	return v.checkTransaction(transaction, chain.NewWithdrawalTransfer(address, withdrawal), limits)
 }

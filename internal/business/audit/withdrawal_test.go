@@ -1,11 +1,15 @@
 package audit
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 func TestVerifyChecksWithdrawalsAndDerivedPolicies(t *testing.T) {
@@ -40,4 +44,19 @@ func TestVerifyChecksWithdrawalsAndDerivedPolicies(t *testing.T) {
 		"0 authorized keys": func(e []*ledger.Event) { e[rotated-1] = e[rotated] },
 		"implies":           func(e []*ledger.Event) { e[rotated] = e[closed] },
 	})
+}
+
+func TestUnexecutableSOLWithdrawalOfAnEarlierReleaseIsValid(t *testing.T) {
+	admin, address := client.GenerateKey().Public(), api.Address{Chain: api.ChainSolana, Bytes: client.GenerateKey().Public()}
+	withdrawal := api.Withdrawal{Asset: api.AssetSOL, Payee: payee, Units: api.NewUnits(1e9)}
+	transaction := must(solana.BuildTransfer(chain.NewWithdrawalTransfer(address, &withdrawal), solana.BuildOptions{ComputeUnitLimit: 0x010203}))
+	transaction = bytes.Replace(transaction, []byte{2, 3, 2, 1, 0}, []byte{2, 100, 0, 0, 0}, 1) // The builder refuses a limit of 100.
+	v := verifier{
+		chains:   map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
+		policies: policyHistory{wallets: map[string]*walletHistory{walletID: {grants: map[string]withdrawalGrant{"exit": {withdrawal: withdrawal, expiresAt: 1}}}}},
+	}
+	record := &ledger.PaymentRecord{Wallet: walletID, RequestID: "exit", Agent: admin, Withdrawal: &withdrawal}
+	if err := v.checkWithdrawal(record, transaction, policy.NewBusiness(&api.BusinessPolicy{Admins: []api.Key{admin}}), address); err != nil {
+		t.Error(err)
+	}
 }
