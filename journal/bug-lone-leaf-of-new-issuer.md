@@ -4,11 +4,10 @@
 
 **How it showed.** A renewed file held only the leaf, whose issuer had a new key or a new name. New clients failed the handshake.
 
-**Cause.** A chain counted as truncated only if the key of a previous intermediate had signed its last certificate.
+**Cause.** A chain counted as truncated only if a previous intermediate had issued its last certificate.
 
-**Fix.** The previous intermediate's name suffices, which covers a new key.
+**Fix.** A lone leaf never replaces a chain that needed an intermediate, unless it is self-signed or one of the system's roots issued it.
 
-**Open.** A renamed issuer still passes. The node does not know its clients' roots, so that chain looks like one from a private root, and
-for the same reason a chain that drops a private root's cross-signed copy is refused until a restart. No fix was tried for either.
+**Cost.** After a move to a private root that issues leaves directly, the file must also hold that root, or the node must restart.
 
-**Test.** `node.TestChainIsCheckedAlongItsSignatures`, whose two subtests are expected to fail.
+**Test.** `node.TestChainIsCheckedAlongItsSignatures`.

@@ -28,7 +28,7 @@ func (n *Node) loadCertificate() error {
 		return fmt.Errorf("tls_cert_file = %q, tls_key_file = %q: %w", n.settings.TLSCertFile, n.settings.TLSKeyFile, err)
 	}
 	previous := n.certificate.Load()
-	if previous != nil && slices.EqualFunc(previous.Certificate, loaded.Certificate, slices.Equal) {
+	if isSameChain(previous, &loaded) {
 		return nil
 	}
 	// A defect that is not new is only logged: a proxy in front of the node may accept such a certificate.
@@ -43,11 +43,23 @@ func (n *Node) loadCertificate() error {
 	} else if defects != nil {
 		return fmt.Errorf("tls_cert_file = %q: the previous certificate stays in use: %w", n.settings.TLSCertFile, defects)
 	}
-	n.certificate.Store(&loaded)
+	completed := loaded
+	retainedSubjects := retainIntermediates(&completed, previous)
+	if isSameChain(previous, &completed) {
+		return nil
+	} else if len(retainedSubjects) > 0 {
+		n.logger.Warn("the file lacks intermediate certificates of the previous chain; the node sends them only until they expire or it restarts",
+			"tls_cert_file", n.settings.TLSCertFile, "subjects", retainedSubjects)
+	}
+	n.certificate.Store(&completed)
 	if previous != nil {
-		n.logger.Info("loaded a new certificate", "not_after", loaded.Leaf.NotAfter)
+		n.logger.Info("loaded a new certificate", "not_after", findChainExpiry(&completed))
 	}
 	return nil
+}
+
+func isSameChain(previous, chain *tls.Certificate) bool {
+	return previous != nil && slices.EqualFunc(previous.Certificate, chain.Certificate, slices.Equal)
 }
 
 func (n *Node) checkCertificateHost(chain *tls.Certificate) error {
@@ -70,21 +82,35 @@ func checkPEMBlocks(text []byte) error {
 	return nil
 }
 
-// checkIssuerIsKept detects a chain that ends below an intermediate of previous, which may be nil. A chain that ends
-// below one of roots has only lost a cross-signed copy of that root. If roots is nil, the system's are used.
+// retainIntermediates appends the valid intermediates of previous, which may be nil, that continue the path of chain,
+// and returns their subjects. A truncated chain cannot be told from one without its root's cross-signed copy,
+// and clients accept both once they are complete again.
+func retainIntermediates(chain, previous *tls.Certificate) (subjects []string) {
+	path := findPath(chain)
+	last := path[len(path)-1]
+	if previous == nil || isSelfIssued(last) {
+		return nil
+	}
+	candidates := slices.DeleteFunc(findPath(previous)[1:], func(c *x509.Certificate) bool {
+		return isSelfIssued(c) || checkValidityPeriod(c) != nil || slices.ContainsFunc(path, c.Equal)
+	})
+	for _, c := range followSignatures(last, candidates)[1:] {
+		chain.Certificate, subjects = append(chain.Certificate, c.Raw), append(subjects, c.Subject.String())
+	}
+	return subjects
+}
+
+// checkIssuerIsKept detects a lone leaf in place of previous, which may be nil, if that needed an intermediate.
+// The leaf needs none if one of roots issued it. If roots is nil, the system's are used.
 func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) error {
-	if previous == nil {
+	if previous == nil || len(chain.Certificate) > 1 || isSelfIssued(chain.Leaf) {
 		return nil
 	}
-	// checkIntermediates reports parse errors.
-	intermediates, _ := parseIntermediates(chain)
-	previousIntermediates, _ := parseIntermediates(previous)
-	last, _ := followSignatures(chain.Leaf, intermediates)
-	if isSelfIssued(last) || !slices.ContainsFunc(previousIntermediates, func(c *x509.Certificate) bool { return hasIssuerName(c, last) && !isSelfIssued(c) }) {
+	if path := findPath(previous); len(path) == 1 || isSelfIssued(path[1]) {
 		return nil
 	}
-	if _, err := last.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
-		return fmt.Errorf("chain lacks the intermediate certificate %q; if clients trust that issuer, restart the node to adopt the chain", last.Issuer)
+	if _, err := chain.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return fmt.Errorf("chain lacks the intermediate certificate %q: append it to the file, even if it is a root", chain.Leaf.Issuer)
 	}
 	return nil
 }
@@ -93,14 +119,24 @@ func parseIntermediates(chain *tls.Certificate) ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(slices.Concat(chain.Certificate[1:]...))
 }
 
-// followSignatures returns the last certificate of the path from leaf through intermediates, which may be in any
-// order, and the intermediates that are not on that path.
-func followSignatures(leaf *x509.Certificate, intermediates []*x509.Certificate) (last *x509.Certificate, unused []*x509.Certificate) {
-	index := slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) })
-	if index < 0 {
-		return leaf, intermediates
+// followSignatures returns the path that starts with leaf and leads through intermediates, which may be in any order.
+func followSignatures(leaf *x509.Certificate, intermediates []*x509.Certificate) []*x509.Certificate {
+	path := []*x509.Certificate{leaf}
+	if index := slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) }); index >= 0 {
+		return append(path, followSignatures(intermediates[index], slices.Concat(intermediates[:index], intermediates[index+1:]))...)
 	}
-	return followSignatures(intermediates[index], slices.Concat(intermediates[:index], intermediates[index+1:]))
+	return path
+}
+
+// findPath is followSignatures for chain. checkIntermediates reports parse errors.
+func findPath(chain *tls.Certificate) []*x509.Certificate {
+	intermediates, _ := parseIntermediates(chain)
+	return followSignatures(chain.Leaf, intermediates)
+}
+
+// findChainExpiry returns the earliest expiry on the path of chain.
+func findChainExpiry(chain *tls.Certificate) time.Time {
+	return slices.MinFunc(findPath(chain), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
 func hasIssuerName(issuer, issued *x509.Certificate) bool {
@@ -118,8 +154,11 @@ func checkIntermediates(chain *tls.Certificate) error {
 	for _, intermediate := range intermediates {
 		err = errors.Join(err, checkValidityPeriod(intermediate))
 	}
-	last, unused := followSignatures(chain.Leaf, intermediates)
-	if slices.ContainsFunc(unused, func(c *x509.Certificate) bool { return hasIssuerName(c, last) && !isSelfIssued(c) }) {
+	path := followSignatures(chain.Leaf, intermediates)
+	last := path[len(path)-1]
+	if slices.ContainsFunc(intermediates, func(c *x509.Certificate) bool {
+		return hasIssuerName(c, last) && !isSelfIssued(c) && !slices.Contains(path, c)
+	}) {
 		return fmt.Errorf("the key of the intermediate certificate %q did not sign %q", last.Issuer, last.Subject)
 	}
 	if last == chain.Leaf && len(intermediates) > 0 {

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // renewCertificate writes a good certificate as changed by edit, and has n load it.
@@ -99,9 +98,9 @@ func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
 }
 
 func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
-	keys := make(map[*x509.Certificate]ed25519.PrivateKey)
+	keys, lifetime := make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour
 	issueCertificate := func(subject string, key ed25519.PrivateKey, issuer *x509.Certificate) *x509.Certificate {
-		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true}
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotAfter: time.Now().Add(lifetime), IsCA: true, BasicConstraintsValid: true}
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(rand.Reader)
 		}
@@ -130,30 +129,55 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 	lower := issueCertificate("lower", nil, upper)
 	reissued := issueCertificate("lower", nil, issueCertificate("upper", nil, root))
 	previous := makeChain(lower, lower, upper, issueCertificate("root", keys[root], issueCertificate("old root", nil, nil)))
+	path := filepath.Join(t.TempDir(), "api.pem")
+	n := &Node{settings: &config.Node{TLSCertFile: path, TLSKeyFile: path}, logger: slog.New(slog.DiscardHandler)}
 	for name, test := range map[string]struct {
 		chain         *tls.Certificate
 		expectedError string
 	}{
 		"without the cross-signed root": {makeChain(lower, lower, upper), ""},
 		"in another order":              {makeChain(lower, root, upper, lower), ""},
-		"truncated":                     {makeChain(lower, lower), `lacks the intermediate certificate "CN=upper"`},
+		"truncated":                     {makeChain(lower, lower), ""},
+		"issued by an appended root":    {makeChain(root, root), ""},
+		"lone leaf of a renamed issuer": {makeChain(issueCertificate("renamed", nil, upper)), `lacks the intermediate certificate "CN=renamed"`},
 		"lone leaf of a new key":        {makeChain(reissued), `lacks the intermediate certificate "CN=lower"`},
 		"old key of lower":              {makeChain(reissued, lower, upper), `"CN=lower" did not sign`},
 		"old key of upper":              {makeChain(reissued, reissued, upper), `"CN=upper" did not sign`},
 	} {
-		err := errors.Join(checkIssuerIsKept(test.chain, previous, roots), checkIntermediates(test.chain))
+		n.certificate.Store(previous)
+		err := errors.Join(writeChain(path, test.chain, keys[test.chain.Leaf]), n.loadCertificate(), n.loadCertificate())
+		served, options := n.certificate.Load(), x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+		intermediates, parseErr := parseIntermediates(served)
+		for _, intermediate := range intermediates {
+			options.Intermediates.AddCert(intermediate)
+		}
+		if _, verifyErr := served.Leaf.Verify(options); parseErr != nil || verifyErr != nil || served.Leaf.Equal(test.chain.Leaf) != (err == nil) {
+			t.Errorf("%s: a client gets error %v, and the leaf is new: %t", name, errors.Join(parseErr, verifyErr), served.Leaf.Equal(test.chain.Leaf))
+		}
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: error = %v, expected %q", name, err, test.expectedError)
 		}
 	}
-	t.Run("lone leaf of a renamed issuer", func(t *testing.T) {
-		var violation error
-		if chain := makeChain(issueCertificate("renamed", nil, upper)); errors.Join(checkIssuerIsKept(chain, previous, roots), checkIntermediates(chain)) == nil {
-			violation = errors.New("a chain without its intermediate is adopted")
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-	t.Run("without the cross-signed copy of a private root", func(t *testing.T) {
-		knownbug.ExpectFailure(t, checkIssuerIsKept(makeChain(lower, lower, upper), previous, x509.NewCertPool()))
-	})
+	if err := checkIssuerIsKept(makeChain(root), previous, roots); err != nil {
+		t.Errorf("a lone leaf of a system root: error = %v, expected nil", err)
+	}
+	lifetime = time.Minute
+	expiring := issueCertificate("expiring", nil, root)
+	lifetime = time.Hour
+	if expiry := findChainExpiry(makeChain(expiring, expiring)); !expiry.Equal(expiring.NotAfter) {
+		t.Errorf("the chain expires at %s, expected the intermediate's %s", expiry, expiring.NotAfter)
+	}
+	lifetime = -time.Hour
+	if subjects := retainIntermediates(makeChain(lower, lower), makeChain(lower, lower, issueCertificate("upper", keys[upper], root))); len(subjects) > 0 {
+		t.Errorf("the expired certificates %q are retained, expected none", subjects)
+	}
+}
+
+func writeChain(path string, chain *tls.Certificate, key ed25519.PrivateKey) error {
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
+	for _, certificate := range chain.Certificate {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return errors.Join(err, os.WriteFile(path, text, 0o600))
 }

@@ -108,7 +108,7 @@ func (c collector) collectNode(s sink, status *api.NodeStatus) {
 	if offset := status.ClockOffsetMilliseconds; offset != nil {
 		s.addGauge("cuvane_clock_offset_seconds", "The node's clock minus the median of the operators' clocks.", float64(*offset)/1000)
 	}
-	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate expires.", float64(c.certificate.Load().Leaf.NotAfter.Unix()))
+	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate or an intermediate expires.", float64(findChainExpiry(c.certificate.Load()).Unix()))
 	for _, repeated := range c.tasks {
 		s.addFlag("cuvane_task_failing", "Whether the latest run of a periodic task failed.", repeated.isFailing.Load(), "task", repeated.name)
 	}
