@@ -24,18 +24,27 @@ func (c *Client) FetchTransactionCount(ctx context.Context, wallet api.Address, 
 // WaitForTransactionCount returns once the latest block's state has expectedCount transactions of wallet, or
 // ErrCannotExecute after inclusionTimeout.
 func (c *Client) WaitForTransactionCount(ctx context.Context, wallet api.Address, expectedCount uint64) error {
-	for deadline := time.Now().Add(inclusionTimeout); ; {
-		count, err := c.FetchTransactionCount(ctx, wallet, "latest")
-		if err != nil || count >= expectedCount {
-			return err
-		}
-		if !time.Now().Before(deadline) {
-			return fmt.Errorf("%w: the wallet's transaction with account nonce %d is in no block after %s", ErrCannotExecute, count, inclusionTimeout)
+	var count uint64
+	isIncluded, err := pollUntil(ctx, inclusionTimeout, func() (_ bool, err error) {
+		count, err = c.FetchTransactionCount(ctx, wallet, "latest")
+		return count >= expectedCount, err
+	})
+	if err == nil && !isIncluded {
+		return fmt.Errorf("%w: the wallet's transaction with account nonce %d is in no block after %s", ErrCannotExecute, count, inclusionTimeout)
+	}
+	return err
+}
+
+// pollUntil calls check until it returns true or an error, or timeout has passed, and returns its last result.
+func pollUntil(ctx context.Context, timeout time.Duration, check func() (bool, error)) (bool, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		if isDone, err := check(); isDone || err != nil || !time.Now().Before(deadline) {
+			return isDone, err
 		}
 		select {
 		case <-time.After(inclusionPollInterval):
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
 }

@@ -3,6 +3,8 @@ package chainrpc
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 )
 
 // SignatureStatus describes a Solana transaction that is in a block. Err is nil if it succeeded.
@@ -26,4 +28,18 @@ func (c *Client) FetchSignatureStatus(ctx context.Context, transactionID string,
 			len(result.Value), result.Context.Slot, minimumSlot, ErrNoResult)
 	}
 	return result.Value[0], nil
+}
+
+// WaitForConfirmation returns once a Solana transaction is in a confirmed block, or inclusionTimeout after signedAt.
+// The timeout is no error, because a server cannot tell a transaction in transit from one that was never sent.
+func (c *Client) WaitForConfirmation(ctx context.Context, transactionID string, signedAt time.Time) error {
+	timeout := inclusionTimeout - max(time.Since(signedAt), 0)
+	if timeout <= 0 {
+		return nil
+	}
+	_, err := pollUntil(ctx, timeout, func() (bool, error) {
+		result, err := Call[struct{ Value []SignatureStatus }](ctx, c, "getSignatureStatuses", []string{transactionID})
+		return len(result.Value) == 1 && slices.Contains([]string{"confirmed", "finalized"}, result.Value[0].ConfirmationStatus), err
+	})
+	return err
 }

@@ -43,6 +43,10 @@ func (s *session) fetchWithdrawableUnits(walletID string, wallet api.Address, op
 		if _, err := s.waitForNextNonce(s.ctx, chainrpc.New(options.rpcURL), walletID, wallet); err != nil {
 			return api.Units{}, err
 		}
+	} else if options.rpcURL != "" {
+		if err := s.waitForSolanaWithdrawal(s.ctx, chainrpc.New(options.rpcURL), walletID, options); err != nil {
+			return api.Units{}, err
+		}
 	}
 	withdrawal := &options.withdrawal
 	balance, err := s.fetchBalance(options.rpcURL, wallet, chain.NewAsset(withdrawal))

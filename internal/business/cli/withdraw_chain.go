@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -47,7 +48,12 @@ func (s *session) newServerBuilder(server *chainrpc.Client, walletID string, opt
 	}
 	withdrawal := &options.withdrawal
 	if withdrawal.Payee.Chain == api.ChainSolana {
-		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) { return fetchBlockhash(ctx, options.rpcURL) }
+		options.solana.GetBlockhash = func(ctx context.Context) ([32]byte, error) {
+			if err := s.waitForSolanaWithdrawal(ctx, server, walletID, options); err != nil {
+				return [32]byte{}, err
+			}
+			return fetchBlockhash(ctx, options.rpcURL)
+		}
 		return simulatingBuilder{options.solana, server}, server.CheckBlockhashSource(s.ctx, manifest.Solana)
 	}
 	builder := s.client.NewBaseTransferBuilder(func(ctx context.Context, wallet api.Address) (client.BaseTransactionOptions, error) {
@@ -75,17 +81,43 @@ func (s *session) waitForNextNonce(ctx context.Context, server *chainrpc.Client,
 	return nonce, server.WaitForTransactionCount(ctx, wallet, nonce)
 }
 
-// skipUsedNonces advances nonce past the wallet's transactions that server has. It keeps the nonce of a signed
-// transaction that server lacks, because a higher one would wait for a transaction that may never be sent.
-func (s *session) skipUsedNonces(ctx context.Context, server *chainrpc.Client, walletID string, nonce uint64) (uint64, error) {
-	index, err := settlement.IndexByAccountNonce(func(yield func(api.Payment, error) bool) {
+// waitForSolanaWithdrawal waits for the wallet's latest withdrawal, whose effect balances and simulations omit until it
+// is confirmed. With --sign-only, that one has probably not been sent either, and its blockhash would expire meanwhile.
+func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.Client, walletID string, options *withdrawOptions) error {
+	if options.signsOnly {
+		return nil
+	}
+	for payment, err := range s.listRecentPayments(walletID) {
+		if err != nil {
+			return err
+		}
+		if payment.Withdrawal != nil {
+			transfer, err := settlement.DecodeTransfer(&payment, api.Address{})
+			if err != nil || transfer.TransactionID == "" {
+				return err
+			}
+			return server.WaitForConfirmation(ctx, transfer.TransactionID, payment.DecidedAt)
+		}
+	}
+	return nil
+}
+
+// listRecentPayments returns the wallet's latest recentPaymentCount signed payments, newest first.
+func (s *session) listRecentPayments(walletID string) iter.Seq2[api.Payment, error] {
+	return func(yield func(api.Payment, error) bool) {
 		paymentCount := 0
 		for payment, err := range s.listSignedPayments(walletID) {
 			if paymentCount++; !yield(payment, err) || paymentCount == recentPaymentCount {
 				return
 			}
 		}
-	})
+	}
+}
+
+// skipUsedNonces advances nonce past the wallet's transactions that server has. It keeps the nonce of a signed
+// transaction that server lacks, because a higher one would wait for a transaction that may never be sent.
+func (s *session) skipUsedNonces(ctx context.Context, server *chainrpc.Client, walletID string, nonce uint64) (uint64, error) {
+	index, err := settlement.IndexByAccountNonce(s.listRecentPayments(walletID))
 	if err != nil {
 		return 0, err
 	}

@@ -111,6 +111,22 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 		t.Errorf("the transaction needs %d wei, expected at most the %d that the pending one leaves", cost, uint64(baseBalance/2))
 	}
 
+	// A withdrawal of 1 of 3 USDC is unknown at the first poll, processed at the second and confirmed at the third.
+	pollCount.Store(0)
+	solanaURL := startBaseRPC(t, map[string]any{
+		"getGenesisHash": solanaPayee, "getLatestBlockhash": json.RawMessage(`{"value":{"blockhash":"` + solanaPayee + `"}}`),
+		"getAccountInfo": json.RawMessage(`{"value":null}`), "simulateTransaction": json.RawMessage(`{"value":{}}`), "sendTransaction": "sent",
+		"getSignatureStatuses": func(string) any {
+			statuses := []string{"null", `{"confirmationStatus":"processed"}`, `{"confirmationStatus":"confirmed"}`}
+			return json.RawMessage(`{"value":[` + statuses[min(pollCount.Add(1), 3)-1] + `]}`)
+		},
+		"getTokenAccountBalance": func(string) any {
+			return json.RawMessage(fmt.Sprintf(`{"value":{"amount":"%d000000"}}`, 3-min(pollCount.Load()/3, 1)))
+		},
+	})
+	runCommand(0, "withdraw solana part --yes --amount 1 --to", solanaPayee, "--rpc-url", solanaURL)
+	expectMatch(t, runCommand(0, "withdraw solana rest --yes --all --json --to", solanaPayee, "--rpc-url", solanaURL), `"amount":"2.000000"`)
+
 	changeID := expectMatch(t, runCommand(0, "events --json"), `"id":"(\w+)","kind":"withdrawal"`)[1]
 	expectMatch(t, runCommand(0, "change sign --yes", changeID), "The withdrawal is already signed")
 }

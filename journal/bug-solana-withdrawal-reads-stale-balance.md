@@ -1,0 +1,14 @@
+# A second Solana withdrawal read the old balance
+
+**Found by** a model that read [the fix for Base](bug-withdrawal-simulates-stale-state.md), and shown by one that tested the clients.
+
+**How it showed.** `--amount 100` and then `--all` signed the whole old balance, which reverted.
+
+**Cause.** The command does not wait for a block, and the balance and the simulation use the confirmed state.
+
+**Fix.** Both first wait until the wallet's latest withdrawal is confirmed or 30 s old by the local clock.
+
+**Cost.** A withdrawal that was never sent delays the next by up to 30 s. `--sign-only` does not wait, or the earlier blockhashes of a
+series would expire. Agents' payments are not awaited, since any of them may be sent later or never.
+
+**Test.** `cli.TestWithdrawSignsOnlyWhatCanExecute`.
