@@ -45,7 +45,9 @@ func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
 
 func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 	for rows, expected := range map[string]string{
-		"Gesperrt,,\nCloud,$B,yes":                            `line 3: "Gesperrt" has no valid address`,
+		",,\nGesperrt,,\nCloud,$B,yes":                        `line 4: "Gesperrt" has no valid address`,
+		"Gesperrt:,,\nCloud,$B,yes":                           "line 3: ",
+		"Blocked suppliers,,\nCloud,$B,yes":                   "line 3: ",
 		"Blocked suppliers,,do not pay\nCloud,$B,yes":         "line 3: ",
 		"Cloud, Inc.,$B,yes":                                  "line 3: the 4 cells",
 		"Cloud, Inc.,$B":                                      "line 3: the 3 cells",
@@ -135,13 +137,21 @@ func parseBelowRow(row string) error {
 }
 
 func TestPayeeWithOnlyANameIsNoTitle(t *testing.T) {
-	knownbug.ExpectFailure(t, parseBelowRow("New vendor,,"))
+	if err := parseBelowRow("New vendor,,"); err != nil {
+		t.Error(err)
+	}
+	text := expandPayees("Name,Address,Chain\nAcme,$A,solana\nGesperrt,,\nCloud,$B,base")
+	if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Chain": "base"}}); err == nil {
+		t.Errorf("got %v for a row without a status below a title, expected an error", payees)
+	}
 }
 
-func TestUnlistedTitleWithAConditionValueIsAnError(t *testing.T) {
-	var failure error
-	if parseBelowRow("Gesperrte Lieferanten,,nicht zahlen") == nil {
-		failure = errors.New("the row below the title is selected, expected an error")
+func TestUnlistedTitleIsAnError(t *testing.T) {
+	for _, title := range []string{"Gesperrte Lieferanten,,nicht zahlen", "Gesperrt,,"} {
+		var failure error
+		if parseBelowRow(title) == nil {
+			failure = fmt.Errorf("the row below %q is selected, expected an error", title)
+		}
+		knownbug.ExpectFailure(t, failure)
 	}
-	knownbug.ExpectFailure(t, failure)
 }
