@@ -8,7 +8,7 @@
 
 **Fix.** The list merges that with the business's lists of withdrawals and closures, so it also covers stored events.
 
-**Cost.** It reads all withdrawals and closures since the wallet's creation, about 3,000 to a page. Its cursor has three positions, so one
-from before the upgrade is a 400.
+**Cost.** It reads all withdrawals and closures since the wallet's creation, about 3,000 to a page. Its cursor has three positions. One
+from before the upgrade first got a 400, as a model that tested this fix found. It now continues the wallet's own list.
 
 **Test.** `ledger.TestWalletHistoryHasWithdrawalsAndClosure`.
