@@ -24,3 +24,7 @@ func AppendAuditStatement(statement []byte, clusterID Hash, business string, hea
 	statement = append(binary.BigEndian.AppendUint64(statement, head.Count), head.Hash[:]...)
 	return append(statement, business...)
 }
+
+// MaxAuditPageSize bounds the JSON of an [AuditPage], in bytes. Before log entry version 3, only the store's
+// limit of 4 GiB bounded a payment's record.
+const MaxAuditPageSize = 6 << 30

@@ -91,7 +91,7 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", nodeURL, err)
 	}
-	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, maxResponseSize), &progressWriter{report: reportProgress}))
+	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, max(maxResponseSize, request.responseSizeLimit)), &progressWriter{report: reportProgress}))
 	_ = httpResponse.Body.Close()
 	if errors.Is(err, errDownloadCanceled) {
 		pool.CloseIdle() // Resetting the stream does not discard the data in the buffers on the way.

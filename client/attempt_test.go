@@ -3,13 +3,13 @@ package client
 import (
 	"crypto/x509"
 	"encoding/base64"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // An earlier release did not bound a payment's record, and an audit page holds at least one whole record.
@@ -26,15 +26,13 @@ func TestAuditPageWithARecordAbove192MiB(t *testing.T) {
 	defer server.Close()
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
-	c, err := newClient(Config{URLs: []string{server.URL}, RootCAs: roots})
+	c, err := newClient(Config{URLs: []string{server.URL}, RootCAs: roots, Key: GenerateKey(), HedgeDelay: time.Hour, Timeout: 5 * time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	request := &call{method: http.MethodGet, target: "/v1/businesses/acme/audit/records"}
-	_, err = c.exchangeMessages(t.Context(), server.URL, request, nil, func(int) error { return nil })
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !isTooLarge {
-		t.Fatal(err)
+	c.manifest = &cluster.Manifest{ShardCount: 1}
+	if page, err := c.GetAuditRecords(t.Context(), "acme", 0, 1); err != nil || len(page.Records[0]) != 193<<20 {
+		t.Errorf("GetAuditRecords returned error %v, expected a record of 193 MiB", err)
 	}
-	knownbug.ExpectFailure(t, err)
 }

@@ -21,6 +21,7 @@ const attestationRetryInterval = 100 * time.Millisecond
 func (c *Client) GetAuditRecords(ctx context.Context, business string, after uint64, limit int) (*api.AuditPage, error) {
 	request := c.newCall(http.MethodGet, businessPath+"/audit/records", business)
 	request.target += fmt.Sprintf("?after=%d&limit=%d", after, min(limit, c.auditPages.getLimit()))
+	request.responseSizeLimit = api.MaxAuditPageSize
 	startedAt, recordCount := time.Now(), 0
 	defer func() { c.auditPages.recordPage(recordCount, startedAt) }()
 	return fetch(ctx, c, request, func(page *api.AuditPage) error {

@@ -41,6 +41,8 @@ type call struct {
 	transaction []byte
 	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment.
 	resolvesConflict bool
+	// responseSizeLimit replaces maxResponseSize if it is larger.
+	responseSizeLimit int64
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
 	hold time.Duration
 	// retry replaces a long poll in all attempts after the first. It has no wait, so its answer comes, and earns

@@ -6,7 +6,7 @@
 
 **Cause.** The receiver refused any value above a constant, and a fetcher failed without a reason.
 
-**Fix.** The signed offer states the longest field, so any stored record transfers, and one source still cannot make a receiver buffer more. A source keeps the record that a chunk has cut instead of reading it for each chunk. A failed fetch logs its reason, with the digests if they differ. `audit verify` reads lines of 256 MiB, the most that an export can receive; a record above 192 MiB transfers but cannot be exported.
+**Fix.** The signed offer states the longest field, so any stored record transfers, and one source still cannot make a receiver buffer more. A source keeps the record that a chunk has cut instead of reading it for each chunk. A failed fetch logs its reason, with the digests if they differ. `audit verify` reads [any such record](bug-export-fails-at-large-record.md).
 
 **Cost.** One field in the offer, in peer protocol 9.
 

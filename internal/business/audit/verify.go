@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"time"
 
@@ -20,9 +21,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
-// maxLineSize is the size of the largest response that Export can receive. Before entry version 3, a
-// payment's record had no bound.
-const maxLineSize = 256 << 20
+// maxLineSize is the size of the largest response that Export can receive.
+const maxLineSize = min(api.MaxAuditPageSize, math.MaxInt)
 
 // Summary describes a verified export.
 type Summary struct {
