@@ -11,6 +11,9 @@ address signed for which honest operators have no share.
 
 **Cost.** An inbox can hold 32 MiB for each operator instead of in all.
 
-**Still open.** The workers' queues, such as those of nonce requests and supply jobs, are shared. A flood there delays payments, which a dishonest leader can do anyway.
+**The same mistake.** Nonce requests, waiting and approved rounds, supply jobs, receipts to sign and the items that wait for clearing each had one bound for all peers.
+Each operator now has its own, and the workers serve the operators in turn. At most eight of an operator's base OTs are in the background queue, where complaints are checked.
+These queues can hold five times as much. A flood still uses CPU and bandwidth, and a small message still pins its 64 KiB buffer while it is queued.
 
-**Tests.** `shard.TestOneOperatorsMessagesDisplaceNoComplaintOfAnother`; `signer.TestOneOperatorsNonceRequestsDisplaceNoneOfAnother` is expected to fail.
+**Tests.** `shard.TestOneOperatorsMessagesDisplaceNoComplaintOfAnother`, the three `signer.TestOneOperators…` tests, `fork.TestOneRecipientsItemsDisplaceNoneOfAnother`
+and `work.TestFairQueueServesOwnersInTurn`.

@@ -24,7 +24,7 @@ const (
 	retryTicks = 5
 	// saveTicks is the period at which a new certificate is stored.
 	saveTicks = 4
-	// itemLifetimeTicks and maxItems bound the waiting items. The leader asks again for one that is dropped.
+	// itemLifetimeTicks and maxItems bound each recipient's waiting items. The leader asks again for one that is dropped.
 	itemLifetimeTicks = 100
 	maxItems          = 1 << 16
 )
@@ -90,6 +90,8 @@ type Releaser struct {
 	hasStarted bool
 	// notDue holds the items that wait for the start or for clearing, and due those that wait for heads or for the disk.
 	notDue, due []item
+	// itemCounts holds the number of those items for each recipient. Recipient 0 is an unknown leader.
+	itemCounts [cluster.OperatorCount + 1]int
 }
 
 // item is a mask share or a receipt that has not been released.
@@ -98,6 +100,7 @@ type item struct {
 	index uint64
 	// commit is the commit index that must be durable first, or else a crash could make the replica forget the item's entry.
 	commit    uint64
+	recipient cluster.Operator
 	release   func()
 	expiresAt uint64
 	// unmatched holds the heads that were not on the log when the item became due.
@@ -143,10 +146,12 @@ func (r *Releaser) canRelease(commit uint64) bool {
 
 // ReleaseApplied calls release, at once or in a later Advance, when the replica may send an item of the
 // applied level that it has just derived. It drops an item that waits for too long.
-func (r *Releaser) ReleaseApplied(release func()) { r.ReleaseCleared(0, release) }
+func (r *Releaser) ReleaseApplied(recipient cluster.Operator, release func()) {
+	r.ReleaseCleared(recipient, 0, release)
+}
 
 // ReleaseCleared is ReleaseApplied for an item of the cleared level, which was derived at index.
-func (r *Releaser) ReleaseCleared(index uint64, release func()) {
+func (r *Releaser) ReleaseCleared(recipient cluster.Operator, index uint64, release func()) {
 	applied, _ := r.config.Log.GetComparableHead()
 	commit := cmp.Or(index, applied)
 	r.config.Store.SaveCommit(commit)
@@ -154,17 +159,25 @@ func (r *Releaser) ReleaseCleared(index uint64, release func()) {
 	//guard:require I10 only=clearedIndex sim.TestEquivocatingLeaderOpensOneLog
 	case index <= r.clearedIndex && r.canRelease(commit):
 		release()
-	case !r.isBlocked && len(r.notDue)+len(r.due) < maxItems:
+	//guard:require I7 only=maxItems TestOneRecipientsItemsDisplaceNoneOfAnother
+	case !r.isBlocked && r.itemCounts[recipient] < maxItems:
+		r.itemCounts[recipient]++
 		r.awaitedIndex = max(r.awaitedIndex, index)
-		r.notDue = append(r.notDue, item{index: index, commit: commit, release: release, expiresAt: r.tickCount + itemLifetimeTicks})
+		r.notDue = append(r.notDue, item{index: index, commit: commit, recipient: recipient, release: release, expiresAt: r.tickCount + itemLifetimeTicks})
 	}
 }
 
 // Tick advances the timers. The host calls it every replica.TickInterval.
 func (r *Releaser) Tick() {
 	r.tickCount++
-	isExpired := func(waiting item) bool { return r.tickCount >= waiting.expiresAt }
-	r.notDue, r.due = slices.DeleteFunc(r.notDue, isExpired), slices.DeleteFunc(r.due, isExpired)
+	dropIfExpired := func(waiting item) bool {
+		if r.tickCount < waiting.expiresAt {
+			return false
+		}
+		r.itemCounts[waiting.recipient]--
+		return true
+	}
+	r.notDue, r.due = slices.DeleteFunc(r.notDue, dropIfExpired), slices.DeleteFunc(r.due, dropIfExpired)
 	if len(r.notDue) == 0 {
 		r.awaitedIndex = 0
 	}
@@ -217,6 +230,7 @@ func (r *Releaser) releaseItems() {
 		if waiting.commit > r.config.Store.GetDurableCommit() || r.hasTwoDissenters(waiting.unmatched) {
 			return false
 		}
+		r.itemCounts[waiting.recipient]--
 		waiting.release()
 		return true
 	})

@@ -164,13 +164,13 @@ func (n *testNode) receiveHead(operator cluster.Operator, log string, certificat
 // addApplied and addCleared add an item, and return whether it has been released.
 func (n *testNode) addApplied() *bool {
 	isReleased := new(bool)
-	n.ReleaseApplied(func() { *isReleased = true })
+	n.ReleaseApplied(1, func() { *isReleased = true })
 	return isReleased
 }
 
 func (n *testNode) addCleared() *bool {
 	isReleased := new(bool)
-	n.ReleaseCleared(uint64(len(n.log)), func() { *isReleased = true })
+	n.ReleaseCleared(1, uint64(len(n.log)), func() { *isReleased = true })
 	return isReleased
 }
 

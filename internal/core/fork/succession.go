@@ -53,6 +53,7 @@ func (r *Releaser) followReplica(status *replica.Status) {
 	if epoch := (wire.Epoch{Time: status.EpochTime, Index: status.Epoch}); epoch != r.epoch {
 		r.state, r.evidence, r.clearing = state{epoch: epoch, role: r.role}, evidence{}, clearing{}
 		r.notDue, r.due = nil, nil
+		clear(r.itemCounts[:])
 		r.restartExchange()
 		r.saveState()
 	}

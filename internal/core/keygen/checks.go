@@ -10,14 +10,14 @@ import (
 // maxActiveChecks bounds the checks for one operator that are running or in the background queue.
 const maxActiveChecks = 8
 
-// CheckQueues holds the checks of the dealings that each operator has forwarded to any shard of a node. It
+// CheckQueues holds the long checks that each operator causes, such as those of its forwarded dealings. It
 // passes only a few at a time to the background queue, so that one operator's flood delays neither the
 // others' dealings nor this node's own verdicts. It is safe for concurrent use.
 type CheckQueues struct {
 	background *work.Queue[func()]
 
 	mutex sync.Mutex
-	// waiting holds at most maxForwardedDealings for each operator and shard.
+	// The callers bound waiting, for dealings by maxForwardedDealings for each operator and shard.
 	waiting      [cluster.OperatorCount][]func()
 	activeCounts [cluster.OperatorCount]int
 }
@@ -27,8 +27,8 @@ func NewCheckQueues(background *work.Queue[func()]) *CheckQueues {
 	return &CheckQueues{background: background}
 }
 
-// addCheck reports whether check will run.
-func (q *CheckQueues) addCheck(sender cluster.Operator, check func()) bool {
+// AddCheck reports whether check will run.
+func (q *CheckQueues) AddCheck(sender cluster.Operator, check func()) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch index := sender - 1; {

@@ -90,7 +90,7 @@ func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *wire.
 		c.Post(func() { *queuedCount-- })
 	}
 	//guard:require I7 TestFloodOfForwardedDealingsDoesNotDelayAnotherOperator only=maxForwardedDealings
-	if *queuedCount < maxForwardedDealings && len(message.Data) <= dkg.MaxDealingSize && c.ForwardedChecks.addCheck(from.Operator(), checkDealing) {
+	if *queuedCount < maxForwardedDealings && len(message.Data) <= dkg.MaxDealingSize && c.ForwardedChecks.AddCheck(from.Operator(), checkDealing) {
 		*queuedCount++
 	}
 }

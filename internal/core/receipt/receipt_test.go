@@ -61,7 +61,7 @@ func (n *testNode) LookUpVerdict(key *wire.VerdictKey) (api.Hash, bool, error) {
 	return key.Acknowledgement, true, nil
 }
 
-func (n *testNode) ScheduleRelease(_ api.ReceiptLevel, release func()) {
+func (n *testNode) ScheduleRelease(_ cluster.Operator, _ api.ReceiptLevel, release func()) {
 	if !n.isBlocked {
 		release()
 	}

@@ -29,7 +29,7 @@ type ServiceConfig struct {
 // time, so only batches that span shards fill the vector lanes. It is safe for concurrent use.
 type Service struct {
 	// Signings holds the roots that this node's witnesses have released.
-	Signings *work.Queue[signing]
+	Signings *work.FairQueue[signing]
 	// Verifications holds the signatures that would complete a receipt if they are valid.
 	Verifications *work.Queue[*verification]
 
@@ -40,7 +40,7 @@ type Service struct {
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
 	s := &Service{config: config, clusterID: config.Manifest.ID()}
-	s.Signings = work.NewQueue(maxQueuedJobs, config.Notify, s.signRoots)
+	s.Signings = work.NewFairQueue(maxQueuedJobs, config.Notify, s.signRoots)
 	s.Verifications = work.NewQueue(maxQueuedJobs, config.Notify, s.verifySignatures)
 	return s
 }

@@ -23,7 +23,7 @@ type Replica interface {
 	LookUpVerdict(*wire.VerdictKey) (leaf api.Hash, found bool, err error)
 	// ScheduleRelease calls release on the event loop once the replica may confirm, at level, what it has
 	// just looked up. It may never call release.
-	ScheduleRelease(level api.ReceiptLevel, release func())
+	ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func())
 }
 
 type waitingRequest struct {
@@ -81,6 +81,6 @@ func (w *Witness) answerRequest(from cluster.NodeID, request *wire.ReceiptReques
 		leaves[i] = leaf
 	}
 	job := signing{to: from, shard: w.shard, reply: &wire.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
-	w.replica.ScheduleRelease(request.Level, func() { w.service.Signings.Push(job) })
+	w.replica.ScheduleRelease(from.Operator(), request.Level, func() { w.service.Signings.Push(from.Operator(), job) })
 	return nil
 }

@@ -59,19 +59,19 @@ func (h host) GetSilentOperators() cluster.OperatorSet {
 // releaseWhenApplied calls release on the event loop, at once or later, when this replica may send an
 // item of the level "applied" that it has just derived from its ledger. It may never call release. It
 // must not be called from the ledger's observer.
-func (m *member) releaseWhenApplied(release func()) {
+func (m *member) releaseWhenApplied(recipient cluster.Operator, release func()) {
 	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing
 	if m.status.IsTrusted() {
-		m.releaser.ReleaseApplied(release)
+		m.releaser.ReleaseApplied(recipient, release)
 	}
 }
 
 // releaseWhenCleared is releaseWhenApplied for an item of the level "cleared", which was derived from
 // the ledger at index. It starts the clearing of index.
-func (m *member) releaseWhenCleared(index uint64, release func()) {
+func (m *member) releaseWhenCleared(recipient cluster.Operator, index uint64, release func()) {
 	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing sim.TestDivergedReplicaServesNothing
 	if m.status.IsTrusted() {
-		m.releaser.ReleaseCleared(index, release)
+		m.releaser.ReleaseCleared(recipient, index, release)
 	}
 }
 
@@ -88,7 +88,7 @@ func (m *member) releaseSealedShares() {
 			case canReleaseNow:
 				m.sendMaskShare(m.status.Leader, share)
 			default:
-				m.releaseWhenApplied(func() { m.sendMaskShare(m.status.Leader, share) })
+				m.releaseWhenApplied(m.status.Leader.Operator(), func() { m.sendMaskShare(m.status.Leader, share) })
 			}
 			if payment.ID <= m.requestedPayment {
 				m.releasePlainShare(m.status.Leader, payment)
@@ -120,7 +120,7 @@ func (m *member) handleOpenRequest(from cluster.NodeID, request *wire.OpenReques
 // once that is cleared. The share depends on no later entry, so a late request needs no further clearing.
 func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment) {
 	if share := m.shardSigner.DeriveMaskShare(payment); share != nil {
-		m.releaseWhenCleared(payment.SealIndex, func() { m.sendMaskShare(to, share) })
+		m.releaseWhenCleared(to.Operator(), payment.SealIndex, func() { m.sendMaskShare(to, share) })
 	}
 }
 

@@ -32,12 +32,12 @@ func (h receiptHost) LookUpVerdict(key *wire.VerdictKey) (api.Hash, bool, error)
 
 // ScheduleRelease clears the index of this replica's own head, not the one in the request. The sender could
 // name an index from before the verdicts, and clearing that would prove nothing about them.
-func (h receiptHost) ScheduleRelease(level api.ReceiptLevel, release func()) {
+func (h receiptHost) ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func()) {
 	//guard:reject I10 sim.TestClearedReceiptNeedsOtherOperatorsHeads
 	if level == api.LevelCleared {
-		h.releaseWhenCleared(h.GetAppliedIndex(), release)
+		h.releaseWhenCleared(requester, h.GetAppliedIndex(), release)
 	} else {
-		h.releaseWhenApplied(release)
+		h.releaseWhenApplied(requester, release)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/work"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
 
 // abstentionCounter is a network that counts the abstentions that it is given.
@@ -65,5 +67,41 @@ func TestECDSARoundWithoutThreeNodesIsAnAbstention(t *testing.T) {
 	signer.ecdsa.sign([]*Round{{Request: &wire.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3), Parameters: []byte{1, 1}}}})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
+	}
+}
+
+func TestOneOperatorsNonceRequestsDisplaceNoneOfAnother(t *testing.T) {
+	signer, _ := newStalledSigner()
+	for range 2 * maxQueuedNonceRequests {
+		signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(2, 1)}, &wire.NonceRequest{Count: 1})
+	}
+	signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(3, 1)}, &wire.NonceRequest{Count: 1})
+	if count := signer.NonceRequests.Len(); count != maxQueuedNonceRequests+1 {
+		t.Errorf("%d requests are queued, expected %d of operator 2 and one of operator 3", count, maxQueuedNonceRequests)
+	}
+}
+
+func TestOneOperatorsWaitingRoundsDisplaceNoneOfAnother(t *testing.T) {
+	signer, abstentions := newStalledSigner()
+	shardSigner, request := signer.NewShardSigner(0, nil), &wire.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
+	for range maxWaitingRounds {
+		shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(2, 1)}, request)
+	}
+	if shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(3, 1)}, request); abstentions.count != 0 {
+		t.Errorf("the signer abstained from %d rounds, expected none", abstentions.count)
+	}
+}
+
+func TestOneOperatorsBaseOTsLeaveRoomInTheBackgroundQueue(t *testing.T) {
+	const capacity = 64
+	stalled, _ := newStalledSigner()
+	config := stalled.config
+	config.Background = work.NewTaskQueue(capacity, func() {})
+	signer := New(config)
+	for range 2 * capacity {
+		signer.ecdsa.queueJob(&dkls.Job{IsSlow: true, Owner: 2})
+	}
+	if backgroundCount, foregroundCount := config.Background.Len(), signer.ECDSASupply.Len(); backgroundCount > capacity/cluster.OperatorCount || foregroundCount > 0 {
+		t.Errorf("%d jobs are in the background queue and %d in the foreground, expected a fifth of %d at most and none", backgroundCount, foregroundCount, capacity)
 	}
 }

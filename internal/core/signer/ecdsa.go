@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
@@ -24,9 +25,11 @@ import (
 type ecdsaProtocol struct {
 	signer *Signer
 	// jobs holds the jobs of the precomputation.
-	jobs   *work.Queue[func()]
-	demand demandCounter
-	inbox  ecdsaInbox
+	jobs *work.FairQueue[func()]
+	// slowJobs keeps an operator's base OTs from filling the background queue, where complaints are checked.
+	slowJobs *keygen.CheckQueues
+	demand   demandCounter
+	inbox    ecdsaInbox
 	// isNeeded has the next tick create the engine.
 	isNeeded atomic.Bool
 	// readyCount and stock are copies of the engine's state. stock is nil while engine is.
@@ -44,7 +47,8 @@ type ecdsaProtocol struct {
 func newECDSAProtocol(signer *Signer) *ecdsaProtocol {
 	return &ecdsaProtocol{
 		signer: signer, links: make(map[cluster.NodeID]peers.Link), rounds: make(map[dkls.SessionID]*Round),
-		jobs: work.NewTaskQueue(math.MaxInt, signer.config.Notify), // The engine bounds its jobs, and must get every one back.
+		slowJobs: keygen.NewCheckQueues(signer.config.Background),
+		jobs:     work.NewFairTaskQueue(math.MaxInt, signer.config.Notify), // The engine bounds its jobs, and must get every one back.
 	}
 }
 
@@ -141,12 +145,12 @@ func (p *ecdsaProtocol) completeJob(job *dkls.Job) {
 
 // queueJob runs a slow job on a background worker if there is room, and completes it on another.
 func (p *ecdsaProtocol) queueJob(job *dkls.Job) {
-	isQueued := job.IsSlow && p.signer.config.Background.Push(func() {
+	isQueued := job.IsSlow && p.slowJobs.AddCheck(job.Owner, func() {
 		job.Run()
-		p.jobs.Push(func() { p.completeJob(job) })
+		p.jobs.Push(job.Owner, func() { p.completeJob(job) })
 	})
 	if !isQueued {
-		p.jobs.Push(func() {
+		p.jobs.Push(job.Owner, func() {
 			job.Run()
 			p.completeJob(job)
 		})

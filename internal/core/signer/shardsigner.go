@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxWaitingRounds and applyTimeout bound the requests that wait for the replica to apply their index.
+	// maxWaitingRounds and applyTimeout bound each operator's requests that wait for the replica to apply their index.
 	maxWaitingRounds = 1 << 14
 	applyTimeout     = time.Second
 )
@@ -34,6 +34,8 @@ type ShardSigner struct {
 	shard   cluster.Shard
 	ledger  *ledger.Ledger
 	waiting []waitingRound
+	// waitingCounts holds the number of waiting rounds that each operator coordinates.
+	waitingCounts [cluster.OperatorCount]int
 	// early holds the waiting rounds that name their payment by its request's tag.
 	early      hashtable.Table[earlyRound]
 	objections objectionStore
@@ -69,14 +71,16 @@ func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger) *Shar
 // banned operator coordinates or signs in.
 func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, request *wire.SignRequest) {
 	round := &Round{Link: link, Shard: s.shard, Request: request, payment: request.Payment}
+	waitingCount := &s.waitingCounts[link.Peer.Operator()-1]
 	involvesBanned := request.Signers.With(link.Peer.Operator())&s.signer.config.Bans.Get() != 0
 	//guard:reject I1 sim.TestSignerAbstainsFromRoundsWithBannedOperators only=involvesBanned
 	//guard:reject I1 TestShardSignerAbstainsFromARoundOfOtherSigners only=Contains
 	//guard:reject I7 TestShardSignerBoundsWaitingRounds only=maxWaitingRounds
-	if len(s.waiting) >= maxWaitingRounds || involvesBanned || !request.Signers.Contains(s.signer.config.Self.Operator()) {
+	if *waitingCount >= maxWaitingRounds || involvesBanned || !request.Signers.Contains(s.signer.config.Self.Operator()) {
 		s.signer.abstain(round)
 		return
 	}
+	*waitingCount++
 	s.waiting = append(s.waiting, waitingRound{round: round, index: request.Index, deadline: now + applyTimeout})
 	if request.Payment != 0 {
 		return
@@ -128,6 +132,7 @@ func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
 		default:
 			s.signer.abstain(waiting.round)
 		}
+		s.waitingCounts[waiting.round.Link.Peer.Operator()-1]--
 		s.removeEarlyRound(waiting.round)
 		return true
 	})
@@ -158,7 +163,7 @@ func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 			return err
 		}
 	}
-	if !s.signer.Rounds.Push(round) {
+	if !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
 		s.signer.abstain(round)
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
+// These bounds apply to each operator.
 const (
 	maxQueuedRounds        = 1 << 16
 	maxQueuedNonceRequests = 1 << 12
@@ -95,8 +96,8 @@ type protocol interface {
 // Signer computes shares for all of a node's shards. It is safe for concurrent use.
 type Signer struct {
 	// Rounds holds approved rounds, and NonceRequests the nonces to generate.
-	Rounds        *work.Queue[*Round]
-	NonceRequests *work.Queue[nonceRequest]
+	Rounds        *work.FairQueue[*Round]
+	NonceRequests *work.FairQueue[nonceRequest]
 	// ECDSASteps holds the steps of ECDSA sessions, and ECDSASupply the jobs that make their correlations.
 	ECDSASteps, ECDSASupply work.Runner
 	// Keyring holds this operator's key shares.
@@ -115,8 +116,8 @@ func New(config Config) *Signer {
 	signer.ecdsa = newECDSAProtocol(signer)
 	signer.ECDSASteps, signer.ECDSASupply = ecdsaSteps{signer.ecdsa}, signer.ecdsa.jobs
 	signer.protocols = [...]protocol{scheme.FROST: frostProtocol{signer}, scheme.ECDSA: signer.ecdsa}
-	signer.Rounds = work.NewQueue(maxQueuedRounds, config.Notify, signer.signRounds)
-	signer.NonceRequests = work.NewQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
+	signer.Rounds = work.NewFairQueue(maxQueuedRounds, config.Notify, signer.signRounds)
+	signer.NonceRequests = work.NewFairQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
 	return signer
 }
 
@@ -138,7 +139,7 @@ func (s *Signer) HandleDisconnect(link peers.Link) {
 
 // HandleNonceRequest queues a request. The coordinator repeats one that is dropped.
 func (s *Signer) HandleNonceRequest(link peers.Link, request *wire.NonceRequest) {
-	s.NonceRequests.Push(nonceRequest{link: link, count: min(int(request.Count), MaxNoncesPerRequest), total: request.Total})
+	s.NonceRequests.Push(link.Peer.Operator(), nonceRequest{link: link, count: min(int(request.Count), MaxNoncesPerRequest), total: request.Total})
 }
 
 // signRounds verifies the agents' signatures (I1) and hands the rounds to their protocols.

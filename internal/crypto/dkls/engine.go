@@ -63,6 +63,8 @@ type Output struct {
 type Job struct {
 	// IsSlow marks the base OTs of a new connection, which take about 50 ms.
 	IsSlow bool
+	// Owner is the operator of the peer that the job is for, or zero if it is for several.
+	Owner cluster.Operator
 	// run touches only state that the Engine leaves alone until complete is called.
 	run, complete func()
 }

@@ -112,7 +112,7 @@ func (e *Engine) handleChannelPacket(from *peer, p packet) error {
 // has closed in the meantime.
 func (e *Engine) enqueueStep(p *peer, queue *stepQueue, step func() channelOutput, apply func(channelOutput)) *Job {
 	var output channelOutput
-	job := &Job{run: func() { output = step() }}
+	job := &Job{Owner: p.node.Operator(), run: func() { output = step() }}
 	job.complete = func() {
 		if output.err != nil {
 			e.reportFault(&Fault{Peer: p.node, Err: output.err})

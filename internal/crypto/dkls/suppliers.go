@@ -24,8 +24,8 @@ func (h supplyHost) Send(to cluster.NodeID, message []byte) {
 	}
 }
 
-func (h supplyHost) StartJob(run, complete func()) {
-	h.output.Jobs = append(h.output.Jobs, &Job{run: run, complete: complete})
+func (h supplyHost) StartJob(peer cluster.NodeID, run, complete func()) {
+	h.output.Jobs = append(h.output.Jobs, &Job{Owner: peer.Operator(), run: run, complete: complete})
 }
 
 func (h supplyHost) HandleStock(node cluster.NodeID) { h.serveWaitingSessions(h.peers[node]) }

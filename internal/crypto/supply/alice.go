@@ -96,7 +96,7 @@ func (s *Supplier) handleAcknowledgement(from *peer, content body) {
 func (s *Supplier) startProof(bob *peer, run *aliceRun) {
 	seeds, bobLabel := run.seeds, run.bobLabel
 	var message []byte
-	s.config.Host.StartJob(func() {
+	s.config.Host.StartJob(bob.node, func() {
 		var rest []byte
 		message, rest = newMessage(kindProof, bobLabel[:], seeds.t[:])
 		mu := computeProof((*modq.Vector)(rest[fieldSize:]), &seeds)

@@ -140,7 +140,7 @@ func (s *Supplier) startCheck(p *peer, run *bobRun) {
 	batch, input, isValid := &bobBatch{seeds: run.seeds}, run.input, false
 	//guard:effect S5 TestRunAbortedDuringItsJobYieldsNothing
 	run.seeds, run.input = nil, nil
-	s.config.Host.StartJob(func() {
+	s.config.Host.StartJob(p.node, func() {
 		batch.id, batch.e, isValid = deriveBatchID(&batch.seeds.t), productBuffers.Acquire(), verifyProof(input, batch.seeds)
 		copy(batch.e[:], input.e[:])
 		checkInputs.Release(input)

@@ -64,7 +64,7 @@ func (s *Supplier) executeOrder(key orderKey, o *order) {
 	//guard:effect S2 TestExecutedOrderHasLeftTheTable
 	delete(s.orders, key)
 	var message []byte
-	s.config.Host.StartJob(func() {
+	s.config.Host.StartJob(key.bob, func() {
 		var rest []byte
 		message, rest = newMessage(kindContribution, key.label[:], encodeNode(key.alice))
 		computeContribution(rest, &o.seeds)

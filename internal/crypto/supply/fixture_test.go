@@ -50,7 +50,7 @@ func (h testHost) Send(to cluster.NodeID, message []byte) {
 	}
 }
 
-func (h testHost) StartJob(run, complete func()) {
+func (h testHost) StartJob(_ cluster.NodeID, run, complete func()) {
 	h.jobs = append(h.jobs, func() {
 		run()
 		complete()

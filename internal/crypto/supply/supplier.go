@@ -24,7 +24,8 @@ type Host interface {
 	// Send sends a message in order, over a link that is authenticated and private to the two nodes.
 	Send(to cluster.NodeID, message []byte)
 	// StartJob calls run later on any goroutine, and then complete like a method of the Supplier.
-	StartJob(run, complete func())
+	// The work counts against peer.
+	StartJob(peer cluster.NodeID, run, complete func())
 	// HandleStock says that TakeAsBob may now succeed for peer. It may call that method.
 	HandleStock(peer cluster.NodeID)
 	// ReportFailedCheck reports a wrong batch. Any of four operators may be the cause, so none is banned (S8).
