@@ -178,7 +178,8 @@ class Execution<T> {
     if (this.#downloads.hasBegun(node)) {
       return this.#downloads.isSelected(node);
     }
-    const allowanceMs = getAllowanceMs(request);
+    // A probe does not show a congested node, so an upload goes to two.
+    const allowanceMs = this.#running.size === 1 ? request.holdMs : getAllowanceMs(request);
     const probeTimeoutMs = Math.max(
       1.5 * getCheckIntervalMs(this.session),
       hasLargeBody(request) ? STALL_TIMEOUT_MS : 0,

@@ -89,7 +89,7 @@ test("waiting calls are answered after an outage that outlasts their timeout", a
   assert.equal(calls.slice(-300).filter(({ durationMs }) => durationMs === undefined).length, 0);
 });
 
-test("an upload and a long poll are not hedged", async (context) => {
+test("an upload is hedged once, and a long poll is not hedged", async (context) => {
   let attemptCount = 0;
   const { startCall, advanceClock } = createSimulation(context, async (_url, { target }) => {
     if (target !== "/healthz") {
@@ -101,7 +101,7 @@ test("an upload and a long poll are not hedged", async (context) => {
   const calls = [{ body: " ".repeat(1 << 20) }, { holdMs: 10_000, retryTarget: "/retry" }].map(startCall);
   await advanceClock(4000);
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
-  assert.equal(attemptCount, calls.length);
+  assert.equal(attemptCount, calls.length + 1);
 });
 
 test("on a slow shared link, the first download continues and its hedges are canceled", async (context) => {
