@@ -33,7 +33,8 @@ const (
 func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bool) time.Duration {
 	budget, view := &c.service.hedgeBudgets[id], c.service.config.Peers.GetView()
 	areConnected := view.AreConnected(r.signers[:])
-	hasOtherSigner := view.GetResponsiveOperators()&^c.service.config.Bans.Get()&^r.requests[0].Signers != 0
+	eligible := view.GetShard(c.config.Shard).Signers.FindSigners(c.service.config.Self.Operator()) &^ c.service.config.Bans.Get()
+	hasOtherSigner := eligible&^r.requests[0].Signers != 0
 	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, c.now) {
 		return prohibitiveCost
 	}

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -46,5 +48,26 @@ func TestNoRoundJoinsSignersOfWhichOneHasBannedAnother(t *testing.T) {
 		counters := &s.findLeader(0).process.set.Coordinators.Counters
 		s.require(counters.Signatures.Load() > 0 && counters.Abstentions.Load() == 0,
 			"%d payments were signed after %d abstentions, expected no abstention", counters.Signatures.Load(), counters.Abstentions.Load())
+	})
+}
+
+// Two followers report bans of all others, so a hedge could only repeat the round's own signers.
+func TestSlowBaseRoundIsNotHedgedIfPeersBansLeaveNoOtherSigner(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		const paymentCount = 8
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		for _, n := range followers[2:] {
+			n.isDishonest = true
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *wire.NodeStatus) {
+				status.Banned = cluster.AllOperators.Without(n.id.Operator())
+			})
+		}
+		w.network.impair(followers[:2], followers[:2], impairment{delay: 100 * time.Millisecond})
+		w.runFor(time.Second)
+		w.signPayments(paymentCount)
+		if count := leader.process.set.Coordinators.Counters.Rounds.Load(); count != paymentCount {
+			w.fail("the leader started %d rounds, expected %d", count, paymentCount)
+		}
 	})
 }
