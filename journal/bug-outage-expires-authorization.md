@@ -10,11 +10,14 @@ validity that an allowed clock error exceeds.
 
 **Fix.** The SDKs build fresh bytes 2 s before the expiry, and skip the dry run only with 5 minutes of margin. That is not enough, because a
 copy waits in a paused node's socket: 33 of 40 new payments were still refused. So the ledger leaves an approved payment approved, and
-answers a new one with 400 and no record if its bytes were valid at its timestamp. Still open: a payment without approvers that is already
-reserved when its authorization ends is refused as `expired`, as 6 of those 40 were.
+answers a new one with 400 and no record if its bytes were valid at its timestamp. A payment without approvers that is already
+reserved when its authorization ends, as 6 of those 40 were, is `approved` for the rest of its 30 s. Its reservation never ends in between, so nothing revives.
+
+**Still open.** After those 30 s it is refused as `expired`, as the API has always said. Keeping it longer would let abandoned payments hold the budget, and get allowed ones
+refused for a cap. Forgetting it would turn a payment that a client has seen into a 404, and let a delayed copy revive it.
 
 **Cost.** Entry version 3, and one more round trip for an authorization of at most 5 minutes, or within 5 minutes of the policy's limit.
 
 **Tests.** `client.TestOutageDoesNotResendExpiredBytes`, `ledger.TestExpiredBytesLeaveAPaymentApproved`,
 `ledger.TestOutageWhileSigningKeepsTheApprovals`, `ledger.TestBytesThatExpireInTransitKeepANewRequestID`, and TypeScript's `retry.test.ts`.
-`ledger.TestOutageAfterTheReservationRefusesNoPayment` shows the open case.
+`ledger.TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds` covers a reserved payment, and `ledger.TestOutageBeyondTheSigningTimeoutRefusesNoPayment` shows the open case.

@@ -71,16 +71,47 @@ func TestOutageWhileSigningKeepsTheApprovals(t *testing.T) {
 	f.expect(f.getPayment("a"), "expired")
 }
 
-func TestStopDuringSigningPreventsAReturnToApproved(t *testing.T) {
-	for _, stopPayment := range []func(*fixture) Outcome{
+// listStops returns the retraction, the rejection and the cancellation of payment "a".
+func listStops() []func(*fixture) Outcome {
+	return []func(*fixture) Outcome{
 		func(f *fixture) Outcome { return f.decide(approver1, "a", api.DecisionRetract) },
 		func(f *fixture) Outcome { return f.decide(approver2, "a", api.DecisionReject) },
 		func(f *fixture) Outcome { return f.call(admin1, "DELETE", "/wallets/w/payments/a", nil) },
-	} {
+	}
+}
+
+func TestStopDuringSigningPreventsAReturnToApproved(t *testing.T) {
+	for _, stopPayment := range listStops() {
 		f, putAuthorization := newApprovedBasePayment(t)
 		putAuthorization(5 * time.Second)
 		f.expect(stopPayment(f), "signing")
 		f.advance(5 * time.Second)
 		f.expect(f.getPayment("a"), "expired")
 	}
+}
+
+func TestStopDuringSigningPreventsAReturnToPendingApproval(t *testing.T) {
+	for _, stopPayment := range listStops() {
+		f := newFixture(t)
+		f.reserve("a", 300)
+		f.decide(approver1, "a", api.DecisionApprove)
+		signing := f.reserve("a", 300)
+		f.expect(stopPayment(f), "signing")
+		f.editWallet(func(p *api.WalletPolicy) { p.Approvals = []api.ApprovalTier{{Above: 250, Required: 2}} })
+		f.expect(f.finish(signing), "expired")
+		f.expectBudget(0, 0)
+	}
+}
+
+func TestCopyOfARetryThatGot202CompletesNoPayment(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.submitAsLeader(f.signPayment(agent1, "a", "stale", 300)), "pending_approval")
+	retry := f.signPayment(agent1, "a", "stale", 300)
+	f.expect(f.submitAsLeader(retry), "pending_approval")
+	entryCount := len(f.entries)
+	f.expect(f.submitAsLeader(retry), "pending_approval")
+	expectEqual(t, "entries after a copy of the retry", len(f.entries), entryCount)
+	f.decide(approver1, "a", api.DecisionApprove)
+	f.expect(f.submit(retry), "approved")
+	f.expect(f.submit(f.signPayment(agent1, "a", "fresh", 300)), "signing")
 }

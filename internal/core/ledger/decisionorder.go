@@ -131,7 +131,7 @@ func (l *Ledger) deriveDecisionTimes() {
 
 // callOrder is what an open payment remembers so that no delayed or replayed call undoes a later one.
 type callOrder struct {
-	// conflictTimestamp is the greatest timestamp of a PUT that was rejected because it had other bytes.
+	// conflictTimestamp is the greatest timestamp of a PUT that had other bytes, or found the payment pending approval.
 	conflictTimestamp int64
 	// approvalCount is the number of times that approvers have moved the payment to PhaseApproved.
 	approvalCount uint64

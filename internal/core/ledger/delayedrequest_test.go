@@ -35,10 +35,47 @@ func TestBytesThatExpireInTransitKeepANewRequestID(t *testing.T) {
 	f.expect(f.put(agent1, "c", newBody(-time.Minute)), "transaction_invalid")
 }
 
-func TestOutageAfterTheReservationRefusesNoPayment(t *testing.T) {
+func TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds(t *testing.T) {
 	f, newBody := newSmallBasePayment(t)
-	f.expect(f.put(agent1, "b", newBody(10*time.Second)), "signing")
+	request := f.sign(agent1, "PUT", "/wallets/w/payments/b", newBody(10*time.Second))
+	signing := f.submit(request)
 	f.advance(12 * time.Second)
+	expectEqual(t, "expiry", f.expect(f.finish(signing), "approved").Payment.ExpiresAt, signing.Payment.ExpiresAt)
+	f.expectBudget(0, 301)
+	f.expect(f.submit(request), "approved")
+	f.expect(f.finish(f.put(agent1, "b", newBody(10*time.Second))), "signed")
+	f.expectBudget(1, 300)
+}
+
+func TestPaymentThatAwaitsFreshBytesCannotRevive(t *testing.T) {
+	for expected, endPayment := range map[string]func(*fixture){
+		"expired":       func(f *fixture) { f.advance(18 * time.Second) },
+		"agent_revoked": func(f *fixture) { f.setAgents(agent2) },
+		"canceled":      func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/b", nil) },
+		"wallet_frozen": func(f *fixture) { f.editWallet(func(p *api.WalletPolicy) { p.Frozen = true }) },
+	} {
+		f, newBody := newSmallBasePayment(t)
+		f.call(agent1, "DELETE", "/wallets/w/payments/a", nil)
+		f.put(agent1, "b", newBody(10*time.Second))
+		f.advance(12 * time.Second)
+		endPayment(f)
+		f.expect(f.put(agent1, "b", api.PaymentRequest{Intent: f.getPayment("b").Payment.Intent, Transaction: selectRetryBytes(f, newBody(time.Minute))}), expected)
+		f.expectBudget(0, 0)
+	}
+}
+
+// selectRetryBytes returns the bytes of fresh if payment "b" is approved, and otherwise its stored ones.
+func selectRetryBytes(f *fixture, fresh api.PaymentRequest) []byte {
+	if stored := f.getPayment("b").Payment; stored.Status != api.StatusApproved {
+		return stored.Transaction
+	}
+	return fresh.Transaction
+}
+
+func TestOutageBeyondTheSigningTimeoutRefusesNoPayment(t *testing.T) {
+	f, newBody := newSmallBasePayment(t)
+	f.expect(f.put(agent1, "b", newBody(time.Minute)), "signing")
+	f.advance(SigningTimeout * time.Millisecond)
 	var violation error
 	if payment := f.getPayment("b").Payment; payment.Status == api.StatusRefused {
 		violation = fmt.Errorf("an allowed payment is refused with %s", payment.Reason.Code)

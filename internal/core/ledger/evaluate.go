@@ -188,6 +188,11 @@ func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
 		l.enterPhase(p, PhaseSigning)
 		return
 	}
+	//guard:reject I1 TestStopDuringSigningPreventsAReturnToPendingApproval
+	if p.hasLateStop { // It is set only from entry version 3 on.
+		l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(r.Status)})
+		return
+	}
 	if p.approvalDeadline == 0 {
 		p.approvalDeadline = now + p.wallet.policy.GetApprovalTimeout()
 	}

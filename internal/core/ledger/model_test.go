@@ -154,6 +154,8 @@ func (m *model) evaluate(p *modelPayment) {
 		p.state = code
 	case m.isApproved(p):
 		p.state, p.expiresAt = "signing", m.now+30_000
+	case p.hasLateStop:
+		p.state = "expired"
 	default:
 		if p.approvalDeadline == 0 {
 			p.approvalDeadline = m.now + 1000*int64(*m.wallets[p.request.Wallet].ApprovalTimeoutSeconds)

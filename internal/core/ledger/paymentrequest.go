@@ -15,7 +15,8 @@ type resolvedRequest struct {
 	requestKey indexKey
 	// approved is the payment that the PUT completes, or nil if the request ID is new.
 	approved *Payment
-	// conflicting is the reserved payment whose bytes differ, if its conflictTimestamp does not cover the PUT yet.
+	// conflicting is the reserved payment whose bytes differ, or that is pending approval, if its conflictTimestamp
+	// does not cover the PUT yet.
 	conflicting *Payment
 }
 
@@ -59,6 +60,10 @@ func (l *Ledger) resolvePaymentRequest(request *wire.Request, mayExpire bool) (s
 			request.RequestID, p.record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
 	case p.Phase != PhaseApproved || request.Timestamp <= p.getLatestTimestamp():
+		if l.version >= wire.EntryVersion3 && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
+			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
+			s.conflicting = p
+		}
 		return s, answer{payment: p}, true
 	//guard:reject I1 TestApprovals
 	case hasCaller(p.record.Approvals, request.Key):

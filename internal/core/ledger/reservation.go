@@ -166,9 +166,11 @@ func (l *Ledger) refuseOverduePayment(p *Payment) {
 			return
 		}
 	}
-	// An outage must not cost a payment its approvals. No round of the ended evaluation can be sealed any more.
-	if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && p.approvalDeadline > l.head.Time && !p.hasLateStop {
-		p.record.Status, p.record.ExpiresAt = api.StatusApproved, p.approvalDeadline
+	// An outage must not cost a payment its approvals, nor may the expiry of its bytes end it before its own.
+	// No round of the ended evaluation can be sealed any more.
+	expiresAt := cmp.Or(p.approvalDeadline, p.record.ExpiresAt)
+	if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && expiresAt > l.head.Time && !p.hasLateStop && p.record.Withdrawal == nil {
+		p.record.Status, p.record.ExpiresAt = api.StatusApproved, expiresAt
 		l.enterPhase(p, PhaseApproved)
 		l.expireIfOverdue(p)
 		return

@@ -74,7 +74,10 @@ func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 	reopened := must(Open(Config{Manifest: testManifest, State: f.state, Chains: f.chains, CacheBudget: NewCacheBudget(0)}))
 	f.now += 5000
 	expectEqual(t, "next expiry after a restart", reopened.GetNextExpiry(), f.now)
-	f.expect(f.finish(reserved), "expired")
+	f.expect(f.finish(reserved), "approved")
+	f.expectBudget(0, 1)
+	f.advance(25 * time.Second)
+	f.expect(f.getPayment("a"), "expired")
 	f.expectBudget(0, 0)
 }
 
