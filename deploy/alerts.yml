@@ -60,6 +60,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node no longer signs with operator {{ $labels.operator }}."
+      - alert: CuvaneOperatorObjects
+        expr: increase(cuvane_objections_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Operator {{ $labels.operator }} refuses payments that their policies allow. Ask it for the deny rule."
       - alert: CuvaneClockOffset
         expr: abs(cuvane_clock_offset_seconds) > 30
         for: 5m

@@ -6,9 +6,10 @@
 
 **Cause.** The filter used the stored status. The verifier took the signature for a sign of a forged history, although one leader can record it.
 
-**Fix.** Both filters apply to the verified status. The verifier counts the payment as failed and says so. Verifying in `Apply` was
-rejected again: it costs five checks for every payment, and would not cover stored ones.
+**Fix.** Both filters apply to the verified status. The verifier counts the payment as failed and says so. From entry version 3,
+[`Apply` verifies](bug-leader-records-signed-payment-as-failed.md) new records.
 
-**Cost.** `status=failed` no longer follows the index of unsigned payments. It verifies each signed payment that the other filters leave, at most 500 a page.
+**Cost.** `status=failed` verifies each signed payment from before entry version 3 that the other filters leave. At first it verified all, and a model that tested
+the ledger measured 6 s for 100,000 (`ledger.TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3`).
 
 **Tests.** `server.TestInvalidRecordedSignatureIsNeverReturned` and `audit.TestVerifyReportsAnInvalidSignatureAsFailed`.

@@ -1,15 +1,28 @@
-# A dishonest leader can record a signed payment as `failed`
+# A dishonest leader could record a signed payment as `failed`
 
-**Found by** a model that reviewed [false reports](false-reports.md). **Open.** The amount stays counted, and there is no second signature.
+**Found by** a model that reviewed [false reports](false-reports.md). **Fixed for a good seal and one dishonest operator.**
 
-| Case | Fix |
+**How it showed.** A leader recorded a failure or an invalid signature for a seal whose signature had been returned, and retries no longer returned it.
+
+**Cause.** Replicas took the record of an opening on the leader's word.
+
+**Fix.** From entry version 3, `Apply` verifies each recorded signature, in batches of up to 32. A failure is a new command with four signed mask shares that agree, and replicas open
+the seal themselves. Shares are signed only after an opening has failed. Any other record is a no-op and raises `forged_record`; the next honest leader opens the seal.
+`status=failed` therefore verifies only payments from before the upgrade.
+
+| Design in which only the dishonest case pays | Why not |
 | --- | --- |
-| The leader seals a wrong sum, and opens the right one for itself. | None with masked seals: no replica can check a seal before it opens. So `failed` must mean "treat as paid" in any case. |
-| Two operators send mask shares that agree with two honest ones on a wrong mask, while the third honest one is unreachable. | None: it looks like a bad seal with one operator down. Waiting for all five would let any bad signer keep payments open for ever. |
-| The seal is good, and its signature may have been returned. The leader records a failure or an invalid signature, and retries no longer return the signature. | Possible against one dishonest operator, and **not tried**. |
+| Each follower checks the record against its own mask share. | A leader can fit a wrong mask to the two followers that commit the entry. |
+| Verify only after a change of leader. | A dishonest leader chooses the terms of its entries. |
+| Keep every seal, and correct a record when a read finds it invalid. | It stores 32 to 97 more bytes for each payment, and the event chain and exports already hold the wrong result. |
 
-The last case takes three changes, none of which helps alone. Every replica verifies every recorded signature in `Apply`. A failure's record carries four signed mask shares. The SDKs
-require a receipt for `failed`. The first adds five signature checks to each payment, in the shard's serial step, and slows every catch-up, on which P5 depends after honest faults.
-A dishonest leader could still withhold the signature for as long as it leads.
+| Still open | Why |
+| --- | --- |
+| A leader or signer spoils the seal itself, and opens the right one. | No replica can check a masked seal before it opens. So `failed` still means "treat as paid". |
+| Two operators send mask shares that agree with two honest ones on a wrong mask. | It looks like a bad seal with one operator down. Waiting for all five would let any bad signer keep payments open for ever. |
+| A leader withholds the signature, or answers `failed`, while it leads. | `failed` has no receipt. The log keeps the seal. |
 
-**Tests.** `sim.TestLeaderCanMisreportSealedPayment` is expected to fail. `sim.TestLeaderHoldsSignatureOfPaymentThatProvablyFailed` shows the first case.
+**Cost.** Five more signature checks for each payment, in the shard's serial step and in every replay. Entry version 3 and peer protocol 9.
+
+**Tests.** `sim.TestLeaderCannotMisreportSealedPayment`, and those in `ledger/opening_test.go`. `sim.TestLeaderHoldsSignatureOfPaymentThatProvablyFailed` shows the first open case, and
+`sim.TestTwoOperatorsCannotFailAGoodSeal`, which is expected to fail, the second.

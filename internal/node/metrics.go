@@ -155,6 +155,7 @@ func (c collector) collectPeers(s sink, status *api.NodeStatus) {
 		label := strconv.Itoa(int(operator))
 		s.addFlag("cuvane_operator_responsive", "Whether a node of the operator answers.", responsive.Contains(operator), "operator", label)
 		s.addFlag("cuvane_operator_banned", "Whether the node has caught the operator cheating.", c.bans.Get().Contains(operator), "operator", label)
+		s.addCounter("cuvane_objections_total", "Payments that the operator's objections refused.", c.set.CountObjections(operator), "operator", label)
 	}
 	s.addGauge("cuvane_duplicate_nodes", "Node IDs that two running processes use.", float64(len(status.DuplicateNodes)))
 	for _, peer := range c.set.Peers.GetView().Peers {

@@ -22,6 +22,8 @@ const (
 	ReplicaHalted Kind = "replica_halted"
 	// ForgedRequest means that the log holds a payment that its agent did not sign.
 	ForgedRequest Kind = "forged_request"
+	// ForgedRecord means that a leader appended an invalid signature or an unproven failure, which had no effect.
+	ForgedRecord Kind = "forged_record"
 	// BadKeyShare means that a dealer or a repair gave this operator a wrong key share.
 	BadKeyShare Kind = "bad_key_share"
 	// FaultySigner means that an operator sent a provably wrong value and is no longer chosen.
@@ -35,7 +37,7 @@ const (
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{HeadConflict, ReplicaHalted, ForgedRequest, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt}
+var Kinds = []Kind{HeadConflict, ReplicaHalted, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt}
 
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {

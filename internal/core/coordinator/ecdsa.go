@@ -47,25 +47,5 @@ func decodeNonceData(data []byte) dkls.Share {
 	return dkls.Share{R: [ecdsaPointSize]byte(data), U: group.Scalar(data[ecdsaPointSize:])}
 }
 
-func (ecdsaScheme) assemble(candidates []*candidate) {
-	assemblies := make([]dkls.Assembly, len(candidates))
-	for i, candidate := range candidates {
-		if len(candidate.r) != ecdsaNonceSize { // An earlier leader may have sealed anything. A zero assembly fails.
-			continue
-		}
-		sealed := decodeNonceData(candidate.r)
-		assemblies[i] = dkls.Assembly{
-			PublicKey: [ecdsaPointSize]byte(candidate.publicKey), Hash: [32]byte(candidate.evaluation.Payload),
-			R: sealed.R, U: sealed.U, W: candidate.opened,
-		}
-	}
-	dkls.AssembleSignatures(assemblies)
-	for i, candidate := range candidates {
-		if assemblies[i].Err == nil {
-			candidate.signature = slices.Clone(assemblies[i].Signature[:])
-		}
-	}
-}
-
 // isShareInvalid is always false: a DKLs23 share has no public value to be checked against.
 func (ecdsaScheme) isShareInvalid(*round, int, group.Scalar, *ledger.KeyBatch) bool { return false }

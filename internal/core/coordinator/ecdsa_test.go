@@ -4,18 +4,20 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 func TestECDSASchemeRejectsMalformedNonceData(t *testing.T) {
-	scheme, valid := new(ecdsaScheme), &wire.SignReply{R: make([]byte, ecdsaNonceSize)}
+	ecdsa, valid := new(ecdsaScheme), &wire.SignReply{R: make([]byte, ecdsaNonceSize)}
 	for _, data := range [][]byte{nil, make([]byte, ecdsaNonceSize+1), append([]byte{2}, make([]byte, ecdsaNonceSize-1)...)} {
-		if sum := scheme.combineNonces(&[cluster.Threshold]*wire.SignReply{valid, {R: data}, valid}); sum != nil {
+		if sum := ecdsa.combineNonces(&[cluster.Threshold]*wire.SignReply{valid, {R: data}, valid}); sum != nil {
 			t.Errorf("nonce data %x gave the sum %x, expected none", data, sum)
 		}
 	}
-	truncated := &candidate{r: make([]byte, ecdsaPointSize)}
-	if scheme.assemble([]*candidate{truncated}); truncated.signature != nil {
-		t.Errorf("a truncated seal gave signature %x", truncated.signature)
+	truncated := &ledger.OpenedSeal{R: make([]byte, ecdsaPointSize)}
+	if ledger.AssembleSignatures(scheme.ECDSA, []*ledger.OpenedSeal{truncated}); truncated.Signature != nil {
+		t.Errorf("a truncated seal gave signature %x", truncated.Signature)
 	}
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -11,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
-	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 const (
@@ -44,23 +42,6 @@ func (frostScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []
 		return nil
 	}
 	return r
-}
-
-func (frostScheme) assemble(candidates []*candidate) {
-	items := make([]zip215.Item, len(candidates))
-	for i, candidate := range candidates {
-		items[i] = zip215.Item{PublicKey: [32]byte(candidate.publicKey), Message: candidate.evaluation.Payload}
-		copy(items[i].Signature[:frostPointSize], candidate.r)
-		copy(items[i].Signature[frostPointSize:], candidate.opened[:])
-	}
-	isValid := make([]bool, len(candidates))
-	frost.VerifySignatures(items, isValid)
-	for i, candidate := range candidates {
-		//guard:require I3 sim.TestBadMaskShareDoesNotStopPayments
-		if isValid[i] {
-			candidate.signature = slices.Clone(items[i].Signature[:])
-		}
-	}
 }
 
 func (frostScheme) isShareInvalid(round *round, rank int, share group.Scalar, keys *ledger.KeyBatch) bool {

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
-
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
@@ -15,13 +13,9 @@ func (c *Coordinator) HandleObjection(id wire.PaymentID) {
 
 // abortIfObjected aborts a payment that is being signed, if any operator has objected to it in any round or term.
 func (c *Coordinator) abortIfObjected(p *payment) {
-	switch objection := c.config.FindObjection(p.open.ID); {
-	case objection == nil || p.phase != phaseSigning:
-	case objection.Digest == p.evaluation.Digest:
-		c.proposeAbort(p, objection.Abort)
-	default: // A new evaluation changes nothing that a deny rule matches.
+	if objection := c.config.FindObjection(p.open.ID); objection != nil && p.phase == phaseSigning {
 		//guard:effect I1 sim.TestObjectionBindsALaterEvaluation
-		c.proposeOwnAbort(p, fmt.Sprintf("operator %d objected to an earlier evaluation: %s", objection.Objector, objection.Message))
+		c.proposeAbort(p, objection.Abort)
 	}
 }
 

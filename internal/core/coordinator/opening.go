@@ -35,7 +35,7 @@ type opening struct {
 	isFast      bool
 	// nextSubset is the lowest set of operators that has not been tried as the openers.
 	nextSubset cluster.OperatorSet
-	candidate  candidate
+	candidate  ledger.OpenedSeal
 	waiters    []*SubmittedRequest
 	result     *api.Payment
 	// firstWaiter backs waiters if there is only one.
@@ -84,6 +84,9 @@ func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *wire.MaskS
 			c.markChanged(p)
 		}
 	}
+	if message.Signature != nil && !message.IsFast && p.isOpeningStalled {
+		c.addSignedShare(p, from, *message.Signature)
+	}
 }
 
 // advanceOpening queues an opening if there are untried mask shares. At the deadline it asks for plain
@@ -104,8 +107,12 @@ func (c *Coordinator) advanceOpening(p *payment) {
 	if c.now < p.deadline {
 		return
 	}
-	for operator := range (cluster.AllOperators &^ plain.holders).All() {
-		c.service.config.Network.Send(c.status.Voters[operator-1], c.config.Shard, &wire.OpenRequest{Payment: p.open.ID})
+	answered := plain.holders
+	if p.isOpeningStalled {
+		answered = p.signedShares.Holders
+	}
+	for operator := range (cluster.AllOperators &^ answered).All() {
+		c.service.config.Network.Send(c.status.Voters[operator-1], c.config.Shard, &wire.OpenRequest{Payment: p.open.ID, NeedsSignature: p.isOpeningStalled})
 	}
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
@@ -115,7 +122,7 @@ func (c *Coordinator) advanceOpening(p *payment) {
 func (c *Coordinator) startOpening(p *payment, set *shareSet, mayDiagnose bool) bool {
 	job := &opening{
 		coordinator: c, payment: p, open: p.open, seal: p.seal, keys: p.keys, shares: set.shares, holders: set.holders,
-		isFast: set == &p.fastShares, candidate: candidate{evaluation: p.evaluation}, isRetry: mayDiagnose,
+		isFast: set == &p.fastShares, candidate: ledger.OpenedSeal{Evaluation: p.evaluation}, isRetry: mayDiagnose,
 	}
 	job.waiters = append(job.firstWaiter[:0], p.waiters...)
 	if len(p.rounds) == 1 {
@@ -141,7 +148,7 @@ func (o *opening) openNextSubset() bool {
 			continue
 		}
 		if opened, err := open(o.keys.Batch.Group, o.seal.Masked, o.nextSubset, &o.shares); err == nil {
-			o.candidate.opened = opened
+			o.candidate.Opened = opened
 			o.nextSubset++
 			return true
 		}
@@ -154,17 +161,17 @@ func (o *opening) openNextSubset() bool {
 func (s *Service) openSeals(jobs []*opening) {
 	prefetchOpenings(jobs)
 	for _, job := range jobs {
-		job.candidate.publicKey, job.candidate.r = job.keys.PublicKeys[job.candidate.evaluation.Key.Index], job.seal.R
+		job.candidate.PublicKey, job.candidate.R = job.keys.PublicKeys[job.candidate.Evaluation.Key.Index], job.seal.R
 		if job.sealedRound != nil && job.sealedRound.requests[0].Signers != job.seal.Signers {
 			job.sealedRound = nil
 		}
 	}
 	for {
-		var candidates [scheme.Count][]*candidate
+		var candidates [scheme.Count][]*ledger.OpenedSeal
 		isFinished := true
 		for _, job := range jobs {
-			if job.candidate.signature == nil && job.openNextSubset() {
-				id := scheme.GetByChain(job.candidate.evaluation.Chain)
+			if job.candidate.Signature == nil && job.openNextSubset() {
+				id := scheme.GetByChain(job.candidate.Evaluation.Chain)
 				candidates[id] = append(candidates[id], &job.candidate)
 				isFinished = false
 			}
@@ -174,14 +181,14 @@ func (s *Service) openSeals(jobs []*opening) {
 		}
 		for id, batch := range candidates {
 			if len(batch) > 0 {
-				s.protocols[id].assemble(batch)
+				ledger.AssembleSignatures(scheme.ID(id), batch)
 			}
 		}
 	}
 	for _, job := range jobs {
-		if job.candidate.signature != nil {
+		if job.candidate.Signature != nil {
 			s.Counters.Signatures.Add(1)
-			job.result = job.open.DescribeSigned(job.candidate.signature)
+			job.result = job.open.DescribeSigned(job.candidate.Signature)
 			for _, waiter := range job.waiters {
 				waiter.finish(ledger.Outcome{Payment: job.result}, nil)
 			}
@@ -243,7 +250,7 @@ func (s *Service) diagnose(job *opening) {
 		}
 		operator := sealed.signers[rank].Operator()
 		share, err := mask.Remove(id, operator, job.seal.Signers, reply.Masked, openers, &job.shares)
-		if err == nil && s.protocols[scheme.GetByChain(job.candidate.evaluation.Chain)].isShareInvalid(sealed, rank, share, job.keys) {
+		if err == nil && s.protocols[scheme.GetByChain(job.candidate.Evaluation.Chain)].isShareInvalid(sealed, rank, share, job.keys) {
 			job.suspects = job.suspects.With(operator)
 		}
 	}
@@ -259,27 +266,20 @@ func (o *opening) finish() {
 	c, p := o.coordinator, o.payment
 	switch {
 	case p.phase != phaseOpening:
-	case o.candidate.signature != nil:
+	case o.candidate.Signature != nil:
 		p.result = o.result
 		p.finishWaiters(ledger.Outcome{Payment: p.result})
 		c.setPhase(p, phaseRecording)
-		c.proposer.addRecord(c.now, wire.NewRecord(o.seal, o.candidate.signature))
+		c.proposer.addRecord(c.now, wire.NewRecord(o.seal, o.candidate.Signature))
 	case o.isFast: // Only plain shares can show whether a share or the seal is wrong.
 		c.setPhase(p, phaseSealed)
 		p.deadline = c.now
 		c.markChanged(p)
-	case o.isSealBad:
-		for operator := range o.suspects.All() {
-			c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration
-		}
-		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard,
-			fmt.Sprintf("the seal of the payment evaluated at log index %d does not open to a valid signature", p.evaluation.Index))
-		c.setPhase(p, phaseRecording)
-		c.ProposeCommands(wire.AppendRecord(nil, wire.Record{Payment: o.seal.Payment, Faulty: o.faulty}))
+	case o.isSealBad && c.proposeFailure(o):
 	default:
 		c.setPhase(p, phaseSealed)
 		if !p.isOpeningStalled {
-			p.diagnosisAt = c.now + diagnosisDelay
+			p.diagnosisAt, p.signedShares = c.now+diagnosisDelay, new(wire.SignedMaskShares)
 		}
 		p.isOpeningStalled, p.deadline = true, c.now
 		c.markChanged(p)

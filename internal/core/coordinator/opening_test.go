@@ -29,7 +29,7 @@ func diagnoseBadSeal(edit func(*opening)) (job *opening, banned cluster.Operator
 	job = &opening{
 		coordinator: new(Coordinator), sealedRound: new(round), holders: cluster.AllOperators,
 		seal:      &wire.Seal{Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}},
-		candidate: candidate{evaluation: new(ledger.Evaluation)},
+		candidate: ledger.OpenedSeal{Evaluation: new(ledger.Evaluation)},
 		keys:      &ledger.KeyBatch{Batch: dkg.Batch{Group: group.Ed25519}},
 	}
 	for rank := range cluster.Threshold {

@@ -61,6 +61,8 @@ type payment struct {
 	plainShares *shareSet
 	// isOpeningStalled says that an opening with plain shares has failed, so that the next one looks for the cause.
 	isOpeningStalled bool
+	// signedShares holds those of plainShares that have a valid signature. It is set with isOpeningStalled.
+	signedShares *wire.SignedMaskShares
 	// diagnosisAt is the time from which an opening looks for that cause even if a mask share is still missing.
 	// isDiagnosed says that the latest opening looked for it.
 	diagnosisAt time.Duration

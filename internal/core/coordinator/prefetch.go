@@ -91,7 +91,7 @@ func prefetchOpenings(jobs []*opening) {
 		}
 	}
 	for _, job := range jobs {
-		evaluation := job.candidate.evaluation
+		evaluation := job.candidate.Evaluation
 		prefetch.Value(&job.keys.PublicKeys[evaluation.Key.Index])
 		prefetch.Slice(evaluation.Payload)
 	}

@@ -15,19 +15,8 @@ type protocol interface {
 	prepare(round *round) (unready cluster.OperatorSet)
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
 	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte
-	// assemble sets the signature of each candidate that is valid.
-	assemble(candidates []*candidate)
 	// isShareInvalid reports whether the unmasked share of the round's signer at rank is provably wrong.
 	isShareInvalid(round *round, rank int, share group.Scalar, keys *ledger.KeyBatch) bool
 }
 
 func (p *payment) getScheme() scheme.ID { return scheme.GetByChain(p.evaluation.Chain) }
-
-// candidate is a seal opened with one choice of three mask shares.
-type candidate struct {
-	evaluation *ledger.Evaluation
-	publicKey  []byte
-	r          []byte
-	opened     group.Scalar
-	signature  []byte
-}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -45,4 +46,17 @@ func TestSignedAbortIsMalformedInEntryVersion1(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.applyEntry(entry)
 	expectEqual(t, "verdicts", f.verdicts, []byte{verdictMalformed})
+}
+
+func TestAbortWithTheObjectionDigestBindsEveryEvaluation(t *testing.T) {
+	f := newFixture(t)
+	signing, other := f.reserve("a", 1), f.reserve("b", 1)
+	abort := signAbort(wire.Seal{Payment: other.Open.ID, Digest: f.ComputeObjectionDigest(signing.Open)}, 2, "denied")
+	f.editWallet(func(*api.WalletPolicy) {})
+	f.expect(f.finish(signing), "signing")
+	f.apply(wire.AppendAbort(nil, abort))
+	f.expect(f.getPayment("b"), "signing")
+	abort.Payment = signing.Open.ID
+	f.apply(wire.AppendAbort(nil, abort))
+	expectEqual(t, "objector", f.expect(f.getPayment("a"), "signer_disagreement").Payment.Reason.Objector, 2)
 }

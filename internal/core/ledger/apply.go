@@ -30,14 +30,29 @@ func (l *Ledger) applyCommands(entry []byte) {
 	commands, err := l.decoder.DecodeCommands(entry)
 	for window := range slices.Chunk(commands, PrefetchWindow) {
 		l.prefetcher.prefetchCommands(window)
-		for _, command := range window {
-			l.applyCommand(command)
-		}
+		l.applyWindow(window)
 	}
 	if err != nil {
 		l.verdicts = append(l.verdicts, verdictMalformed)
 	}
 	l.decoder.Reset()
+}
+
+// applyWindow executes at most PrefetchWindow commands, and verifies their records together.
+func (l *Ledger) applyWindow(window []wire.Command) {
+	signatures := l.windowSignatures[:len(window)]
+	defer clear(signatures)
+	for i, command := range window {
+		record, isRecord := command.(*wire.Record)
+		if !isRecord {
+			l.applyCommand(command)
+			continue
+		}
+		if l.version >= wire.EntryVersion3 && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
+			l.verifyRecords(window[i:], signatures[i:])
+		}
+		l.applyRecord(record, signatures[i].isValid)
+	}
 }
 
 func (l *Ledger) applyCommand(command wire.Command) {
@@ -46,8 +61,8 @@ func (l *Ledger) applyCommand(command wire.Command) {
 		l.applyCompactPayment(command)
 	case *wire.Seal:
 		l.applySeal(command)
-	case *wire.Record:
-		l.applyRecord(command)
+	case *wire.Failure:
+		l.applyFailure(command)
 	case *wire.SignedCall:
 		l.applySignedCall(command)
 	case *wire.Abort:

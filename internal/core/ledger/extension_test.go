@@ -65,7 +65,7 @@ func TestForkIsNoExtension(t *testing.T) {
 				own.check(own.Flush())
 				own.version = wire.EntryVersion1
 				expectExtension(t, other.Ledger, own.Ledger, expected)
-				own.version = wire.EntryVersion2
+				own.version = wire.CurrentEntryVersion
 			}
 			expectExtensionOfVersion1(true)
 			forks.own(own)

@@ -139,7 +139,16 @@ type fixture struct {
 }
 
 func openLedger(state disk.State, observer Observer, cacheSize int) *Ledger {
-	return must(Open(Config{Manifest: testManifest, State: state, Chains: testChains, Observer: observer, CacheBudget: NewCacheBudget(cmp.Or(cacheSize, 1<<20) * cacheUnitSize)}))
+	l := must(Open(Config{Manifest: testManifest, State: state, Chains: testChains, Observer: observer, CacheBudget: NewCacheBudget(cmp.Or(cacheSize, 1<<20) * cacheUnitSize)}))
+	l.verifySignatures = verifyFakeSignatures
+	return l
+}
+
+// verifyFakeSignatures accepts the signatures of newRecord. The simulation tests real ones.
+func verifyFakeSignatures(signatures []recordedSignature) {
+	for i, recorded := range signatures {
+		signatures[i].isValid = len(recorded.signature) == 64 && bytes.Equal(recorded.signature[:32], recorded.signature[32:])
+	}
 }
 
 func newEmptyFixture(t testing.TB, seed uint64) *fixture {

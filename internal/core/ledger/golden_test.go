@@ -55,7 +55,7 @@ func recordGoldenLog(t *testing.T) {
 	f.put(agent1, "invalid", api.PaymentRequest{Intent: f.newPayment("w", "", 0, 1).Intent, Transaction: []byte{1}})
 	aborted, failed, sealed := newSeal(f.reserve("aborted", 1).Open), newSeal(f.reserve("failed", 1).Open), newSeal(f.reserve("sealed", 1).Open)
 	f.apply(wire.AppendAbort(nil, signAbort(aborted, 2, "denied")))
-	f.apply(wire.AppendRecord(wire.AppendSeal(wire.AppendSeal(nil, sealed), failed), wire.Record{Payment: failed.Payment, Faulty: 1}))
+	f.apply(wire.AppendFailure(wire.AppendSeal(wire.AppendSeal(nil, sealed), failed), newFailure(failed, 1)))
 	f.reserve("signing", 1)
 	f.reserve("pending", 300)
 	f.confirmKeys(admin2)

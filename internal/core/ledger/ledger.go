@@ -100,6 +100,11 @@ type Ledger struct {
 	compactBuffer []byte
 	decoder       wire.CommandDecoder
 	prefetcher    prefetcher
+
+	// verifySignatures is store.verifyRecordedSignatures, except in tests whose wallets have no usable keys.
+	verifySignatures func([]recordedSignature)
+	windowSignatures [PrefetchWindow]recordedSignature
+	hasForgedRecord  bool
 }
 
 // Open loads a ledger from config.State, which may be empty.
@@ -111,6 +116,7 @@ func Open(config Config) (*Ledger, error) {
 		observer: config.Observer,
 		hasher:   sha256.New(),
 	}
+	l.verifySignatures = l.verifyRecordedSignatures
 	l.prefetcher = prefetcher{store: &l.store, index: &l.index, state: config.State}
 	l.head.Hash = sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
@@ -138,7 +144,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 		return fmt.Errorf("ledger: apply index %d: %w", index, err)
 	}
 	l.TrimCaches()
-	l.head.Index, l.verdicts, l.isApplying = index, l.verdicts[:0], true
+	l.head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
 	if stamp, ok := wire.ReadStamp(entry); ok {
 		previousVersion := l.version
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
@@ -148,6 +154,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 		if l.version >= wire.EntryVersion3 && previousVersion < wire.EntryVersion3 {
 			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
 			l.deriveDecisionTimes()
+			l.markUnverifiedEvents()
 		}
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
 		l.chargeSupersededRefusals()

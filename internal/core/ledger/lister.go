@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A page ends early, with a cursor, once it has cost pageBudget. The unit is about a microsecond of
@@ -38,6 +39,7 @@ type Lister struct {
 	// sequenceOffset is the SequenceOffset of the shard's next event.
 	sequenceOffset uint64
 	renumbered     renumberedPeriods
+	version        wire.EntryVersion
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
 	budget        int
@@ -62,7 +64,7 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	snapshot := l.state.NewSnapshot()
 	return &Lister{
 		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), renumbered: l.renumbered,
+		version: l.version, caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), renumbered: l.renumbered,
 	}, nil
 }
 

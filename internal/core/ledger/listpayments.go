@@ -25,6 +25,9 @@ type paymentQuery struct {
 	filter   api.PaymentFilter
 	limit    int
 	page     api.Page[api.Payment]
+	// lastUnverified is zero unless the filter selects failed payments. Up to that event, they include those that are
+	// recorded as signed with an invalid signature, which no linked list of unsigned payments holds.
+	lastUnverified uint64
 }
 
 // ListPayments lists the open payments that match filter and then the final ones, each newest first.
@@ -37,6 +40,9 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 		return api.Page[api.Payment]{}, err
 	}
 	q := paymentQuery{Lister: r, business: b, wallet: w, filter: filter, limit: limit}
+	if filter.Status == api.StatusFailed {
+		q.lastUnverified = r.findLastUnverifiedEvent(b)
+	}
 	if start, isWalletCursor := strings.CutPrefix(cursor, string(cursorWallet)); isWalletCursor && filter.RequestID != "" && w == nil {
 		q.findFinalByRequestID(start)
 		return q.page, r.err
@@ -55,16 +61,28 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	case q.page.NextCursor != "" || filter.Status != "" && !filter.Status.IsFinal():
 	case filter.RequestID != "":
 		q.findFinalByRequestID("")
-	case w == nil && !q.selectsUnsigned():
+	case w == nil && !q.selectsUnsigned() || position != 0 && position <= q.lastUnverified:
 		q.scanFinal(position)
 	case !q.followFinal(position):
 		return api.Page[api.Payment]{}, newInvalidCursor(cursor)
+	case q.page.NextCursor == "" && q.lastUnverified != 0:
+		q.scanFinal(min(q.lastUnverified, q.findLastEvent()))
 	}
 	return q.page, r.err
 }
 
-// selectsUnsigned is false for failed payments, which include those recorded as signed with an invalid signature.
-func (q *paymentQuery) selectsUnsigned() bool { return q.filter.Status == api.StatusRefused }
+// findLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
+func (r *Lister) findLastUnverifiedEvent(b *business) (sequence uint64) {
+	if r.version < wire.EntryVersion3 {
+		return b.eventCount
+	}
+	r.decode(r.makeBusinessKey(prefixLastUnverified, b.number), func(d *wire.Decoder) { sequence = d.ReadUvarint() })
+	return sequence
+}
+
+func (q *paymentQuery) selectsUnsigned() bool {
+	return q.filter.Status == api.StatusRefused || q.filter.Status == api.StatusFailed
+}
 
 func (q *paymentQuery) isTooOld(logTime int64) bool {
 	return !q.filter.Since.IsZero() && convertTime(logTime).Before(q.filter.Since)
@@ -219,7 +237,7 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 	if start != 0 {
 		sequence = start
 	}
-	for sequence != 0 && !q.endPageIfFull(cursorFinal, sequence) {
+	for sequence > q.lastUnverified && !q.endPageIfFull(cursorFinal, sequence) {
 		event := q.readEvent(q.business, sequence)
 		if event == nil {
 			break

@@ -10,40 +10,65 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
-// batchVerifiers report which payments of one scheme have valid signatures.
-var batchVerifiers = [scheme.Count]func(*Lister, []*api.Payment) []bool{
-	scheme.FROST: (*Lister).verifyEd25519Signatures,
-	scheme.ECDSA: (*Lister).verifyECDSASignatures,
+// recordedSignature is a signature of payload that the log attributes to wallet.
+type recordedSignature struct {
+	wallet             *wallet
+	payload, signature []byte
+	isValid            bool
+}
+
+// batchVerifiers report which signatures of one scheme are valid.
+var batchVerifiers = [scheme.Count]func(*store, []*recordedSignature) []bool{
+	scheme.FROST: (*store).verifyEd25519Signatures,
+	scheme.ECDSA: (*store).verifyECDSASignatures,
 }
 
 // VerifySignatures takes payments of the latest page. It marks as failed, and returns, those whose
 // recorded signature is invalid. See [RecordVerifier].
 func (r *Lister) VerifySignatures(payments []*api.Payment) (invalid []*api.Payment, err error) {
-	var batches [scheme.Count][]*api.Payment
-	for _, payment := range payments {
+	signatures := make([]recordedSignature, len(payments))
+	for i, payment := range payments {
 		if payment.Status == api.StatusSigned {
-			id := scheme.GetByChain(r.walletRecords[payment.Wallet].chainID)
-			batches[id] = append(batches[id], payment)
+			w := r.walletRecords[payment.Wallet]
+			if payload, err := w.chain.DerivePayload(payment.Transaction); err == nil {
+				signatures[i] = recordedSignature{wallet: w, payload: payload, signature: payment.Signature}
+			}
 		}
 	}
-	for id, batch := range batches {
-		for i, isValid := range batchVerifiers[id](r, batch) {
-			if !isValid {
-				markInvalidRecord(batch[i])
-				invalid = append(invalid, batch[i])
-			}
+	r.verifyRecordedSignatures(signatures)
+	for i, payment := range payments {
+		if payment.Status == api.StatusSigned && !signatures[i].isValid {
+			markInvalidRecord(payment)
+			invalid = append(invalid, payment)
 		}
 	}
 	return invalid, r.err
 }
 
-func (r *Lister) verifyEd25519Signatures(payments []*api.Payment) []bool {
-	items, isValid := make([]zip215.Item, len(payments)), make([]bool, len(payments))
-	for i, payment := range payments {
-		if len(payment.Signature) == ed25519.SignatureSize { // Otherwise the item stays zero, which is invalid.
+// verifyRecordedSignatures sets isValid in each of signatures that has a wallet.
+func (s *store) verifyRecordedSignatures(signatures []recordedSignature) {
+	var batches [scheme.Count][]*recordedSignature
+	for i := range signatures {
+		if w := signatures[i].wallet; w != nil {
+			id := scheme.GetByChain(w.chainID)
+			batches[id] = append(batches[id], &signatures[i])
+		}
+	}
+	for id, batch := range batches {
+		if len(batch) > 0 {
+			for i, isValid := range batchVerifiers[id](s, batch) {
+				batch[i].isValid = isValid
+			}
+		}
+	}
+}
+
+func (*store) verifyEd25519Signatures(batch []*recordedSignature) []bool {
+	items, isValid := make([]zip215.Item, len(batch)), make([]bool, len(batch))
+	for i, recorded := range batch {
+		if len(recorded.signature) == ed25519.SignatureSize { // Otherwise the item stays zero, which is invalid.
 			items[i] = zip215.Item{
-				PublicKey: r.walletRecords[payment.Wallet].address.Bytes, Message: payment.Transaction,
-				Signature: [ed25519.SignatureSize]byte(payment.Signature),
+				PublicKey: recorded.wallet.address.Bytes, Message: recorded.payload, Signature: [ed25519.SignatureSize]byte(recorded.signature),
 			}
 		}
 	}
@@ -51,13 +76,12 @@ func (r *Lister) verifyEd25519Signatures(payments []*api.Payment) []bool {
 	return isValid
 }
 
-func (r *Lister) verifyECDSASignatures(payments []*api.Payment) []bool {
-	items := make([]dkls.SignedHash, len(payments))
-	for i, payment := range payments {
-		w := r.walletRecords[payment.Wallet]
-		hash, err := w.chain.DerivePayload(payment.Transaction)
-		if batch := r.loadKeyBatch(w.key.Batch); batch != nil && err == nil {
-			items[i] = dkls.SignedHash{PublicKey: [33]byte(batch.PublicKeys[w.key.Index]), Hash: [32]byte(hash), Signature: payment.Signature}
+func (s *store) verifyECDSASignatures(batch []*recordedSignature) []bool {
+	items := make([]dkls.SignedHash, len(batch))
+	for i, recorded := range batch {
+		key := recorded.wallet.key
+		if keys := s.loadKeyBatch(key.Batch); keys != nil {
+			items[i] = dkls.SignedHash{PublicKey: [33]byte(keys.PublicKeys[key.Index]), Hash: [32]byte(recorded.payload), Signature: recorded.signature}
 		}
 	}
 	return dkls.VerifySignatures(items)

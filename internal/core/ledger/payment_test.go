@@ -146,7 +146,7 @@ func TestAbortExpiryAndFailure(t *testing.T) {
 	f.now += SigningTimeout
 	f.apply(wire.AppendSeal(nil, expired))
 	f.expect(f.getPayment("expired"), "expired")
-	f.apply(wire.AppendRecord(nil, wire.Record{Payment: failed.Payment, Faulty: cluster.NewOperatorSet(3)}))
+	f.apply(wire.AppendFailure(nil, newFailure(failed, cluster.NewOperatorSet(3))))
 	expectEqual(t, "status", f.expect(f.getPayment("failed"), "bad_share").Payment.Status, api.StatusFailed)
 	f.expectBudget(2, 0)
 	f.expect(f.put(agent1, "b", f.newPayment("w", "failed", 0, 2)), "duplicate_transaction")

@@ -7,8 +7,7 @@ import (
 
 // RecordVerifier checks the recorded signatures of one wallet. It is safe for concurrent use.
 //
-// Apply takes a record on the leader's word, because verifying it would cost every replica one more
-// signature check for each payment. A node instead verifies the signature when a call returns it.
+// Before entry version 3, Apply took a record on the leader's word, so a node verifies a signature when a call returns it.
 // [Lister.VerifySignatures] does that for a whole page.
 type RecordVerifier struct {
 	chain   chain.Chain

@@ -68,8 +68,31 @@ func (l *Ledger) chargePayment(p *Payment, intent *api.Intent) {
 	l.markBusinessDirty(b)
 }
 
+// ComputeObjectionDigest returns the digest that an operator signs to object to every evaluation of p. Its
+// index is zero, so it equals no evaluation's digest.
+func (l *Ledger) ComputeObjectionDigest(p *Payment) [32]byte {
+	r := &p.record
+	approval := wire.Approval{
+		ClusterID: l.clusterID, Shard: l.shard, Business: p.business.id, Wallet: r.Wallet, RequestID: r.RequestID, Intent: r.Intent, Time: r.CreatedAt,
+	}
+	return approval.ComputeDigest()
+}
+
+// GetObjector returns the operator whose signed objection refused p, or zero.
+func (p *Payment) GetObjector() cluster.Operator {
+	if refusal := p.record.Refusal; refusal != nil && refusal.Code == api.ReasonSignerDisagreement {
+		return cluster.Operator(refusal.Limit)
+	}
+	return 0
+}
+
 func (l *Ledger) applyAbort(abort *wire.Abort) {
-	p := l.findSigningPayment(abort.Payment, abort.Digest)
+	digest := abort.Digest
+	//guard:require I1 TestAbortWithTheObjectionDigestBindsEveryEvaluation only=ComputeObjectionDigest
+	if open := l.index.getByID(abort.Payment); l.version >= wire.EntryVersion3 && open != nil && digest == l.ComputeObjectionDigest(open) {
+		digest = open.Evaluation.Digest
+	}
+	p := l.findSigningPayment(abort.Payment, digest)
 	if p == nil {
 		return
 	}
@@ -84,24 +107,4 @@ func (l *Ledger) applyAbort(abort *wire.Abort) {
 	}
 	l.detachPayment(p)
 	l.refusePayment(p, refusal)
-}
-
-func (l *Ledger) applyRecord(record *wire.Record) {
-	p := l.index.getByID(record.Payment)
-	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect TestRetryReturnsWhatTheSealDescribed
-	if p == nil || p.Phase != PhaseSealed || len(record.Signature) > maxSignatureSize {
-		return
-	}
-	l.detachPayment(p)
-	r := &p.record
-	switch {
-	case record.Signature == nil:
-		faulty := (record.Faulty & cluster.AllOperators).ListNumbers()
-		r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonBadShare, Detail: fmt.Sprint(faulty)}
-	case record.OmitsR:
-		r.Status, r.Signature = api.StatusSigned, p.copyBytes(p.Seal.R, record.Signature)
-	default:
-		r.Status, r.Signature = api.StatusSigned, p.copyBytes(record.Signature, nil)
-	}
-	l.finishPayment(p)
 }

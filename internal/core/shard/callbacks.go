@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -53,6 +55,9 @@ func (h host) Apply(index uint64, entry []byte) error {
 	if err := h.ledger.Apply(index, entry); err != nil {
 		return err
 	}
+	if h.ledger.HasForgedRecord() {
+		h.set.Alarms.Raise(alarm.ForgedRecord, h.shard.id, fmt.Sprintf("the entry at log index %d has an invalid signature or an unproven failure", index))
+	}
 	h.releaseSealedShares()
 	if !h.isCheckpointDue {
 		return nil
@@ -92,6 +97,8 @@ func (o observer) HandlePayment(payment *ledger.Payment) {
 	}
 	if payment.Phase == ledger.PhaseSealed {
 		o.sealed = append(o.sealed, payment)
+	} else if objector := payment.GetObjector(); objector != 0 && o.status.IsCaughtUp {
+		o.set.signer.ObjectionCounts[objector-1].Add(1)
 	}
 }
 

@@ -91,7 +91,7 @@ func (m *member) releaseSealedShares() {
 				m.releaseWhenApplied(m.status.Leader.Operator(), func() { m.sendMaskShare(m.status.Leader, share) })
 			}
 			if payment.ID <= m.requestedPayment {
-				m.releasePlainShare(m.status.Leader, payment)
+				m.releasePlainShare(m.status.Leader, payment, false)
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func (m *member) releaseSealedShares() {
 func (m *member) resumeMaskShares() {
 	for _, payment := range m.ledger.ListOpenPayments() {
 		m.requestedPayment = max(m.requestedPayment, payment.ID)
-		m.releasePlainShare(m.status.Leader, payment)
+		m.releasePlainShare(m.status.Leader, payment, false)
 	}
 }
 
@@ -113,13 +113,16 @@ func (m *member) handleOpenRequest(from cluster.NodeID, request *wire.OpenReques
 	if from == m.status.Leader {
 		m.requestedPayment = max(m.requestedPayment, request.Payment)
 	}
-	m.releasePlainShare(from, m.ledger.GetOpenPayment(request.Payment))
+	m.releasePlainShare(from, m.ledger.GetOpenPayment(request.Payment), request.NeedsSignature && from == m.status.Leader)
 }
 
 // releasePlainShare sends this operator's plain mask share, if the replica has applied the payment's seal,
 // once that is cleared. The share depends on no later entry, so a late request needs no further clearing.
-func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment) {
+func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment, needsSignature bool) {
 	if share := m.shardSigner.DeriveMaskShare(payment); share != nil {
+		if needsSignature {
+			share.Signature = new(wire.SignMaskShare(m.set.config.Secrets.Identity, payment.Seal, share.Share))
+		}
 		m.releaseWhenCleared(to.Operator(), payment.SealIndex, func() { m.sendMaskShare(to, share) })
 	}
 }

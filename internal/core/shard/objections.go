@@ -38,3 +38,8 @@ func (m *member) sendObjection(to cluster.NodeID, objection *wire.Objection) {
 		m.coordinator.HandleObjection(objection.Payment)
 	}
 }
+
+// CountObjections returns the number of payments that this node has seen refused by an objection of operator.
+func (s *Set) CountObjections(operator cluster.Operator) uint64 {
+	return s.signer.ObjectionCounts[operator-1].Load()
+}

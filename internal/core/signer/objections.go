@@ -44,38 +44,40 @@ func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, 
 
 func (s *ShardSigner) acceptObjection(objection *wire.Objection) {
 	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.objections.byPayment[objection.Payment]
-	if payment == nil || payment.Phase != ledger.PhaseSigning || known != nil && known.Digest == objection.Digest {
+	if payment == nil || payment.Phase != ledger.PhaseSigning || known != nil {
 		return
 	}
 	config := &s.signer.config
 	//guard:require I1 sim.TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest
-	if payment.Evaluation.Digest == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(config.Manifest) {
+	if s.ledger.ComputeObjectionDigest(payment) == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(config.Manifest) {
 		s.objections.add(&wire.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
 	}
 }
 
-// applyRules returns this operator's objection to the payment's current evaluation, or nil if no rule matches.
+// applyRules returns this operator's objection to the payment, or nil if no rule matches.
 func (s *ShardSigner) applyRules(payment *ledger.Payment) *wire.Objection {
 	evaluation := payment.Evaluation
 	rule := s.signer.config.Rules.FindMatch(evaluation.Request.Business, evaluation.Request.Wallet, &evaluation.Intent)
 	if rule == "" {
 		return nil
 	}
-	objection := s.signer.signObjection(payment.ID, evaluation, "its local rule "+rule+" denies the payment")
+	abort := s.signer.signObjection(payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
+	objection := &wire.Objection{Index: evaluation.Index, Abort: abort}
 	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
 	s.objections.add(objection)
 	return objection
 }
 
-// updateObjection follows a change of a payment. A new evaluation has another digest, which the objector must sign.
+// updateObjection follows a change of a payment. Replicas accept an objection only while the payment is signing,
+// so each new evaluation sends it again.
 func (s *ShardSigner) updateObjection(payment *ledger.Payment) {
 	switch known := s.objections.byPayment[payment.ID]; {
 	case known == nil:
 	case payment.Phase == ledger.PhaseSealed || payment.Phase == ledger.PhaseFinal:
 		delete(s.objections.byPayment, payment.ID)
-	case payment.Phase == ledger.PhaseSigning && known.Digest != payment.Evaluation.Digest:
+	case payment.Phase == ledger.PhaseSigning && known.Index != payment.Evaluation.Index:
 		//guard:effect I1 sim.TestObjectorObjectsAgainToANewEvaluation
-		s.applyRules(payment)
+		s.objections.add(&wire.Objection{Index: payment.Evaluation.Index, Abort: known.Abort})
 	}
 }
 

@@ -152,7 +152,7 @@ func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 	round.Evaluation = evaluation
 	//guard:reject I1 sim.TestSignerSendsNoShareAgainstItsDenyRule
 	if objection := s.applyRules(payment); objection != nil {
-		s.signer.object(round, objection)
+		s.signer.object(round, objection.Message)
 		return nil
 	}
 	if round.Keys, err = s.ledger.GetKeySummary(evaluation); err != nil {

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
@@ -102,6 +103,8 @@ type Signer struct {
 	ECDSASteps, ECDSASupply work.Runner
 	// Keyring holds this operator's key shares.
 	Keyring *keygen.Keyring
+	// ObjectionCounts holds, at index i-1, the aborts of operator i that the node's caught-up replicas have applied.
+	ObjectionCounts [cluster.OperatorCount]atomic.Uint64
 
 	config    Config
 	nonces    *nonceStore
@@ -162,7 +165,7 @@ func (s *Signer) signRounds(rounds []*Round) {
 		if !isAuthentic {
 			s.config.Alarms.Raise(alarm.ForgedRequest, round.Shard,
 				fmt.Sprintf("the payment evaluated at log index %d has an invalid agent signature", round.Evaluation.Index))
-			s.object(round, s.signObjection(round.payment, round.Evaluation, "the agent's signature is invalid"))
+			s.object(round, "the agent's signature is invalid")
 			continue
 		}
 		if round.shares == nil {
@@ -197,15 +200,16 @@ func (s *Signer) abstain(round *Round) {
 }
 
 // signObjection returns this operator's objection. Replicas apply an abort only with its objector's signature.
-func (s *Signer) signObjection(id wire.PaymentID, evaluation *ledger.Evaluation, message string) *wire.Objection {
+func (s *Signer) signObjection(id wire.PaymentID, digest [32]byte, message string) wire.Abort {
 	message = message[:min(len(message), wire.MaxObjectionSize)]
-	return &wire.Objection{Index: evaluation.Index, Abort: wire.Abort{
-		Payment: id, Digest: evaluation.Digest, Objector: s.config.Self.Operator(), Message: message,
-		Signature: wire.SignObjection(s.config.Secrets.Identity, evaluation.Digest, message),
-	}}
+	return wire.Abort{
+		Payment: id, Digest: digest, Objector: s.config.Self.Operator(), Message: message,
+		Signature: wire.SignObjection(s.config.Secrets.Identity, digest, message),
+	}
 }
 
-func (s *Signer) object(round *Round, objection *wire.Objection) {
+func (s *Signer) object(round *Round, message string) {
+	objection := s.signObjection(round.payment, round.Evaluation.Digest, message)
 	s.reply(round, &wire.SignReply{Verdict: wire.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature})
 }
 

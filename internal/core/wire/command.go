@@ -26,7 +26,7 @@ type Seal struct {
 	Masked group.Scalar
 }
 
-// Record makes a sealed payment final.
+// Record makes a sealed payment final. From EntryVersion3 on, it is a no-op unless it has a valid signature.
 type Record struct {
 	Payment PaymentID
 	// Signature is nil if the payment failed. If OmitsR is set, the seal's R precedes it.

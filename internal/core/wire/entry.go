@@ -36,6 +36,7 @@ const (
 	tagSignedAbort // from EntryVersion2 on
 	tagRejection
 	tagRenumbering // from EntryVersion3 on
+	tagFailure
 	tagDivergence
 )
 
@@ -75,7 +76,7 @@ func CheckVersion(entry []byte) error {
 	return nil
 }
 
-// Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, KeyMessage, FreezeAll,
+// Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, Failure, KeyMessage, FreezeAll,
 // Checkpoint, Rejection, Renumbering or Divergence.
 type Command any
 
@@ -144,6 +145,10 @@ func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
 	case tagDivergence:
 		if version >= EntryVersion3 {
 			return d.readDivergence()
+		}
+	case tagFailure:
+		if version >= EntryVersion3 {
+			return d.readFailure()
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)

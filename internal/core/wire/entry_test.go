@@ -19,6 +19,8 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendSeal(encoded, *c)
 		case *Abort:
 			encoded = AppendAbort(encoded, *c)
+		case *Failure:
+			encoded = AppendFailure(encoded, c)
 		case *Record:
 			encoded = AppendRecord(encoded, *c)
 		case *KeyMessage:
@@ -47,6 +49,7 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendRequest(nil, newTestPayment(f)),
 		AppendCompactPayment(nil, newTestPayment(f), []byte{1}),
 		AppendRecord(AppendSeal(nil, seal), NewRecord(&seal, []byte("RS"))),
+		AppendFailure(nil, &Failure{Payment: 1, Faulty: 2, SignedMaskShares: SignedMaskShares{Holders: 0b11101}}),
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no"}),
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no", Signature: [64]byte{3}}),
 		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),

@@ -178,7 +178,8 @@ func (m *SignReply) readFrom(decoder *Decoder) {
 	}
 }
 
-// Objection carries an operator's objection outside any round. Any replica may forward it.
+// Objection carries an operator's objection outside any round, on the payment's objection digest. Any replica
+// may forward it.
 type Objection struct {
 	// Index is the log index of the evaluation.
 	Index uint64
@@ -221,15 +222,21 @@ func (m *CancelRequest) readFrom(decoder *Decoder) {
 }
 
 // OpenRequest asks a replica for its plain mask share of a sealed payment.
-type OpenRequest struct{ Payment PaymentID }
+type OpenRequest struct {
+	Payment PaymentID
+	// NeedsSignature asks for MaskShare.Signature, which only a Failure uses.
+	NeedsSignature bool
+}
 
 func (*OpenRequest) getKind() messageKind { return kindOpenRequest }
 
 func (m *OpenRequest) appendTo(data []byte) []byte {
-	return binary.AppendUvarint(data, uint64(m.Payment))
+	return AppendBool(binary.AppendUvarint(data, uint64(m.Payment)), m.NeedsSignature)
 }
 
-func (m *OpenRequest) readFrom(decoder *Decoder) { m.Payment = PaymentID(decoder.ReadUvarint()) }
+func (m *OpenRequest) readFrom(decoder *Decoder) {
+	m.Payment, m.NeedsSignature = PaymentID(decoder.ReadUvarint()), decoder.ReadBool()
+}
 
 // MaskShare is an operator's share of the mask of a payment's seal.
 type MaskShare struct {
@@ -237,16 +244,25 @@ type MaskShare struct {
 	Share   group.Scalar
 	// IsFast says that Share is bound to the head after the seal's entry, so that it takes four to open the seal.
 	IsFast bool
+	// Signature is the result of SignMaskShare, or nil.
+	Signature *[64]byte
 }
 
 func (*MaskShare) getKind() messageKind { return kindMaskShare }
 
 func (m *MaskShare) appendTo(data []byte) []byte {
-	return AppendBool(append(binary.AppendUvarint(data, uint64(m.Payment)), m.Share[:]...), m.IsFast)
+	data = AppendBool(append(binary.AppendUvarint(data, uint64(m.Payment)), m.Share[:]...), m.IsFast)
+	if data = AppendBool(data, m.Signature != nil); m.Signature != nil {
+		data = append(data, m.Signature[:]...)
+	}
+	return data
 }
 
 func (m *MaskShare) readFrom(decoder *Decoder) {
 	m.Payment = PaymentID(decoder.ReadUvarint())
 	decoder.ReadFixed(m.Share[:])
-	m.IsFast = decoder.ReadBool()
+	if m.IsFast = decoder.ReadBool(); decoder.ReadBool() {
+		m.Signature = new([64]byte)
+		decoder.ReadFixed(m.Signature[:])
+	}
 }

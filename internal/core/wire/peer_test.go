@@ -33,8 +33,9 @@ func listSampleMessages() []Message {
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictAbstain},
 		&Objection{Index: 1, Abort: Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Payment: 1, Index: 2, Round: 3},
-		&OpenRequest{Payment: 1},
+		&OpenRequest{Payment: 1, NeedsSignature: true},
 		&MaskShare{Payment: 1, Share: group.Scalar{2}, IsFast: true},
+		&MaskShare{Payment: 1, Share: group.Scalar{2}, Signature: &[64]byte{3}},
 		&KeyProposal{KeyMessage{Kind: KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
 		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true},
 		&Heads{Head: SignedHead{Operator: 1, Epoch: 2, EpochTime: 3}},
@@ -78,7 +79,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "66dc15920c5b9682"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "7ca3b226a72e25a4"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

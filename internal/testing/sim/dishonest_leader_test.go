@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,8 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/testing/history"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // runRogue runs attack under a dishonest leader, alone and with an accomplice. The leader first signs
@@ -133,19 +132,26 @@ func TestLeaderCannotAdvanceLogTime(t *testing.T) {
 	})
 }
 
-// Replicas do not verify the record of an opening, so the log can lose a signature that exists.
-func TestLeaderCanMisreportSealedPayment(t *testing.T) {
+func TestLeaderCannotMisreportSealedPayment(t *testing.T) {
 	runRogue(t, func(r *rogue) {
-		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: r.committed.ledger.ListOpenPayments()[0].ID}))
-		c, now := r.credentials, r.getUnixMilli()
-		shown := must(r.committed.ledger.GetPayment(c.agent.key, r.wallet.business.name, r.wallet.name, r.payments[0].requestID, now))
-		budget := must(r.committed.ledger.GetWallet(c.agent.key, r.wallet.business.name, r.wallet.name, now)).Budget
-		r.require(budget.Signed == paymentAmount, "%s is counted, expected the payment's amount", budget.Signed)
-		var violation error
-		if shown.Status == api.StatusFailed {
-			violation = errors.New("a payment whose seal opens to a valid signature is failed")
+		seal := r.committed.ledger.ListOpenPayments()[0].Seal
+		failure := &wire.Failure{Payment: seal.Payment}
+		failure.Holders = cluster.AllOperators
+		for i, secrets := range r.credentials.secrets {
+			failure.Shares[i] = secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R)
+			failure.Signatures[i] = wire.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
 		}
-		knownbug.ExpectFailure(t, violation)
+		r.appendEntry(0, wire.AppendFailure(nil, failure))
+		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: seal.Payment}))
+		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: seal.Payment, Signature: seal.Masked[:], OmitsR: true}))
+		r.require(r.committed.ledger.GetOpenPayment(seal.Payment) != nil, "a forged record ended the payment")
+		r.require(r.hasAlarm(alarm.ForgedRecord, r.nodes...), "no honest replica raised an alarm")
+
+		for _, n := range r.listNodes(r.dishonest) {
+			n.kill()
+		}
+		r.runFor(history.MaxWait)
+		mustSucceed(r.checkSignatureIsStored(r.payments[0]))
 	})
 }
 

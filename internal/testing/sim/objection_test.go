@@ -190,7 +190,8 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 				s.putPayment(p, nil)
 				s.waitUntil(setupTimeout, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 				open := s.monitor.references[0].ledger.ListOpenPayments()[0]
-				abort, identity := wire.Abort{Payment: open.ID, Digest: open.Evaluation.Digest, Objector: 5}, s.credentials.secrets[4].Identity
+				digest := s.monitor.references[0].ledger.ComputeObjectionDigest(open)
+				abort, identity := wire.Abort{Payment: open.ID, Digest: digest, Objector: 5}, s.credentials.secrets[4].Identity
 				switch name {
 				case "other key":
 					abort.Objector = 4
@@ -216,7 +217,7 @@ func TestObjectionBindsALaterEvaluation(t *testing.T) {
 		s.putPayment(p, nil)
 		s.waitUntil(time.Second, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 		open := s.monitor.references[0].ledger.ListOpenPayments()[0]
-		objection := &wire.Objection{Abort: wire.Abort{Payment: open.ID, Digest: open.Evaluation.Digest, Objector: 5}}
+		objection := &wire.Objection{Abort: wire.Abort{Payment: open.ID, Digest: s.monitor.references[0].ledger.ComputeObjectionDigest(open), Objector: 5}}
 		objection.Signature = wire.SignObjection(s.credentials.secrets[4].Identity, objection.Digest, "")
 		policy.Version++
 		s.submitTo(leader, s.signRequest(s.credentials.admin, "PUT", s.wallet.getPath()+"/policy", &policy))
@@ -226,6 +227,7 @@ func TestObjectionBindsALaterEvaluation(t *testing.T) {
 		leader.process.set.HandleMessage(peers.Link{Peer: s.nodes[4].id}, 0, objection)
 		s.waitForCalls(setupTimeout)
 		s.require(p.answer.Status == api.StatusRefused, "the status is %s, expected refused", p.answer.Status)
+		s.require(p.answer.Reason.Objector == 5, "the objector is %d, expected 5", p.answer.Reason.Objector)
 	})
 }
 
@@ -235,11 +237,24 @@ func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
 		seal, policy := r.runRound(open), *r.wallet.policy
 		follower.denyRule = "deny.payees"
 		r.require(!r.obtainsShare(follower, open.ID, open.Evaluation.Index), "a share for a denied payment")
-		var digest [32]byte
-		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *wire.Objection) { digest = objection.Digest })
+		var latest wire.Objection
+		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *wire.Objection) { latest = *objection })
 		policy.Version++
 		r.appendRequest(r.signRequest(r.credentials.admin, "PUT", r.wallet.getPath()+"/policy", &policy))
 		r.appendEntry(0, wire.AppendSeal(nil, *seal))
-		r.require(digest == open.Evaluation.Digest && digest != seal.Digest, "the latest objection has digest %x, expected %x", digest, open.Evaluation.Digest)
+		r.require(open.Evaluation.Digest != seal.Digest, "the payment was not evaluated again")
+		r.require(latest.Index == open.Evaluation.Index && latest.Digest == r.committed.ledger.ComputeObjectionDigest(open),
+			"the latest objection is %+v, expected index %d and the objection digest", latest, open.Evaluation.Index)
+	})
+}
+
+func TestEveryReplicaCountsALeadersAborts(t *testing.T) {
+	runRogue(t, func(r *rogue) {
+		open := r.appendRequest(r.signPayment(r.newValidPayment()))
+		r.appendEntry(0, wire.AppendAbort(nil, r.signAbort(open.ID, open.Evaluation.Digest, 1)))
+		for _, n := range r.listNodes(cluster.AllOperators &^ r.dishonest) {
+			count := n.process.set.CountObjections(1)
+			r.require(count == 1, "node %v counts %d objections of operator 1, expected 1", n.id, count)
+		}
 	})
 }

@@ -174,8 +174,19 @@ func (c *Cluster) WrapSubmit(wrap func(SubmitFunc) SubmitFunc) {
 	c.submit.Store(new(wrap(c.shard.submit)))
 }
 
-// CorruptRecords makes the log record a wrong signature for each later payment, as a dishonest leader can.
-func (c *Cluster) CorruptRecords() { c.shard.corruptsRecords.Store(true) }
+// CorruptRecords makes the log record a wrong signature for each later payment, as a dishonest leader could
+// before entry version 3. It therefore rewrites the log in entry version 2.
+func (c *Cluster) CorruptRecords() {
+	s := c.shard
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.corruptsRecords.Store(true)
+	s.openLedger()
+	for _, entry := range s.entries {
+		s.applyEntry(entry)
+	}
+	s.newBatches = nil
+}
 
 // Stop closes the node's listener and idle connections. It waits only briefly for running calls.
 func (n *Node) Stop() {

@@ -36,6 +36,7 @@ type shard struct {
 
 	mutex    sync.Mutex
 	ledger   *ledger.Ledger
+	entries  [][]byte
 	watchers map[ledger.Topic]chan struct{}
 	// outcome and newBatches collect what the ledger reports during one submit.
 	outcome    ledger.Outcome
@@ -51,12 +52,16 @@ func newShard(platformKey [32]byte) *shard {
 		s.manifest.Operators[operator-1] = s.keys[operator-1].DerivePublicKeys(fmt.Sprint("operator ", operator))
 	}
 	s.clusterID = s.manifest.ID()
+	s.openLedger()
+	return s
+}
+
+func (s *shard) openLedger() {
 	s.ledger = must(ledger.Open(ledger.Config{
 		CacheBudget: ledger.NewCacheBudget(32 << 20),
 		Manifest:    s.manifest, State: memorydisk.New().State(), Observer: s,
 		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
 	}))
-	return s
 }
 
 func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome, error) {
@@ -89,7 +94,16 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 }
 
 func (s *shard) apply(commands []byte) {
-	mustSucceed(s.ledger.Apply(s.ledger.GetHead().Index+1, wire.EncodeEntry(time.Now().UnixMilli(), commands)))
+	entry := wire.EncodeEntry(time.Now().UnixMilli(), commands)
+	s.entries = append(s.entries, entry)
+	s.applyEntry(entry)
+}
+
+func (s *shard) applyEntry(entry []byte) {
+	if s.corruptsRecords.Load() {
+		entry[0] = byte(wire.EntryVersion2)
+	}
+	mustSucceed(s.ledger.Apply(s.ledger.GetHead().Index+1, entry))
 }
 
 func (s *shard) generateKeys(batch *ledger.KeyBatch) {

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// newFailure returns the proof that seal is bad under the mask 0.
+func newFailure(seal wire.Seal, faulty cluster.OperatorSet) *wire.Failure {
+	failure := &wire.Failure{Payment: seal.Payment, Faulty: faulty}
+	failure.Holders = cluster.AllOperators.Without(3)
+	signMaskShares(failure, seal)
+	return failure
+}
+
+func signMaskShares(failure *wire.Failure, seal wire.Seal) {
+	for holder := range failure.Holders.All() {
+		failure.Signatures[holder-1] = wire.SignMaskShare(newOperator(holder).private, &seal, failure.Shares[holder-1])
+	}
+}
+
+func TestRecordNeedsAValidSignature(t *testing.T) {
+	f := newFixture(t)
+	seal, other := newSeal(f.reserve("a", 1).Open), newSeal(f.reserve("b", 1).Open)
+	f.apply(wire.AppendSeal(wire.AppendSeal(nil, seal), other))
+	for _, signature := range [][]byte{nil, other.R} {
+		f.apply(wire.AppendRecord(wire.AppendRecord(nil, newRecord(other)), wire.Record{Payment: seal.Payment, Signature: signature, OmitsR: true}))
+		f.expect(f.getPayment("a"), "signing")
+		f.expect(f.getPayment("b"), "signed")
+		expectEqual(t, "HasForgedRecord", f.HasForgedRecord(), true)
+	}
+	f.apply(wire.AppendRecord(wire.AppendRecord(nil, newRecord(seal)), newRecord(seal)))
+	f.expect(f.getPayment("a"), "signed")
+	expectEqual(t, "HasForgedRecord after a repeated record", f.HasForgedRecord(), false)
+}
+
+func TestFailureNeedsFourSignedMaskSharesThatAgree(t *testing.T) {
+	f := newFixture(t)
+	seal := newSeal(f.reserve("a", 1).Open)
+	f.apply(wire.AppendFailure(nil, newFailure(seal, 0)))
+	f.apply(wire.AppendSeal(nil, seal))
+	for _, forge := range []func(*wire.Failure){
+		func(failure *wire.Failure) { failure.Holders = failure.Holders.Without(1) },
+		func(failure *wire.Failure) { failure.Signatures[0] = failure.Signatures[1] },
+		func(failure *wire.Failure) { signMaskShares(failure, wire.Seal{Digest: seal.Digest}) },
+		func(failure *wire.Failure) { signMaskShares(failure, wire.Seal{R: seal.R}) },
+		func(failure *wire.Failure) {
+			failure.Shares[0][0]++
+			signMaskShares(failure, seal)
+		},
+	} {
+		forged := newFailure(seal, 0)
+		forge(forged)
+		f.apply(wire.AppendFailure(nil, forged))
+		f.expect(f.getPayment("a"), "signing")
+	}
+	f.apply(wire.AppendFailure(nil, newFailure(seal, 0)))
+	f.expect(f.getPayment("a"), "bad_share")
+}
+
+// The fixture's signatures are all invalid for a Lister, so the filter returns exactly those that it verifies.
+func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
+	recording, f := newFixture(t), newEmptyFixture(t, 1)
+	for _, id := range []string{"old1", "old2", "old3"} {
+		recording.finish(recording.reserve(id, 1))
+		recording.reserve(id+"-refused", 501)
+	}
+	for _, entry := range recording.entries {
+		f.applyEntry(slices.Concat([]byte{byte(wire.EntryVersion2)}, entry[1:]))
+	}
+	for i := range 3 {
+		f.finish(f.reserve(fmt.Sprint("signed", i), 1))
+		seal := newSeal(f.reserve(fmt.Sprint("failed", i), 1).Open)
+		f.apply(wire.AppendFailure(wire.AppendSeal(nil, seal), newFailure(seal, 0)))
+	}
+	lister := must(f.OpenLister(admin1.key, "acme", f.now))
+	defer lister.Close()
+	for _, walletID := range []string{"", "w"} {
+		for limit := 1; limit <= 7; limit++ {
+			var ids []string
+			for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
+				page := must(lister.ListPayments(api.PaymentFilter{Status: api.StatusFailed, Wallet: walletID}, cursor, limit))
+				for _, payment := range page.Items {
+					ids = append(ids, payment.RequestID)
+				}
+				cursor = page.NextCursor
+			}
+			expectEqual(t, "request IDs", ids, []string{"failed2", "failed1", "failed0", "old3", "old2", "old1"})
+		}
+	}
+}

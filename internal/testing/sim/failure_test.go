@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		dishonest := s.nodes[1]
+		dishonest.isDishonest = true
+		dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
+			switch message := message.(type) {
+			case *wire.SignReply:
+				corruptScalar(&message.Masked)
+			case *wire.MaskShare:
+				message.Signature = new([64]byte)
+			}
+		})
+		s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
+		s.runFor(time.Second)
+		s.pay(s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: 1, ToleratedReason: api.ReasonBadShare}), api.StatusFailed)
+	})
+}
+
+// Operators 1 and 2 add (x-3)(x-4) to their mask shares, which then agree with those of 3 and 4.
+func TestTwoOperatorsCannotFailAGoodSeal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.nodes[0].isDishonest, s.nodes[1].isDishonest = true, true
+		r := s.startRogue(s.nodes[:2])
+		s.require(r.canSign(s.signPayment(s.newValidPayment())), "the dishonest leader cannot sign a valid payment")
+		seal := r.committed.ledger.ListOpenPayments()[0].Seal
+		failure := &wire.Failure{Payment: seal.Payment}
+		failure.Holders = cluster.AllOperators.Without(5)
+		for i, secrets := range s.credentials.secrets[:4] {
+			offset := group.Ed25519.ConvertInteger((i - 2) * (i - 3)).Encode()
+			failure.Shares[i] = must(group.Ed25519.Add(secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R), offset))
+			failure.Signatures[i] = wire.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
+		}
+		r.appendEntry(0, wire.AppendFailure(nil, failure))
+		var violation error
+		if r.committed.ledger.GetOpenPayment(seal.Payment) == nil {
+			violation = errors.New("a payment whose seal opens to a valid signature is failed")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, followers := w.startBaseCluster(api.ChainBase)
+		followers[0].isDishonest = true
+		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { reply.Masked[16] ^= 1 })
+		w.network.impair(followers[2:], w.nodes, impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
+		w.runFor(time.Second)
+		if w.checkPaymentIsSigned(w.wallets[0]) == nil {
+			w.fail("the payment was signed, expected a bad seal")
+		}
+		var violation error
+		if !leader.bans.Contains(followers[0].id.Operator()) {
+			violation = errors.New("the sender of a bad share is not banned")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
