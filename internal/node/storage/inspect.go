@@ -54,8 +54,9 @@ func (s *Store) inspectStates(inspect func(*stateStore) error) error {
 	return errors.Join(inspect(states), states.database.Close())
 }
 
-// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one.
-func (s *Store) checkOrigin(states *stateStore) (result error) {
+// checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. It also refuses a
+// restored backup whose origin cannot be checked, except to the commands that may need it as a shard's last copy.
+func (s *Store) checkOrigin(states *stateStore, hasAnchor bool) (result error) {
 	for generation, log := range s.logs.catalog.Logs {
 		switch origin, err := s.options.FindOrigin(log.Shard, &shardLog{logs: s.logs, generation: generation}, states.newShardState(generation)); {
 		case err != nil || origin == disk.OriginThisCluster:
@@ -63,6 +64,9 @@ func (s *Store) checkOrigin(states *stateStore) (result error) {
 		//guard:reject I8 TestDataOfAnotherClusterIsRefusedUnchanged
 		case origin == disk.OriginOtherCluster:
 			result = fmt.Errorf("%w: the signatures or hashes of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
+		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting:
+			result = fmt.Errorf("%w, or does not show its cluster: it has no anchor and no business, and the log of shard %d starts after index %d; empty the directory",
+				ErrOtherCluster, log.Shard, log.BaseIndex)
 		}
 	}
 	return result

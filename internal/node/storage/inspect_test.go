@@ -81,3 +81,12 @@ func TestStoreWithoutClusterIDRecordsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestArchivedBackupOfUnknownOriginIsRefused(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	mustSucceed(t, errors.Join(useAsCluster(t, fileSystem, 0), fileSystem.Remove(testOptions.AnchorFile)))
+	if err := useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginUnknown); !errors.Is(err, ErrOtherCluster) {
+		t.Errorf("error = %v, expected ErrOtherCluster", err)
+	}
+	mustSucceed(t, useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginThisCluster))
+}

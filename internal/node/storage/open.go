@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"runtime"
@@ -150,6 +151,11 @@ func (s *Store) loadOrCreate() error {
 		return err
 	}
 	mayCreate := s.options.Mode == OpenOrReplace || s.options.Mode == OpenOrCreate && found == nil
+	if exists && !mayCreate {
+		if exists, err = s.logs.checkCreated(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case exists:
 		states, err := s.loadShards(found)
@@ -159,6 +165,9 @@ func (s *Store) loadOrCreate() error {
 		// A database that has failed still runs, and would write into the next store's directory.
 		if !errors.Is(err, ErrCorrupt) || s.closeStates() != nil || s.failure.get() != nil {
 			return err
+		}
+		if !mayCreate && found == nil {
+			return fmt.Errorf("%w: restore a backup, or empty the directory; otherwise the node's next start sets it aside", err)
 		}
 		if !mayCreate {
 			return fmt.Errorf("%w: if the data is a restored backup, remove anchor file %s; otherwise the node's next start sets it aside", err, s.options.AnchorFile)
@@ -176,6 +185,18 @@ func (s *Store) loadOrCreate() error {
 		return err
 	}
 	return s.start(nil)
+}
+
+// checkCreated reports whether there is a catalog or a segment. A process that is killed in create leaves neither.
+func (l *logStore) checkCreated() (bool, error) {
+	starts, err := l.listFiles(segmentSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil || len(starts) > 0 {
+		return len(starts) > 0, err
+	}
+	return checkExists(l.fileSystem, filepath.Join(l.directory, catalogFileName))
 }
 
 // create makes an empty store. The catalog comes last, so a partial store is never loaded.
@@ -247,7 +268,8 @@ func (s *Store) load(found *anchor) error {
 		return loadErr
 	}
 	if s.lacksClusterID() {
-		if err := s.inspectStates(s.checkOrigin); err != nil {
+		hasAnchor := found != nil
+		if err := s.inspectStates(func(states *stateStore) error { return s.checkOrigin(states, hasAnchor) }); err != nil {
 			return err
 		}
 	}

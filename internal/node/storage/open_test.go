@@ -226,6 +226,19 @@ func checkDamageIsFound(t *testing.T, fileSystem *vfs.MemFS) {
 	checkSetAside(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 }
 
+func TestStoreWithoutCatalogIsEmptyOnlyWithoutSegments(t *testing.T) {
+	options := testOptions
+	options.Mode = OpenExisting
+	for removedPath, expected := range map[string]error{testLogDirectory: ErrNoStore, filepath.Join(testLogDirectory, catalogFileName): ErrCorrupt} {
+		fileSystem := vfs.NewMem()
+		writeEntries(t, fileSystem, 1, 5)
+		mustSucceed(t, errors.Join(fileSystem.RemoveAll(removedPath), fileSystem.Remove(options.AnchorFile)))
+		if _, err := openStore(options, environment{fileSystem, "boot", testSizes}); !errors.Is(err, expected) || strings.Contains(err.Error(), "anchor") {
+			t.Errorf("without %s: error = %v, expected %v without advice about the anchor", removedPath, err, expected)
+		}
+	}
+}
+
 func TestOpenRefusesBadOptions(t *testing.T) {
 	directory := t.TempDir()
 	options := Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")}
