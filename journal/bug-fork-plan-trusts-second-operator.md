@@ -13,8 +13,5 @@ so a log that is safe against one dishonest operator still wins.
 **Cost.** A fork that splits the honest operators two and two now always freezes the shard's businesses: the reports cannot tell it from one in which a kept operator also
 signed on the dropped side.
 
-**Still open.** `apply --copy-from` takes one node's state on its word, so a dishonest one can give the others a forged policy. After three lost voters there may be
-no second copy to compare with. Verifying the policies of a copy against their admins' signatures was not tried.
-
-**Tests.** `recovery.TestForkPlanAssumesTwoDishonestOperators`; `sim.TestRecoveryImportsNoForgedPolicy` is expected to fail.
+**Tests.** `recovery.TestForkPlanAssumesTwoDishonestOperators`.
 `e2e.TestRecoveryOfAForkThatSignedOnOneSide` now has one honest operator on the dropped side, so that it still covers a recovery without a freeze.

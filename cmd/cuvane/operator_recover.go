@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
@@ -42,7 +43,7 @@ func defineRecoveryStep(command *cobra.Command, run func(participant *recovery.P
 		if err != nil {
 			return err
 		}
-		participant, err := recovery.NewParticipant(nodeConfig, newProgressLogger(command))
+		participant, err := recovery.NewParticipant(nodeConfig, newProgressLogger(command), audit.VerifyState)
 		if err != nil {
 			return err
 		}

@@ -75,13 +75,17 @@ func newChains(manifest *cluster.Manifest) map[api.Chain]chain.Chain {
 	return map[api.Chain]chain.Chain{api.ChainSolana: solana.NewForNetwork(manifest.Solana), api.ChainBase: evm.New(manifest.Base)}
 }
 
+func newVerifier(manifest *cluster.Manifest, chains map[api.Chain]chain.Chain, visit Visitor) *verifier {
+	return &verifier{
+		manifest: manifest, chains: chains, visit: visit, policies: policyHistory{wallets: make(map[string]*walletHistory)},
+		addresses: make(map[string]api.Address), roots: make(map[api.Hash]bool), countedVotes: make(map[[ed25519.SignatureSize]byte]bool),
+	}
+}
+
 // Verify checks an export in one pass. Its memory grows with the changes, the payments that a person decided
 // and each wallet's days with payments. visit may be nil.
 func Verify(manifest *cluster.Manifest, export io.Reader, visit Visitor) (*Summary, error) {
-	v := &verifier{
-		manifest: manifest, chains: newChains(manifest), visit: visit, policies: policyHistory{wallets: make(map[string]*walletHistory)},
-		addresses: make(map[string]api.Address), roots: make(map[api.Hash]bool), countedVotes: make(map[[ed25519.SignatureSize]byte]bool),
-	}
+	v := newVerifier(manifest, newChains(manifest), visit)
 	err := v.readLines(export)
 	if err == nil {
 		err = v.reportEvents()

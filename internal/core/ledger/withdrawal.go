@@ -23,6 +23,10 @@ type withdrawalGrant struct {
 	expiresAt     int64
 }
 
+func (g *withdrawalGrant) read(d *wire.Decoder) {
+	*g = withdrawalGrant{policy.ReadWithdrawal(d), api.PolicyVersion{Business: d.ReadUvarint(), Wallet: d.ReadUvarint()}, int64(d.ReadUvarint())}
+}
+
 func newWithdrawalChange(businessID, walletID, requestID string, withdrawal *api.Withdrawal) *ChangeRecord {
 	return newChangeRecord(api.ChangeWithdrawal, businessID, walletID, policy.AppendWithdrawal(wire.AppendBytes(nil, requestID), withdrawal))
 }
@@ -66,9 +70,7 @@ func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
 // findGrantedWithdrawal returns the withdrawal that may be signed under request's ID, or nil.
 func (l *Ledger) findGrantedWithdrawal(b *business, w *wallet, request *wire.Request) *api.Withdrawal {
 	var grant withdrawalGrant
-	l.decode(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)), func(d *wire.Decoder) {
-		grant = withdrawalGrant{policy.ReadWithdrawal(d), api.PolicyVersion{Business: d.ReadUvarint(), Wallet: d.ReadUvarint()}, int64(d.ReadUvarint())}
-	})
+	l.decode(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)), grant.read)
 	//guard:reject I5 TestWithdrawalAuthorizationEnds
 	if grant.policyVersion != getPolicyVersion(b, w) || l.getRequestTime(request) >= grant.expiresAt {
 		return nil

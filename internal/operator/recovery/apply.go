@@ -71,7 +71,7 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (
 			return result, fmt.Errorf("this node is the source of shard %d, but data_dir = %q has no log of it", plan.Shard, p.settings.DataDir)
 		}
 		if plan.BaseIndex > 0 {
-			step, err := prepareImport(store, copied, plan, &result)
+			step, err := p.prepareImport(store, copied, plan, &result)
 			if err != nil {
 				return result, fmt.Errorf("the copy of shard %d: %w", plan.Shard, err)
 			}
@@ -100,6 +100,11 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 	isSource := plan != nil && stored.GetIDOnNode(p.node) == replica.ID(plan.Source)
 	isPending := plan != nil && stored.Term < plan.Term
 	isUnstartedSource := isSource && stored.Term == plan.Term
+	if isCopy && plan != nil {
+		if err := p.verifyCopiedState(store, shard); err != nil {
+			return nil, err
+		}
+	}
 	var write disk.LogWrite
 	switch {
 	case isCopy && plan == nil:

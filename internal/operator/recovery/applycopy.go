@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,8 +36,8 @@ func (p *Participant) useCopy(directory string, use func(Store) error) error {
 
 // prepareImport returns the function that gives store the plan's shard from copied, unless store can
 // catch up from the source's log by then. copied may be nil.
-func prepareImport(store, copied Store, plan Plan, result *Result) (func() error, error) {
-	base, isAvailable, err := buildImportBase(copied, plan)
+func (p *Participant) prepareImport(store, copied Store, plan Plan, result *Result) (func() error, error) {
+	base, isAvailable, err := p.buildImportBase(copied, plan)
 	return func() error {
 		isStored := slices.Contains(store.ListShards(), plan.Shard)
 		if isStored {
@@ -72,7 +73,7 @@ func readCommitIndex(store Store, shard cluster.Shard) (uint64, error) {
 // buildImportBase returns the start of a log that continues copied's state of the plan's shard. isAvailable is
 // false if copied has no such state, one from before the source's log, or one that the plan does not keep.
 // Each shard keeps its own side of a fork, so such a copy may still supply other shards.
-func buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable bool, err error) {
+func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable bool, err error) {
 	if copied == nil || !slices.Contains(copied.ListShards(), plan.Shard) {
 		return base, false, nil
 	}
@@ -85,8 +86,47 @@ func buildImportBase(copied Store, plan Plan) (base disk.LogState, isAvailable b
 	case appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
 		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
 	}
+	if isPlanned, err := p.isCopyOfPlannedLog(copied, plan, stored, appliedIndex); err != nil {
+		return base, false, err
+	} else if !isPlanned {
+		p.logger.Warn("skipping a shard of the copy, because no report describes its log", "shard", plan.Shard, "applied_index", appliedIndex)
+		return base, false, nil
+	}
+	if err := p.verifyCopiedState(copied, plan.Shard); err != nil {
+		return base, false, err
+	}
 	base, err = replica.BuildRejoinBase(log, appliedIndex, plan.Term)
 	return base, true, err
+}
+
+func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error {
+	_, state, err := copied.OpenShard(shard)
+	if err != nil {
+		return err
+	}
+	if err := p.verifyState(p.manifest, shard, state); err != nil {
+		return fmt.Errorf("the copied state is damaged or forged: %w", err)
+	}
+	return nil
+}
+
+// isCopyOfPlannedLog reports whether copied has the plan's recovery, or its state at appliedIndex leads to one of plan.CopyHeads.
+func (p *Participant) isCopyOfPlannedLog(copied Store, plan Plan, stored replica.Survivor, appliedIndex uint64) (bool, error) {
+	if stored.EpochTime == plan.Time {
+		return true, nil
+	}
+	applied, err := p.openLedger(copied, plan.Shard)
+	if err != nil {
+		return false, err
+	}
+	isPlanned := slices.ContainsFunc(plan.CopyHeads, func(head Head) bool {
+		if head.Index == 0 { // That log has applied no command.
+			return applied.GetHead().Time == 0
+		}
+		//guard:require I10 TestImportSkipsACopyOfAnotherLog
+		return applied.compareHead(head).IsOnLog && appliedIndex <= head.Index
+	})
+	return isPlanned, cmp.Or(applied.err, applied.GetError())
 }
 
 // importShard installs copied's state of shard, with an empty log that starts at base.

@@ -50,6 +50,8 @@ type Plan struct {
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
 	BaseIndex uint64 `json:"base_index"`
+	// CopyHeads holds, if BaseIndex is not zero, the last applied head of each log that can supply a copy.
+	CopyHeads []Head `json:"copy_heads,omitempty"`
 	// Fork is set if the shard has forked.
 	Fork *ForkPlan `json:"fork,omitempty"`
 }
@@ -137,6 +139,11 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime
 	plan.Time, plan.BaseIndex, plan.RefusalTime = chosen.Time, source.BaseIndex, source.UncommittedTime
 	if plan.EventTime = source.UncommittedTime; isForked {
 		plan.EventTime = selectEarlierTime(plan.EventTime, plan.Fork.Time)
+	}
+	for _, log := range logs {
+		if plan.BaseIndex > 0 && log.CommitIndex >= plan.BaseIndex && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
+			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
+		}
 	}
 	return plan, nil
 }

@@ -50,14 +50,18 @@ type header struct {
 
 // Participant is one node's part in a recovery.
 type Participant struct {
-	settings  *config.Node
-	manifest  *cluster.Manifest
-	keys      *keyfile.Keys
-	clusterID cluster.ID
-	node      cluster.NodeID
-	logger    *slog.Logger
-	now       func() time.Time
+	settings    *config.Node
+	manifest    *cluster.Manifest
+	keys        *keyfile.Keys
+	clusterID   cluster.ID
+	node        cluster.NodeID
+	logger      *slog.Logger
+	now         func() time.Time
+	verifyState StateVerifier
 }
+
+// A StateVerifier returns an error if the signatures in a shard's state do not support it.
+type StateVerifier func(*cluster.Manifest, cluster.Shard, disk.Reader) error
 
 // Store is the storage of a stopped node, with the methods of storage.Store.
 type Store interface {
@@ -82,17 +86,19 @@ func (emptyStore) Trust() disk.Trust           { return disk.TrustNone }
 func (emptyStore) ListShards() []cluster.Shard { return nil }
 
 // NewParticipant loads the node's manifest and key file.
-func NewParticipant(settings *config.Node, logger *slog.Logger) (*Participant, error) {
+func NewParticipant(settings *config.Node, logger *slog.Logger, verifyState StateVerifier) (*Participant, error) {
 	manifest, keys, err := settings.LoadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	return NewParticipantWithKeys(settings, manifest, keys, logger, time.Now), nil
+	return NewParticipantWithKeys(settings, manifest, keys, logger, time.Now, verifyState), nil
 }
 
 // NewParticipantWithKeys is NewParticipant with the credentials and the wall clock as parameters.
-func NewParticipantWithKeys(settings *config.Node, manifest *cluster.Manifest, keys *keyfile.Keys, logger *slog.Logger, now func() time.Time) *Participant {
-	return &Participant{settings, manifest, keys, manifest.ID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now}
+func NewParticipantWithKeys(
+	settings *config.Node, manifest *cluster.Manifest, keys *keyfile.Keys, logger *slog.Logger, now func() time.Time, verifyState StateVerifier,
+) *Participant {
+	return &Participant{settings, manifest, keys, manifest.ID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now, verifyState}
 }
 
 func (p *Participant) newHeader(format string) header { return header{format, api.Hash(p.clusterID)} }

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"log/slog"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
@@ -22,6 +24,7 @@ func newParticipants() (participants []*Participant) {
 		participants = append(participants, &Participant{
 			manifest: manifest, keys: own, clusterID: manifest.ID(), node: cluster.NewNodeID(own.Operator, 1),
 			logger: slog.New(slog.DiscardHandler), now: time.Now,
+			verifyState: func(*cluster.Manifest, cluster.Shard, disk.Reader) error { return nil },
 		})
 	}
 	return participants
@@ -103,7 +106,7 @@ func FuzzFiles(f *testing.F) {
 		var report Report
 		var approval Approval
 		if json.Unmarshal(data, &report) == nil {
-			if derived, err := p[0].Approve([]*Report{&report}, 0); err == nil && !slices.Equal(derived.Plans, first.Plans) {
+			if derived, err := p[0].Approve([]*Report{&report}, 0); err == nil && !reflect.DeepEqual(derived.Plans, first.Plans) {
 				t.Errorf("report %s leads to plans %+v", data, derived.Plans)
 			}
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -66,39 +65,6 @@ func TestRecoveryKeepsEveryReturnedSignature(t *testing.T) {
 		s.healOperators(cluster.AllOperators)
 		s.waitForRecovery(cluster.AllOperators)
 		knownbug.ExpectFailure(t, s.checkSignatureIsStored(p))
-	})
-}
-
-// The only survivor's log starts at a checkpoint, so the others import its state, in which it has replaced a payee.
-func TestRecoveryImportsNoForgedPolicy(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		source, payee, thief := s.nodes[4], s.wallet.payees[0], s.drawAddress(api.ChainSolana)
-		s.rebuildNode(source)
-		s.killAll()
-		stored := source.storage.disks[0]
-		batch := stored.State().NewBatch()
-		mustSucceed(stored.State().Scan(nil, nil, false, func(key, value []byte) bool {
-			if bytes.Contains(value, payee.Bytes[:]) {
-				batch.Set(key, bytes.ReplaceAll(value, payee.Bytes[:], thief.Bytes[:]))
-			}
-			return true
-		}))
-		mustSucceed(batch.Commit())
-		stored.FlushState()
-
-		s.recoverFromLoss(5, s.nodes[:4]...)
-		s.healOperators(cluster.AllOperators)
-		s.waitForRecovery(cluster.AllOperators)
-		source.kill()
-		var violation error
-		s.read(0, func(state *ledger.Ledger, now int64) (ledger.Outcome, error) {
-			if slices.Contains(must(state.GetWallet(s.credentials.admin.key, s.wallet.business.name, s.wallet.name, now)).Policy.Payees, thief) {
-				violation = errors.New("an honest replica allows a payee that no admin signed")
-			}
-			return ledger.Outcome{}, nil
-		}, func(response) {})
-		s.waitForCalls(completionTimeout)
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

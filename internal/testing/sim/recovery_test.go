@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
@@ -52,7 +53,7 @@ func (n *node) newParticipantAt(dataDirectory string) *recovery.Participant {
 	w, operator := n.world, n.id.Operator()
 	keys := &keyfile.Keys{Operator: operator, Identity: w.credentials.secrets[operator-1].Identity}
 	return recovery.NewParticipantWithKeys(&config.Node{NodeNumber: n.id.Number(), DataDir: dataDirectory}, w.credentials.manifest, keys, w.logger,
-		func() time.Time { return w.startTime.Add(w.now) })
+		func() time.Time { return w.startTime.Add(w.now) }, audit.VerifyState)
 }
 
 func (w *world) killAll() {

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// The only survivor's log starts at a checkpoint, so the others must import its state.
+func TestRecoveryImportsNoForgedPolicy(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source, importing := s.nodes[4], s.nodes[0]
+		s.rebuildNode(source)
+		s.killAll()
+		for _, n := range s.nodes[:4] {
+			n.storage.wipe()
+		}
+		original, approvals := source.storage.disks, s.approvePlans(s.inspectNodes(nil))
+		payee, forged := s.wallet.payees[0], s.drawAddress(api.ChainSolana)
+		replaceBytes := func(keyPrefixes string, replaced [32]byte) func(disk.State, disk.Batch) {
+			return func(state disk.State, batch disk.Batch) {
+				mustSucceed(state.Scan(nil, nil, false, func(key, value []byte) bool {
+					if strings.IndexByte(keyPrefixes, key[0]) >= 0 {
+						batch.Set(key, bytes.ReplaceAll(value, replaced[:], forged.Bytes[:]))
+					}
+					return true
+				}))
+			}
+		}
+		for _, test := range []struct {
+			expectedError string
+			forgeState    func(disk.State, disk.Batch)
+		}{
+			{"or its policy does not follow", replaceBytes("P", payee.Bytes)},
+			{"but its content has", replaceBytes("Pe", payee.Bytes)},
+			{"its policy does not follow from its", replaceBytes("B", s.credentials.admin.key)},
+			{"address_proof", replaceBytes("W", s.wallet.address.Bytes)},
+			{"no change authorizes", func(_ disk.State, batch disk.Batch) {
+				withdrawal := &api.Withdrawal{Asset: api.AssetSOL, Payee: forged, Units: api.NewUnits(1)}
+				batch.Set([]byte("G0123456789abcdef"), append(policy.AppendWithdrawal(nil, withdrawal), 1, 1, 1))
+			}},
+			{"is not one of its own", func(state disk.State, batch disk.Batch) {
+				counters, _, err := state.Get([]byte("b" + s.wallet.business.name))
+				batch.Set([]byte("bforged"), must(counters, err))
+			}},
+		} {
+			source.storage.disks = original.clone()
+			state := source.storage.disks[0].State()
+			batch := state.NewBatch()
+			test.forgeState(state, batch)
+			mustSucceed(batch.Commit())
+			_, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, approvals)
+			s.require(err != nil && strings.Contains(err.Error(), test.expectedError), "ApplyToStore = %v, expected an error with %q", err, test.expectedError)
+			s.require(len(importing.storage.ListShards()) == 0, "the forged state was imported")
+			_, err = importing.newParticipant().ApplyToStore(stoppedStore{source.storage}, nil, approvals)
+			s.require(err != nil && strings.Contains(err.Error(), test.expectedError), "with the copy as data_dir, ApplyToStore = %v", err)
+		}
+	})
+}
+
+// The only survivor has deleted the counters of a wallet that has used its daily cap.
+func TestRecoveryImportsNoForgedTotal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source, importing := s.nodes[4], s.nodes[0]
+		s.wallet = s.addWallet(paymentAmount)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.rebuildNode(source)
+		s.killAll()
+		for _, n := range s.nodes[:4] {
+			n.storage.wipe()
+		}
+		state := source.storage.disks[0].State()
+		batch := state.NewBatch()
+		mustSucceed(state.Scan([]byte("c"), []byte("d"), false, func(key, _ []byte) bool {
+			batch.Delete(key)
+			return true
+		}))
+		mustSucceed(batch.Commit())
+		var violation error
+		if _, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))); err == nil {
+			violation = errors.New("an honest node imported a state without the wallet's spending")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
