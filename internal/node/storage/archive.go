@@ -123,14 +123,19 @@ func (s *Store) ArchiveLog(log disk.Log, throughIndex uint64, directory string, 
 		if current, err := opened.log.Load(); err != nil || current.BaseIndex >= throughIndex {
 			return err
 		}
-		if err := s.states.pinBaseIndex(move.generation, throughIndex); err != nil {
-			return err
-		}
-		if err := s.committer.commit(move); err != nil {
-			return err
-		}
-		return s.logs.saveCatalog()
+		return s.moveBase(move)
 	})
+}
+
+// moveBase commits a record of the kind recordMoveBase, after the state that it relies on. The mutex must be held.
+func (s *Store) moveBase(move record) error {
+	if err := s.states.pinBaseIndex(move.generation, move.baseIndex); err != nil {
+		return err
+	}
+	if err := s.committer.commit(move); err != nil {
+		return err
+	}
+	return s.logs.saveCatalog()
 }
 
 // A byteCounter is a writer that only counts.

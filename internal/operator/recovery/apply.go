@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -92,13 +94,16 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (
 
 // prepareShard returns the function that changes one stored shard. plan may be nil.
 func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signedPlan, result *Result) (func() error, error) {
-	log, stored, _, err := openReplica(store, shard)
+	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return nil, err
 	}
 	isCopy := stored.ID != 0 && stored.ID.Node() != p.node
 	isSource := plan != nil && stored.GetIDOnNode(p.node) == replica.ID(plan.Source)
-	isPending := plan != nil && stored.Term < plan.Term
+	isPending, err := p.isPlanPending(store, plan, stored)
+	if err != nil {
+		return nil, err
+	}
 	isUnstartedSource := isSource && stored.Term == plan.Term
 	if isCopy && plan != nil {
 		if err := p.verifyCopiedState(store, shard); err != nil {
@@ -120,6 +125,9 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 		return nil, fmt.Errorf("this node is the source, but its log is no longer that of replica %v: run inspect again on all nodes", replica.ID(plan.Source))
 	case !isSource && plan.Fork != nil:
 		return p.prepareForkedShard(store, plan.Plan, result)
+	case !isSource && stored.Term >= plan.Term && appliedIndex < plan.Index:
+		result.LearnerCount++
+		write, err = replica.BuildRejoinWrite(log)
 	default:
 		if write, err = replica.BuildRecoveryWrite(p.getScope(shard), p.node, log, plan.convert(), plan.signatures); err != nil || !isSource {
 			result.LearnerCount++
@@ -131,6 +139,30 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 		write.Entries = append(write.Entries, freeze)
 	}
 	return func() error { return appendDurably(log, write) }, err
+}
+
+// isPlanPending reports whether plan, which may be nil, has yet to be carried out on the replica stored. The term
+// alone does not show that, because a replica that is started too early adopts it from its peers.
+func (p *Participant) isPlanPending(store Store, plan *signedPlan, stored replica.Survivor) (bool, error) {
+	switch {
+	case plan == nil:
+		return false, nil
+	case stored.Term < plan.Term:
+		return true, nil
+	case stored.LastTerm >= plan.Term:
+		return false, nil
+	case stored.IsMember || plan.Fork == nil:
+		return stored.IsMember, nil
+	}
+	applied, err := p.openLedger(store, plan.Shard)
+	if err != nil {
+		return false, err
+	}
+	isDropped := slices.ContainsFunc(plan.Fork.DroppedHeads, func(head Head) bool {
+		// An imported state has no terms below its base, and the dropped log may differ only in those.
+		return head.Index >= stored.BaseIndex && applied.compareHead(head).IsOnLog
+	})
+	return isDropped, cmp.Or(applied.err, applied.GetError())
 }
 
 func appendDurably(log disk.Log, write disk.LogWrite) error {

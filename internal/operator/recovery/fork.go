@@ -17,6 +17,8 @@ type ForkPlan struct {
 	Kept []string `json:"kept"`
 	// Heads are those of the source's report. They tell a dropped replica where the fork began.
 	Heads []Head `json:"heads"`
+	// DroppedHeads holds the last applied head of each other node.
+	DroppedHeads []Head `json:"dropped_heads,omitempty"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
 	// Time is a lower bound on the log time at which the fork began. It is zero if an earlier recovery has dropped the other sides.
@@ -116,6 +118,11 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 		}
 	}
 	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0, Time: best.source.ForkTime}
+	for _, log := range logs {
+		if !slices.Contains(plan.Kept, log.getNode().String()) {
+			plan.DroppedHeads = append(plan.DroppedHeads, log.getHead())
+		}
+	}
 	// No report describes the other side, so neither its voters nor its signatures are known.
 	//guard:reject I10 TestForkPlanFreezesWithoutReportOfDroppedSide
 	if best.droppedHeads == 0 {

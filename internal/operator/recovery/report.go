@@ -79,8 +79,8 @@ func (l *Log) convert() replica.Survivor {
 	}
 }
 
-// Inspect describes the logs in the node's data directory, and changes none of them. It compares them
-// with the heads in earlier, the reports of a first run.
+// Inspect describes the logs in the node's data directory, and compares them with the heads in earlier, the reports of
+// a first run. It changes only a log with damaged entries, at which the node would fail when others replay it.
 func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
 	err = p.useStore(storage.OpenExisting, func(store Store) (err error) {
 		report, err = p.InspectStore(store, earlier)
@@ -113,6 +113,9 @@ func (p *Participant) InspectStore(store Store, earlier []*Report) (*Report, err
 }
 
 func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log) (Log, error) {
+	if err := store.DiscardDamagedEntries(shard); err != nil {
+		return Log{}, err
+	}
 	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return Log{}, err
