@@ -13,6 +13,9 @@ satisfy `agreeing` on all others.
 **Fix.** Every forward change of more than 5 s is a step, whether or not a connected clock still has the old time. That removes the
 condition that the race depended on, and also covers [a step of all clocks](bug-small-clock-step-stops-log-time.md).
 
+**Follow-up.** Small steps of all clocks now add up. Beyond 5 minutes in total, a clock that was 2 minutes slow counted as having the old time, and calls
+got 503. A clock contradicts a step only if it is more than 5 minutes from the new time: `peers.TestClockNearBothTimesContradictsNoStep`.
+
 **Cost.** As there: a real correction of all clocks reaches log time with the first command that has the new time, or after 5 minutes.
 
 **Test.** `peers.TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime`.

@@ -107,13 +107,18 @@ func (c clusterClock) update(now time.Duration, self cluster.Operator, peers []P
 	}
 	next.stepStartedAt = stepStartedAt
 	//guard:effect I9 TestStepOfThreeClocksIsAcceptedOnlyIfItLasts
-	next.hasQuorum = IsClockNear(next.offset, next.steadyOffset) || findOperatorsNear(peers, next.steadyOffset) == 0 || next.isCorrection(majority)
+	next.hasQuorum = IsClockNear(next.offset, next.steadyOffset) || next.findContradictingOperators(peers) == 0 || next.isCorrection(majority)
 	return next
 }
 
 // hasStepped reports whether offset is far from steadyOffset, or more than MaxClockJitter ahead of it.
 func (c clusterClock) hasStepped() bool {
 	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter
+}
+
+// findContradictingOperators returns the operators that have a node whose own clock is near steadyOffset, and far from offset.
+func (c clusterClock) findContradictingOperators(peers []Peer) cluster.OperatorSet {
+	return findOperators(peers, func(offset int64) bool { return IsClockNear(offset, c.steadyOffset) && !IsClockNear(offset, c.offset) })
 }
 
 // isCorrection reports whether the median moved to majority because one or two clocks joined others that never had
@@ -133,7 +138,7 @@ func (v *View) CheckClockStep() error {
 	}
 	step := (time.Duration(clock.offset-clock.steadyOffset) * time.Millisecond).Round(time.Second)
 	return fmt.Errorf("the clocks of operators %v stepped by %v, and those of operators %v did not: correct the wrong clocks, or the step counts after %v",
-		findOperatorsNear(v.Peers, clock.offset).ListNumbers(), step, findOperatorsNear(v.Peers, clock.steadyOffset).ListNumbers(), ClockStepTimeout)
+		findOperatorsNear(v.Peers, clock.offset).ListNumbers(), step, clock.findContradictingOperators(v.Peers).ListNumbers(), ClockStepTimeout)
 }
 
 // computeMedianOffset returns an offset that the median of all five clocks can have, given those that are connected.
@@ -179,9 +184,14 @@ func listOffsets(peers []Peer, excluded cluster.Operator, getTime func(*Peer) in
 }
 
 // findOperatorsNear returns the operators that have a node whose own clock is near offset.
-func findOperatorsNear(peers []Peer, offset int64) (operators cluster.OperatorSet) {
+func findOperatorsNear(peers []Peer, offset int64) cluster.OperatorSet {
+	return findOperators(peers, func(nodeOffset int64) bool { return IsClockNear(nodeOffset, offset) })
+}
+
+// findOperators returns the operators that have a node whose own clock's offset satisfies matches.
+func findOperators(peers []Peer, matches func(offset int64) bool) (operators cluster.OperatorSet) {
 	for i := range peers {
-		if peer := &peers[i]; peer.receivedAt != 0 && IsClockNear(peer.computeOffset(peer.Status.WallTime), offset) {
+		if peer := &peers[i]; peer.receivedAt != 0 && matches(peer.computeOffset(peer.Status.WallTime)) {
 			operators = operators.With(peer.ID.Operator())
 		}
 	}

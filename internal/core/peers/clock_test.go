@@ -126,6 +126,14 @@ func TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime(t *testing.T) {
 	}
 }
 
+func TestClockNearBothTimesContradictsNoStep(t *testing.T) {
+	f := newClockFixture(t)
+	for step := time.Minute; step <= 2*api.MaxClockSkew; step += time.Minute {
+		f.setClockErrors(step, step, step, step, step-2*time.Minute)
+		f.assertClusterTime(step)
+	}
+}
+
 func TestContradictedStepNamesItsOperators(t *testing.T) {
 	f := newClockFixture(t)
 	f.setClockErrors(time.Hour, time.Hour, 0, time.Hour, time.Hour)
