@@ -259,7 +259,7 @@ func (r *Replica) sendLibraryMessage(source *raftpb.Message) {
 	case kindPreVoteResponse, kindVoteResponse:
 		m.setFlag(flagMarked, r.getVoteMode() != voteUnmarked)
 		if m.kind == kindVoteResponse && !m.hasFlag(flagReject) {
-			m.token = r.voteToken
+			m.token, m.hint = r.voteToken, r.nonce
 			r.resetElectionTimer()
 		}
 	case kindVote:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -18,14 +19,53 @@ import (
 //   - A request has a token for the time at which it was sent, and a vote echoes the latest token. The vote
 //     counts for voteLifetime from that time. Its voter ran after that time, so no vote counts for longer than
 //     voteLifetime after its voter has stopped, which is what rule 2 of recoveryState requires.
+//   - The votes of a quorum must all count at one time, which may be in the past. Over a round trip above
+//     voteLifetime, each vote arrives expired. Its repetition then shows that it did count on arrival, because the
+//     same process still ran. Winning after that time equals winning at that time and then pausing.
+
+// A grant is a voter's latest vote or pre-vote.
+type grant struct {
+	message
+	// receivedAt is the arrival of the first one that the voter has sent since its start.
+	receivedAt time.Duration
+}
 
 // getVoteToken returns the token for the current time. The nonce voids the tokens of earlier starts.
 func (r *Replica) getVoteToken() uint64 { return r.nonce + uint64(r.now) }
 
 // isVoteExpired is false for the candidate's own vote, which it cannot forget while it runs.
-func (r *Replica) isVoteExpired(vote message) bool {
+func (r *Replica) isVoteExpired(vote *message, at time.Duration) bool {
+	isExpired := r.getVoteToken()-vote.token > uint64(r.now-at+voteLifetime)
 	//guard:reject I8 TestCandidateDiscardsLateVotes
-	return vote.kind == kindVoteResponse && vote.from != r.id && r.getVoteToken()-vote.token > uint64(voteLifetime)
+	return vote.kind == kindVoteResponse && vote.from != r.id && isExpired
+}
+
+func (r *Replica) recordGrant(vote *message) {
+	added := grant{*vote, r.now}
+	if i := slices.IndexFunc(r.grants, func(g grant) bool { return g.from == vote.from }); i >= 0 {
+		//guard:require I8 TestRepeatedVoteOfARestartedVoterConfirmsNoEarlierOne
+		if r.grants[i].hint == vote.hint {
+			added.receivedAt = r.grants[i].receivedAt
+		}
+		r.grants = slices.Delete(r.grants, i, i+1)
+	}
+	r.grants = append(r.grants, added)
+}
+
+// findQuorum returns a copy of the grants that formed a quorum at the latest time at which any did, or nil.
+func (r *Replica) findQuorum() (quorum []grant) {
+	var formedAt time.Duration
+	for i := range r.grants {
+		at := r.grants[i].receivedAt
+		valid := slices.DeleteFunc(slices.Clone(r.grants), func(g grant) bool {
+			//guard:reject I8 TestVoteExpiresWhileAnotherIsPending
+			return g.receivedAt > at || r.isVoteExpired(&g.message, at)
+		})
+		if at >= formedAt && hasQuorum(valid, r.membership.voters) && hasQuorum(valid, r.membership.getNextVoters()) {
+			quorum, formedAt = valid, at
+		}
+	}
+	return quorum
 }
 
 func (r *Replica) tickCandidate() {
@@ -78,8 +118,7 @@ func (r *Replica) listRoundTripTicks() (ticks []int) {
 		if voter == 0 || voter.getSlot() == r.id.getSlot() {
 			continue
 		}
-		// A peer can falsify its round trip, and no vote arrives in time over a longer one.
-		if roundTrip := min(r.host.GetRoundTrip(voter.Node()), voteLifetime); roundTrip != 0 {
+		if roundTrip := min(r.host.GetRoundTrip(voter.Node()), maxQuorumRoundTrip); roundTrip != 0 {
 			ticks = append(ticks, int(roundTrip/TickInterval))
 		}
 	}
@@ -93,7 +132,8 @@ func (r *Replica) getRoundTripTicks(voterCount int) int {
 	if len(ticks) == 0 {
 		return 0
 	}
-	return ticks[min(voterCount, len(ticks))-1]
+	quorumTicks := ticks[min(cluster.Threshold-1, len(ticks))-1]
+	return min(ticks[min(voterCount, len(ticks))-1], max(quorumTicks, maxMinorityRoundTripTicks))
 }
 
 // getExcessRoundTripTicks returns what a candidate and a new leader add to their timeouts, which allow for a round

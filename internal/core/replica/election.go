@@ -28,7 +28,7 @@ type electionState struct {
 	pausedFor cluster.OperatorSet
 	// unstableTicks counts down the time in which the replica lets others campaign first.
 	unstableTicks int
-	grants        []message
+	grants        []grant
 	askedAt       time.Duration
 	// voteRequest is the library's latest, which a candidate repeats. Replica.log may be stale until Advance.
 	voteRequest message
@@ -244,35 +244,33 @@ func (r *Replica) handleVoteResponse(m *message) {
 	}
 	isPreVote := r.role == raft.StatePreCandidate && m.kind == kindPreVoteResponse && m.term == r.term+1
 	isVote := r.role == raft.StateCandidate && m.kind == kindVoteResponse && m.term == r.term
-	if !isPreVote && !isVote || !r.membership.hasMember(m.from) || r.isVoteExpired(*m) {
+	if !isPreVote && !isVote || !r.membership.hasMember(m.from) {
 		return
 	}
 	if !r.hasGrant(m.from) {
 		r.extendCandidacy()
 	}
-	//guard:effect I8 TestVoteExpiresWhileAnotherIsPending
-	r.grants = slices.DeleteFunc(r.grants, r.isVoteExpired)
-	r.grants = append(slices.DeleteFunc(r.grants, func(grant message) bool { return grant.from == m.from }), *m)
+	r.recordGrant(m)
 	// The candidate's own vote proves that its term is durable, so it cannot lead that term twice.
-	if r.hasGrant(r.id) && r.hasQuorum(r.membership.voters) && r.hasQuorum(r.membership.getNextVoters()) && r.canCampaign() {
+	if r.hasGrant(r.id) && r.canCampaign() {
 		// A new role clears r.grants. They stay if the library ignores one because that voter has refused before.
-		grants := slices.Clone(r.grants)
-		for i := range grants {
-			r.stepLibrary(&grants[i])
+		quorum := r.findQuorum()
+		for i := range quorum {
+			r.stepLibrary(&quorum[i].message)
 		}
 	}
 }
 
 func (r *Replica) hasGrant(voter ID) bool {
-	return slices.ContainsFunc(r.grants, func(grant message) bool { return grant.from == voter })
+	return slices.ContainsFunc(r.grants, func(g grant) bool { return g.from == voter })
 }
 
 // hasQuorum requires a majority of unmarked votes, or votes of any kind that share two voters with every majority: of five
 // voters, three unmarked or any four, and of four voters any three. This is rule 4 of recoveryState.
-func (r *Replica) hasQuorum(voters voterSet) bool {
+func hasQuorum(grants []grant, voters voterSet) bool {
 	var total, unmarked int
-	for i := range r.grants {
-		if grant := &r.grants[i]; voters.contains(grant.from) {
+	for i := range grants {
+		if grant := &grants[i]; voters.contains(grant.from) {
 			total++
 			if !grant.hasFlag(flagMarked) {
 				unmarked++

@@ -210,12 +210,12 @@ func TestQuorumNeedsThreeUnmarkedVotesOrAnyFour(t *testing.T) {
 		copy(voters[:], r.membership.voters[:voterCount])
 		for total := range voterCount + 1 {
 			for unmarked := range total + 1 {
-				r.grants = []message{{from: newID(0x102, 7)}} // A learner's vote never counts.
+				r.grants = []grant{{message: message{from: newID(0x102, 7)}}} // A learner's vote never counts.
 				for i, voter := range voters[:total] {
-					r.grants = append(r.grants, message{from: voter})
+					r.grants = append(r.grants, grant{message: message{from: voter}})
 					r.grants[i+1].setFlag(flagMarked, i >= unmarked)
 				}
-				if got, expected := r.hasQuorum(voters), unmarked >= 3 || total >= markedQuorum; got != expected {
+				if got, expected := hasQuorum(r.grants, voters), unmarked >= 3 || total >= markedQuorum; got != expected {
 					t.Errorf("%d of %d votes, of which %d are unmarked: quorum is %t, expected %t", total, voterCount, unmarked, got, expected)
 				}
 			}

@@ -27,6 +27,9 @@ var slowEnvironments = []slowEnvironment{
 	{70 * time.Millisecond, 300 * time.Millisecond, 1},
 	{300 * time.Millisecond, 500 * time.Millisecond, 3},
 	{300 * time.Millisecond, 500 * time.Millisecond, 5},
+	{450 * time.Millisecond, 0, 0},
+	{450 * time.Millisecond, 300 * time.Millisecond, 5},
+	{900 * time.Millisecond, 0, 0},
 }
 
 func (c *testCluster) setEnvironment(environment slowEnvironment) {
@@ -141,6 +144,26 @@ func TestVoteExpiresWhileAnotherIsPending(t *testing.T) {
 		c.runFor(2 * time.Second)
 		if _, hasLeader := c.leaders[term]; hasLeader == hasVoterCrashed {
 			c.fail("node 2 has crashed: %t; term %d has a leader: %t", hasVoterCrashed, term, hasLeader)
+		}
+	}
+}
+
+// Both first votes arrive expired. A voter that has restarted since may have voted for another candidate in between.
+func TestRepeatedVoteOfARestartedVoterConfirmsNoEarlierOne(t *testing.T) {
+	for secondNonce, expectsLeadership := range map[uint64]bool{1: true, 2: false} {
+		c := newSettledCluster(t, 1, 2*time.Millisecond)
+		r := c.nodes[1].replica
+		r.stepLibrary(&message{kind: kindTimeoutNow, from: r.leader, to: r.id, term: r.term})
+		r.handleVoteResponse(&message{kind: kindVoteResponse, from: r.id, to: r.id, term: r.term})
+		for _, nonce := range []uint64{1, secondNonce} {
+			token := r.getVoteToken()
+			r.now += 2 * voteLifetime
+			for _, voter := range c.nodes[2:4] {
+				r.handleVoteResponse(&message{kind: kindVoteResponse, from: voter.status.ID, to: r.id, term: r.term, token: token, hint: nonce})
+			}
+		}
+		if isLeader := r.leader == r.id; isLeader != expectsLeadership {
+			t.Errorf("after votes with the nonces 1 and %d, the candidate leads: %t", secondNonce, isLeader)
 		}
 	}
 }

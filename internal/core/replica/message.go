@@ -31,7 +31,7 @@ const (
 	// kindHeartbeatResponse: token is the heartbeat's.
 	kindHeartbeatResponse
 	// kindPreVote and kindVote: (index, logTerm) is the candidate's last entry. A granted vote echoes the token
-	// of the latest kindVote (see getVoteToken).
+	// of the latest kindVote (see getVoteToken), and its hint is the voter's nonce.
 	kindPreVote
 	kindPreVoteResponse
 	kindVote

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
@@ -48,6 +46,9 @@ func TestSlowClusterKeepsItsLeaderAndSigns(t *testing.T) {
 		{2 * time.Millisecond, 150 * time.Millisecond, 2 * time.Second},
 		{2 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second},
 		{300 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second},
+		// These round trips exceed the lifetime of a vote.
+		{500 * time.Millisecond, time.Millisecond, 5 * time.Second},
+		{900 * time.Millisecond, time.Millisecond, 10 * time.Second},
 	} {
 		t.Run(fmt.Sprint(test.roundTrip, test.syncDuration), func(t *testing.T) {
 			runScript(t, func(s *scenario) {
@@ -106,19 +107,5 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 			termCount += s.requireSigning(3*time.Second, 10*time.Second)
 		}
 		s.require(termCount == 0, "%d terms began without a fault", termCount)
-	})
-}
-
-func TestElectionWhileEveryRoundTripExceedsTheVoteLifetime(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		s.setLatency(225 * time.Millisecond)
-		s.nodes[0].kill()
-		violation := errors.New("four operators elected no leader in 10 s at a round trip of 450 ms")
-		for end := s.now + 10*time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
-			if s.findLeader(0) != nil {
-				violation = nil
-			}
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
