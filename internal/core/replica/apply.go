@@ -101,6 +101,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 	}
 	result := r.stagedChange.result
 	r.stagedChange = nil
+	r.notifyOutgoingVoter(result.membership.changedAt)
 	r.reconfigureLibrary(&r.membership, &result.membership)
 	r.membership = result.membership
 	r.isReplaced = result.isReplaced

@@ -63,6 +63,19 @@ func (r *Replica) proposeOrTransfer(change []byte, removesSelf bool) {
 	}
 }
 
+// notifyOutgoingVoter tells a voter that change, which removes it, is committed. The library omits that if the voter
+// has not answered in this term yet. The handover to its successor would then wait for an election timeout.
+func (r *Replica) notifyOutgoingVoter(change position) {
+	if r.role != raft.StateLeader || !r.membership.isJoint() {
+		return
+	}
+	if outgoing := r.membership.voters[r.membership.incoming.getSlot()]; outgoing != 0 {
+		r.send(&message{
+			kind: kindAppend, flags: flagCommitOnly, to: outgoing, term: r.term, index: change.index, logTerm: change.term, commit: change.index,
+		}, false)
+	}
+}
+
 // proposeChange proposes a change only if all earlier ones are applied, as Raft requires of a
 // replica that switches configurations when it applies them. Callers retry.
 func (r *Replica) proposeChange(change []byte) {

@@ -11,7 +11,7 @@ import (
 )
 
 // TransferLeadership asks the voter of operator to to take over. It does nothing unless this
-// replica leads and that voter responds. Propose fails until the transfer ends, within an election timeout.
+// replica leads, that voter responds and no other is being asked. Propose fails until the transfer ends, within an election timeout.
 func (r *Replica) TransferLeadership(to cluster.Operator) {
 	defer r.recoverPanic()
 	// A pending change may be about to remove the successor.
@@ -24,9 +24,11 @@ func (r *Replica) TransferLeadership(to cluster.Operator) {
 }
 
 func (r *Replica) startTransfer(successor *follower) {
-	if r.node.BasicStatus().LeadTransferee == 0 {
+	if pending := ID(r.node.BasicStatus().LeadTransferee); pending == 0 {
 		// An entry that the leader appends before the successor's request arrives would cost that vote.
 		r.graceTicks = r.getExcessRoundTripTicks()
+	} else if pending != successor.id {
+		return // A second successor would split the vote.
 	}
 	r.node.TransferLeader(uint64(successor.id))
 	if successor.match < r.log.lastIndex {
@@ -141,10 +143,11 @@ func (r *Replica) chooseSuccessor() *follower {
 }
 
 // drawSuccessor is like chooseSuccessor, but picks at random among the voters that hold all committed
-// entries. Two voters that are both being replaced could otherwise choose each other forever.
+// entries. Two voters that are both being replaced could otherwise choose each other forever. An incoming
+// voter is a last resort: it cannot sign until it has taken over, so it would pass the leadership on again.
 func (r *Replica) drawSuccessor() *follower {
 	for _, i := range r.random.Perm(len(r.followers)) {
-		if f := &r.followers[i]; r.canSucceed(f) && f.match >= r.log.hardState.Commit {
+		if f := &r.followers[i]; r.canSucceed(f) && f.id != r.membership.incoming && f.match >= r.log.hardState.Commit {
 			return f
 		}
 	}
