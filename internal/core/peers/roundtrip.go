@@ -29,6 +29,22 @@ func (r roundTrips) getQuorum(self cluster.Operator) time.Duration {
 	return r[cluster.Threshold-1]
 }
 
+// computePeakRoundTrip returns View.PeakRoundTrip. It assumes that samples reach as far above their mean as below it.
+func computePeakRoundTrip(peers []Peer, self cluster.Operator) time.Duration {
+	peaks := newRoundTrips()
+	var operators cluster.OperatorSet
+	for _, peer := range peers {
+		if peer.IsResponsive {
+			peaks.add(peer.ID.Operator(), max(peer.RoundTrip, 2*peer.meanRoundTrip-peer.RoundTrip))
+			operators = operators.With(peer.ID.Operator())
+		}
+	}
+	if operators.With(self).Len() < cluster.Threshold {
+		return 0
+	}
+	return peaks.getQuorum(self)
+}
+
 // ComputeMeanQuorumRoundTrip returns the round trip from self to a quorum, with queueing and retransmissions,
 // averaged over the shards in which it reaches one. A peer counts only toward the shards that it holds, and
 // only if it hears self: its echo also advances while it does not.

@@ -149,6 +149,7 @@ func (t *Table) Refresh() {
 		peer.IsResponsive = peer.isResponsiveAt(now, view.ExpectedSilence)
 	}
 	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
+	view.PeakRoundTrip = computePeakRoundTrip(view.Peers, t.self.Operator())
 	view.shards = summarizeShards(view.Peers, t.shardCount)
 	view.collectSigners()
 	view.IsIsolated = view.isIsolated(t.self)

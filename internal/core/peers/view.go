@@ -19,6 +19,8 @@ type View struct {
 	IsIsolated bool
 	// ExpectedSilence is how long a working peer may be silent, because most nodes or links are overloaded.
 	ExpectedSilence time.Duration
+	// PeakRoundTrip is how long the nearest quorum may take to answer, with queueing. It is zero without a quorum.
+	PeakRoundTrip time.Duration
 	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
 	IsStockExhausted bool
 

@@ -112,13 +112,19 @@ func (r *Replica) confirmVote(request *message) {
 	}
 }
 
+// SetPeakRoundTrip says how long the nearest quorum may currently take to answer. Each timeout that waits for a
+// first answer allows for that.
+func (r *Replica) SetPeakRoundTrip(roundTrip time.Duration) {
+	r.peakRoundTripTicks = int(roundTrip / TickInterval)
+}
+
 // listRoundTripTicks returns the known round trips to the other voters in ascending order.
 func (r *Replica) listRoundTripTicks() (ticks []int) {
 	for _, voter := range r.membership.voters {
 		if voter == 0 || voter.getSlot() == r.id.getSlot() {
 			continue
 		}
-		if roundTrip := min(r.host.GetRoundTrip(voter.Node()), maxQuorumRoundTrip); roundTrip != 0 {
+		if roundTrip := min(r.host.GetRoundTrip(voter.Node()), maxVoterRoundTrip); roundTrip != 0 {
 			ticks = append(ticks, int(roundTrip/TickInterval))
 		}
 	}
@@ -130,10 +136,9 @@ func (r *Replica) listRoundTripTicks() (ticks []int) {
 func (r *Replica) getRoundTripTicks(voterCount int) int {
 	ticks := r.listRoundTripTicks()
 	if len(ticks) == 0 {
-		return 0
+		return r.peakRoundTripTicks
 	}
-	quorumTicks := ticks[min(cluster.Threshold-1, len(ticks))-1]
-	return min(ticks[min(voterCount, len(ticks))-1], max(quorumTicks, maxMinorityRoundTripTicks))
+	return max(ticks[min(voterCount, len(ticks))-1], r.peakRoundTripTicks)
 }
 
 // getExcessRoundTripTicks returns what a candidate and a new leader add to their timeouts, which allow for a round

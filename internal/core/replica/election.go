@@ -36,6 +36,8 @@ type electionState struct {
 	voteToken uint64
 	// expectedSilence is the argument of SetExpectedSilence, and timeoutClock the remainder of advanceTimeoutClock.
 	expectedSilence, timeoutClock time.Duration
+	// peakRoundTripTicks is the argument of SetPeakRoundTrip.
+	peakRoundTripTicks int
 }
 
 // SetExpectedSilence says for how long working peers may currently be silent. If that exceeds the election timeout,
@@ -181,7 +183,7 @@ func (r *Replica) yieldToCandidate(preVote *message) {
 	if rival := preVote.from.Node().Operator(); r.role == raft.StatePreCandidate && !r.hasPaused && !r.pausedFor.Contains(rival) {
 		// Without its own vote, the pre-vote cannot succeed until it is repeated. If the peer's succeeds, its
 		// vote request follows after a round trip.
-		roundTripTicks := min(int(r.host.GetRoundTrip(preVote.from.Node())/TickInterval)+2, waitTicks)
+		roundTripTicks := min(max(int(r.host.GetRoundTrip(preVote.from.Node())/TickInterval), r.peakRoundTripTicks)+2, waitTicks)
 		r.grants, r.hasPaused, r.preVoteTicks = r.grants[:0], true, roundTripTicks+r.getCampaignRank()
 		// The pause ends in a new campaign. With the grants that arrive meanwhile, all replicas that have paused
 		// for this peer would become candidates at once, without a pre-vote during which they yield to each other.

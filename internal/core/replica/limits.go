@@ -50,12 +50,8 @@ const (
 // maxCandidacyDuration bounds how long a candidate waits for votes that are pending.
 const maxCandidacyDuration = 2 * time.Second
 
-// A peer can falsify its round trip. Timeouts adapt to that of the nearest quorum up to maxQuorumRoundTrip, and to
-// those of more distant voters up to maxMinorityRoundTripTicks.
-const (
-	maxQuorumRoundTrip        = time.Second
-	maxMinorityRoundTripTicks = 20
-)
+// maxVoterRoundTrip bounds how far timeouts adapt to a single voter, which can falsify its round trip.
+const maxVoterRoundTrip = 400 * time.Millisecond
 
 // MaxEntryBytes is the size limit of one entry. It holds the largest client request, of 8 MiB, and
 // the commands that precede it.

@@ -68,6 +68,7 @@ func (n *testNode) start(trust disk.Trust) {
 	tick = func() {
 		n.call(func(current *Replica) {
 			if current == r {
+				r.SetPeakRoundTrip(2 * c.latency)
 				r.Tick(c.now)
 				c.schedule(TickInterval, tick)
 			}

@@ -109,3 +109,23 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 		s.require(termCount == 0, "%d terms began without a fault", termCount)
 	})
 }
+
+// Round trips vary between 180 and 600 ms, and each quorum needs all three running voters.
+func TestThreeVotersElectALeaderWhileRoundTripsVary(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, limitUnderRace(8), func(w *world) {
+		s := newScenario(w)
+		s.slowDown(200*time.Millisecond, 50*time.Millisecond)
+		s.network.impair(s.nodes, s.nodes, impairment{orderedJitter: 200 * time.Millisecond})
+		s.runFor(6 * time.Second)
+		for _, n := range s.nodes[1:] {
+			n.kill()
+		}
+		s.runFor(time.Second)
+		s.nodes[1].start()
+		s.nodes[2].start()
+		s.waitUntil(8*time.Second, "a leader has committed an entry", func() bool { return s.findLeader(0) != nil })
+		s.putPayment(s.newValidPayment(), nil)
+		s.waitForCalls(8 * time.Second)
+	})
+}
