@@ -11,8 +11,8 @@ collapses in that way once all messages are held up by as much as 400 ms.
 are. If even its most punctual quorum is late, the election timeout, the quorum check and the test for a responsive peer grow with that, to about 1 s. Two faulty
 operators cannot cause this, and one outage adds nothing, so failover among healthy nodes is as fast as before. No safety bound changes.
 
-**What remains.** The estimate takes about a second to rise, so a sudden delay can still cost the leader. No successor is elected while every round trip exceeds
-the 400 ms that a vote lasts (`sim.TestElectionWhileEveryRoundTripExceedsTheVoteLifetime`). A longer lifetime would make each start after a reboot wait as long.
+**What remains.** The estimate takes about a second to rise, so a sudden delay can still cost the leader. Its successor's election
+needed [two more fixes](bug-votes-expire-in-transit.md).
 
 The fix is not confirmed on real nodes, because the collapse did not recur with the previous release. One run of each, with one core a node and 39,000 payments a second for 12 s on a shared machine,
 had 63 changes of leader before and 53 after, the balancer's included. The longest waits were 8.4 and 12.8 s. Two runs of each on three shared cores, with a starved generator, showed no difference.

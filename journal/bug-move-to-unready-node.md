@@ -12,6 +12,10 @@ it starts a move, and the new one before it asks for its promotion, because a co
 **What remains.** If the old node is lost in the moment between the promotion and its handover, its successor needs the heads of three other operators. With two down, it waits
 for one of them or for the old node. Admitting it sooner would let its operator count on both sides of a fork.
 
+No order of the steps avoids this. One node of the operator holds the right to release at any time, and its sibling cannot tell its crash from a partition. With two operators down,
+the loss of that node is a third failure. To defer the move keeps that risk for as long as they are down, and to hand over before the promotion only moves it to the successor.
+`sim.TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown` is expected to fail. It also shows that the return of either the old node or a fourth operator ends the stall.
+
 **Cost.** A drain waits while a link is missing, also if another operator refuses it on purpose.
 
 **Test.** `sim.TestReplicaStaysUntilItsSuccessorCanServe`.

@@ -15,8 +15,8 @@ at most 400 ms count.
 
 **Why it is safe.** No safety argument uses these timeouts. Reads use a quorum's confirmation, not a lease.
 
-**Cost.** These timeouts are unchanged up to 100 ms. Beyond about 360 ms there is still no election, because a vote
-[expires after 400 ms](bug-slow-syncs-depose-leaders.md).
+**Cost.** These timeouts are unchanged up to 100 ms. Beyond about 360 ms there was still no election, because
+[votes expired in transit](bug-votes-expire-in-transit.md).
 
 **Tests.** Those of `internal/core/replica/latency_test.go`, and `sim.TestSlowClusterKeepsItsLeaderAndSigns`. At 300 ms, a simulated failover takes 1.3 s
 and a payment 1.1 to 1.5 s.

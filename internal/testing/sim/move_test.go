@@ -73,23 +73,28 @@ func TestReplicaStaysUntilItsSuccessorCanServe(t *testing.T) {
 // Three operators have a connected voter, but the successor lacks both a handover and the heads of three others.
 func TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown(t *testing.T) {
 	t.Parallel()
-	runScenario(t, 1, func(w *world) {
-		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
-		holder, successor := s.nodes[1], s.nodes[5]
-		s.nodes[3].kill()
-		s.nodes[4].kill()
-		s.runFor(time.Second)
-		holder.setDraining(true)
-		for deadline := s.now + recoveryTimeout; !successor.getStatus(0).IsVoter; s.runFor(20 * time.Microsecond) {
-			s.require(s.now < deadline, "node %v was not promoted", successor.id)
-		}
-		holder.kill()
-		s.runFor(5 * time.Second)
-		s.require(s.findLeader(0) != nil && successor.getStatus(0).IsCaughtUp, "expected a leader, and node %v to be caught up", successor.id)
-		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+	for name, returning := range map[string]int{"the old node returns": 1, "a fourth operator returns": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+				holder, successor := s.nodes[1], s.nodes[5]
+				s.nodes[3].kill()
+				s.nodes[4].kill()
+				s.runFor(time.Second)
+				holder.setDraining(true)
+				for deadline := s.now + recoveryTimeout; !successor.getStatus(0).IsVoter; s.runFor(20 * time.Microsecond) {
+					s.require(s.now < deadline, "node %v was not promoted", successor.id)
+				}
+				holder.kill()
+				s.runFor(5 * time.Second)
+				s.require(s.findLeader(0) != nil && successor.getStatus(0).IsCaughtUp, "expected a leader, and node %v to be caught up", successor.id)
+				knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
 
-		s.nodes[3].start()
-		s.runFor(5 * time.Second)
-		s.pay(s.newValidPayment(), api.StatusSigned)
-	})
+				s.nodes[returning].start()
+				s.runFor(5 * time.Second)
+				s.pay(s.newValidPayment(), api.StatusSigned)
+			})
+		})
+	}
 }

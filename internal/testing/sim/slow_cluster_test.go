@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // slowDown sets all round trips, and makes each write take from one to two times syncDuration, as it does
@@ -127,5 +129,19 @@ func TestThreeVotersElectALeaderWhileRoundTripsVary(t *testing.T) {
 		s.waitUntil(8*time.Second, "a leader has committed an entry", func() bool { return s.findLeader(0) != nil })
 		s.putPayment(s.newValidPayment(), nil)
 		s.waitForCalls(8 * time.Second)
+	})
+}
+
+func TestElectionWhileRoundTripsExceedASecond(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.setLatency(750 * time.Millisecond)
+		s.nodes[0].kill()
+		violation := errors.New("four operators elected no leader in 30 s at a round trip of 1.5 s")
+		for end := s.now + 30*time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
+			if s.findLeader(0) != nil {
+				violation = nil
+			}
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
