@@ -132,7 +132,7 @@ func (*replayer) AwaitsRequest(*[64]byte) bool            { return false }
 func (*replayer) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*replayer) HandleKeyBatch(*ledger.KeyBatch)         {}
 func (*replayer) HandleKeyRemoval(ledger.Topic)           {}
-func (*replayer) HandleCheckpoint()                       {}
+func (*replayer) HandleCheckpoint(wire.Checkpoint)        {}
 
 // CompareWithArchive verifies the export at exportPath, replays its business's shard from directory,
 // and checks that both have the same history as far as both reach.

@@ -16,7 +16,6 @@ import (
 	"errors"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -35,7 +34,7 @@ type Environment struct {
 	Post func(func())
 }
 
-// A chunkReader reads the stream of a state.
+// A chunkReader reads the stream of a checkpoint.
 type chunkReader struct {
 	// maxFieldSize is the length of the longest key or value so far.
 	maxFieldSize int
@@ -43,9 +42,9 @@ type chunkReader struct {
 	key, record []byte
 }
 
-// readChunk returns up to size bytes of state's stream from cursor, and the position after them. It
-// returns fewer only at the end of the stream. All calls must pass the same state.
-func (r *chunkReader) readChunk(state disk.Reader, cursor wire.StreamCursor, size int) (chunk []byte, next wire.StreamCursor, err error) {
+// readChunk returns up to size bytes of source's stream from cursor, and the position after them. It
+// returns fewer only at the end of the stream. All calls must pass the same source.
+func (r *chunkReader) readChunk(source *content, cursor wire.StreamCursor, size int) (chunk []byte, next wire.StreamCursor, err error) {
 	chunk = make([]byte, 0, size)
 	skip := cursor.Skip
 	appendRecord := func() (hasRoom bool) {
@@ -62,7 +61,7 @@ func (r *chunkReader) readChunk(state disk.Reader, cursor wire.StreamCursor, siz
 		return chunk, next, nil
 	}
 	r.record = nil // It may be large.
-	err = state.Scan(cursor.Key, nil, false, func(key, value []byte) bool {
+	err = source.scanRecords(cursor.Key, func(key, value []byte) bool {
 		r.key, r.record = append(r.key[:0], key...), wire.AppendBytes(wire.AppendBytes(r.record[:0], key), value)
 		r.maxFieldSize = max(r.maxFieldSize, len(key), len(value))
 		return appendRecord()

@@ -95,6 +95,10 @@ func (e endpoint) Send(to cluster.NodeID, _ cluster.Shard, sent wire.Message) {
 	})
 }
 
+func makeOfferWithoutLog(index uint64) wire.CheckpointOffer {
+	return wire.CheckpointOffer{Index: index, Term: 1, BaseIndex: index}
+}
+
 // newTransfer gives operator i the state at index i-1.
 func newTransfer(chunkSize int, states ...disk.State) *transfer {
 	x := &transfer{sources: map[cluster.NodeID]*Source{}, background: work.NewTaskQueue(math.MaxInt, func() {})}
@@ -110,7 +114,7 @@ func newTransfer(chunkSize int, states ...disk.State) *transfer {
 		node, identity := cluster.NewNodeID(cluster.Operator(index+1), 1), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize))
 		manifest.Operators[index].IdentityKey = [32]byte(identity.Public().(ed25519.PublicKey))
 		x.nodes, x.sources[node] = append(x.nodes, node), NewSource(newEnvironment(node), identity)
-		x.sources[node].Add(0, state, checkpointIndex, 1, nil)
+		x.sources[node].Add(0, nil, state, makeOfferWithoutLog(checkpointIndex))
 	}
 	x.fetcher = NewFetcher(0, newEnvironment(cluster.NewNodeID(5, 1)), checkpointIndex-1, 0, &x.installed)
 	return x
@@ -141,7 +145,7 @@ func (x *transfer) run() (state State) {
 func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	for _, keyCount := range []int{0, 1, 6} {
 		state := drawState(byte(keyCount), keyCount)
-		stream, _, err := new(chunkReader).readChunk(state, wire.StreamCursor{}, 1<<16)
+		stream, _, err := new(chunkReader).readChunk(&content{state: state}, wire.StreamCursor{}, 1<<16)
 		mustSucceed(err)
 		for chunkSize := 1; chunkSize <= len(stream)+1; chunkSize++ {
 			x := newTransfer(chunkSize, state, state, state)
@@ -188,13 +192,13 @@ func TestUnusedSnapshotsMakeRoomForANewOne(t *testing.T) {
 	x := newTransfer(64, state, state, state)
 	for _, source := range x.sources {
 		for index := range uint64(maxSnapshots - 1) {
-			source.Add(0, state, index, 1, nil)
+			source.Add(0, nil, state, makeOfferWithoutLog(index))
 		}
 	}
 	x.drainTasks()
 	x.now, x.fetcher.after = chunkTimeout+1, checkpointIndex
 	for _, source := range x.sources {
-		source.Add(x.now, state, checkpointIndex+1, 1, nil)
+		source.Add(x.now, nil, state, makeOfferWithoutLog(checkpointIndex+1))
 	}
 	if result := x.run(); result != Verified {
 		t.Errorf("the fetcher's state is %d, expected %d", result, Verified)
@@ -223,7 +227,7 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 
 func TestLyingSourceIsNeverVerified(t *testing.T) {
 	state := drawState(2, 10)
-	stream, _, err := new(chunkReader).readChunk(state, wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(&content{state: state}, wire.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	lies := map[string]func(*wire.Chunk){
 		"a short chunk":  func(chunk *wire.Chunk) { chunk.Data = chunk.Data[1:] },
@@ -277,7 +281,7 @@ func TestOfferNeedsThreeOperatorsSignatures(t *testing.T) {
 }
 
 func FuzzReceiver(f *testing.F) {
-	stream, _, err := new(chunkReader).readChunk(drawState(5, 4), wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(&content{state: drawState(5, 4)}, wire.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	f.Add(stream, uint(7))
 	f.Fuzz(func(t *testing.T, stream []byte, split uint) {

@@ -40,6 +40,9 @@ type receivedOffer struct {
 
 // Fetcher makes one attempt to obtain a checkpoint.
 type Fetcher struct {
+	// OmitsLog, if set before the first Tick, asks for the state alone.
+	OmitsLog bool
+
 	environment Environment
 	after       uint64
 	// choice selects which of the operators that offer the checkpoint to stream it from.
@@ -52,6 +55,8 @@ type Fetcher struct {
 	offers   [cluster.OperatorCount]receivedOffer
 	deadline time.Duration
 	nextPoll time.Duration
+	// hasSignedQuorum says that three operators have signed offers for one index.
+	hasSignedQuorum bool
 
 	download
 }
@@ -73,7 +78,7 @@ func (f *Fetcher) Tick(now time.Duration, nodes []cluster.NodeID) (State, error)
 	case now >= f.nextPoll:
 		f.nextPoll = now + pollInterval
 		for _, node := range nodes {
-			f.environment.Network.Send(node, f.environment.Shard, &wire.CheckpointRequest{After: f.after})
+			f.environment.Network.Send(node, f.environment.Shard, &wire.CheckpointRequest{After: f.after, OmitsLog: f.OmitsLog})
 		}
 	}
 	return f.state, f.err
@@ -104,6 +109,7 @@ func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *wir
 			}
 		}
 	}
+	f.hasSignedQuorum = f.hasSignedQuorum || signedCount >= cluster.Threshold
 	//guard:require I1 TestOfferNeedsThreeOperatorsSignatures
 	if len(signers) >= cluster.Threshold {
 		f.startDownload(now, offer, signers)
@@ -127,6 +133,14 @@ func (f *Fetcher) fail(reason error) { f.state, f.failure = Failed, reason }
 
 // GetFailure returns why the state is Failed.
 func (f *Fetcher) GetFailure() error { return f.failure }
+
+// HasConflictingOffers reports whether three operators have signed one checkpoint, but no three of them the same digest.
+func (f *Fetcher) HasConflictingOffers() bool { return f.hasSignedQuorum && f.receiver == nil }
+
+// PrepareLog does a bounded part of the work of Install, and changes nothing visible. The state must be Verified.
+func (f *Fetcher) PrepareLog() (hasMore bool, err error) {
+	return f.installation.PrepareLog(f.receiver.offer.BaseIndex, f.receiver.offer.BaseTerm)
+}
 
 // Install replaces the shard's disk with the checkpoint. The state must be Verified.
 func (f *Fetcher) Install(predecessor replica.Predecessor) error {

@@ -20,10 +20,12 @@ type receiver struct {
 	// partial is the start of a record that the next chunk continues.
 	partial []byte
 	lastKey []byte
+	// lastIndex is the index of the last entry so far.
+	lastIndex uint64
 }
 
 func newReceiver(offer *wire.CheckpointOffer, installation disk.Installation) *receiver {
-	return &receiver{offer: offer, installation: installation, hash: sha256.New()}
+	return &receiver{offer: offer, installation: installation, hash: sha256.New(), lastIndex: offer.BaseIndex}
 }
 
 // write takes the next bytes of the stream. It returns errBadStream if the stream is malformed or does not
@@ -42,10 +44,7 @@ func (r *receiver) write(data []byte) (isComplete bool, err error) {
 		if !hasKey || !hasValue {
 			break
 		}
-		if !disk.IsValidRecord(key, value) {
-			return false, errBadStream
-		}
-		if err := r.installation.Set(key, value); err != nil {
+		if err := r.installRecord(key, value); err != nil {
 			return false, err
 		}
 		r.lastKey, records = append(r.lastKey[:0], key...), rest
@@ -62,12 +61,24 @@ func (r *receiver) write(data []byte) (isComplete bool, err error) {
 	return true, nil
 }
 
+func (r *receiver) installRecord(key, value []byte) error {
+	if r.lastIndex < r.offer.Index {
+		r.lastIndex++
+		if entry, isValid := decodeEntry(r.lastIndex, key, value); isValid {
+			return r.installation.AppendEntry(entry)
+		}
+	} else if disk.IsValidRecord(key, value) {
+		return r.installation.Set(key, value)
+	}
+	return errBadStream
+}
+
 func (r *receiver) commit(predecessor replica.Predecessor) error {
 	write, err := replica.BuildCheckpointWrite(r.offer.Membership, r.offer.Index, r.offer.Term, predecessor)
 	if err != nil {
 		return fmt.Errorf("checkpoint at index %d: %w", r.offer.Index, err)
 	}
 	return r.installation.Commit(disk.LogState{
-		HardState: write.HardState, Metadata: write.Metadata, BaseIndex: r.offer.Index, BaseTerm: r.offer.Term, LastIndex: r.offer.Index,
+		HardState: write.HardState, Metadata: write.Metadata, BaseIndex: r.offer.BaseIndex, BaseTerm: r.offer.BaseTerm,
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"slices"
 	"time"
@@ -25,8 +26,11 @@ const (
 // snapshot is one checkpoint of this replica.
 type snapshot struct {
 	state    disk.Snapshot
+	content  content
 	offer    wire.CheckpointOffer
 	deadline time.Duration
+	// logDeadline is the time until which the entries are kept from archiving. No request extends it.
+	logDeadline time.Duration
 	// isRequested says that a fetcher has chosen this replica as a source.
 	isRequested bool
 
@@ -53,17 +57,40 @@ func NewSource(environment Environment, identity ed25519.PrivateKey) *Source {
 	return &Source{environment: environment, identity: identity}
 }
 
-// Add starts a checkpoint of state, which must reflect exactly the entries up to index.
-func (s *Source) Add(now time.Duration, state disk.State, index, term uint64, membership []byte) {
+// Add starts a checkpoint of state, which must reflect exactly the entries up to offer.Index. It also takes
+// Term, BaseIndex and Membership from offer, and does nothing if log starts after that base.
+func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer wire.CheckpointOffer) {
 	if len(s.snapshots) >= maxSnapshots && !s.evictSnapshot(now) {
 		return
 	}
-	added := &snapshot{
-		state: state.NewSnapshot(), offer: wire.CheckpointOffer{Index: index, Term: term, Membership: membership},
-		deadline: now + leaseDuration, hash: sha256.New(),
+	added := &snapshot{offer: offer, deadline: now + leaseDuration, logDeadline: now + leaseDuration, hash: sha256.New()}
+	var err error
+	if added.offer.BaseTerm, err = readBaseTerm(log, &offer); err != nil {
+		s.handleReadError(added, err)
+		return
 	}
+	added.state = state.NewSnapshot()
+	added.content = content{log: log, baseIndex: offer.BaseIndex, lastIndex: offer.Index, state: added.state}
 	s.snapshots = append(s.snapshots, added)
 	s.continueHashing(added)
+}
+
+// handleReadError gives up a snapshot. That its entries have been archived is no failure of the disk.
+func (s *Source) handleReadError(failed *snapshot, err error) {
+	if failed.deadline = 0; !errors.Is(err, disk.ErrOutOfRange) {
+		s.err = cmp.Or(s.err, err)
+	}
+}
+
+// LimitArchiving returns the highest index up to maxIndex that may be archived. A snapshot's entries stay while it
+// is being hashed, and for leaseDuration afterwards. A transfer reads them first.
+func (s *Source) LimitArchiving(now time.Duration, maxIndex uint64) uint64 {
+	for _, held := range s.snapshots {
+		if now < held.logDeadline {
+			maxIndex = min(maxIndex, held.offer.BaseIndex)
+		}
+	}
+	return maxIndex
 }
 
 // evictSnapshot releases the snapshot that has been unused for longest, if that is over chunkTimeout.
@@ -81,14 +108,16 @@ func (s *Source) evictSnapshot(now time.Duration) bool {
 func (s *Source) continueHashing(hashed *snapshot) {
 	hashed.isHashing = true
 	s.environment.StartTask(func() {
-		chunk, next, err := hashed.hashReader.readChunk(hashed.state, hashed.cursor, s.environment.ChunkSize)
+		chunk, next, err := hashed.hashReader.readChunk(&hashed.content, hashed.cursor, s.environment.ChunkSize)
 		hashed.hash.Write(chunk)
 		hashed.cursor = next
 		s.environment.Post(func() {
-			hashed.isHashing, s.err = false, cmp.Or(s.err, err)
+			hashed.isHashing = false
 			hashed.offer.Size += uint64(len(chunk))
 			switch {
-			case err != nil || hashed.deadline == 0:
+			case err != nil:
+				s.handleReadError(hashed, err)
+			case hashed.deadline == 0:
 			case len(chunk) == s.environment.ChunkSize:
 				s.continueHashing(hashed)
 			default:
@@ -128,10 +157,11 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 	}
 	served.readers = served.readers.With(from.Operator())
 	s.environment.StartTask(func() {
-		chunk, next, err := served.chunkReaders[from.Operator()-1].readChunk(served.state, request.Cursor, s.environment.ChunkSize)
+		chunk, next, err := served.chunkReaders[from.Operator()-1].readChunk(&served.content, request.Cursor, s.environment.ChunkSize)
 		s.environment.Post(func() {
-			served.readers, s.err = served.readers.Without(from.Operator()), cmp.Or(s.err, err)
-			if err == nil {
+			if served.readers = served.readers.Without(from.Operator()); err != nil {
+				s.handleReadError(served, err)
+			} else {
 				s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{Index: request.Index, Offset: request.Offset, Data: chunk, Next: next})
 			}
 		})
@@ -141,6 +171,9 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 // Tick releases the snapshots whose lease has ended. It returns the first disk error.
 func (s *Source) Tick(now time.Duration) error {
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *snapshot) bool {
+		if held.isHashing {
+			held.logDeadline = now + leaseDuration
+		}
 		switch {
 		case now < held.deadline, held.isRequested && held.deadline != 0 && now < held.deadline+resumeDuration:
 			return false

@@ -79,7 +79,7 @@ func (l *Ledger) applyCommand(command wire.Command) {
 		l.applyDivergence(command)
 	case *wire.Checkpoint:
 		if l.err == nil {
-			l.observer.HandleCheckpoint()
+			l.observer.HandleCheckpoint(*command)
 		}
 	}
 }

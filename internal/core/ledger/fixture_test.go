@@ -103,10 +103,10 @@ type recorder struct {
 	checkpoints int
 }
 
-func (r *recorder) AwaitsRequest(*[64]byte) bool { return r.outcomes != nil }
-func (r *recorder) HandleEvent(string)           {}
-func (r *recorder) HandleKeyRemoval(Topic)       {}
-func (r *recorder) HandleCheckpoint()            { r.checkpoints++ }
+func (r *recorder) AwaitsRequest(*[64]byte) bool     { return r.outcomes != nil }
+func (r *recorder) HandleEvent(string)               {}
+func (r *recorder) HandleKeyRemoval(Topic)           {}
+func (r *recorder) HandleCheckpoint(wire.Checkpoint) { r.checkpoints++ }
 
 func (r *recorder) HandleOutcome(signature *[64]byte, outcome Outcome) {
 	if outcome.Open != nil {

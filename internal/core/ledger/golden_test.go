@@ -29,7 +29,7 @@ const goldenLogFile, goldenStateFile = "testdata/log.hex", "testdata/state.hex"
 func recordGoldenLog(t *testing.T) {
 	f := newFixture(t)
 	f.apply(f.signKeyMessage(1, 5, wire.KeyRepairRequest, []byte{0b111}))
-	f.apply(wire.AppendCheckpoint(f.signKeyMessage(1, 1, wire.KeyRepair, []byte{5, 1, 2, 3})))
+	f.apply(wire.AppendCheckpoint(f.signKeyMessage(1, 1, wire.KeyRepair, []byte{5, 1, 2, 3}), wire.Checkpoint{}))
 	f.editBusiness(func(p *api.BusinessPolicy) {
 		p.DailyCap, p.PayeeLists = new(api.Dollar), map[string][]api.Address{"base": {{Chain: api.ChainBase}}, "vendors": {}}
 		for i := range 33 {

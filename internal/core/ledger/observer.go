@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Observer learns what Apply does. Its methods run inside Apply and must not call Apply, Flush or a
@@ -21,7 +22,7 @@ type Observer interface {
 	// HandleKeyRemoval reports that topic.Key has lost a role.
 	HandleKeyRemoval(topic Topic)
 	// HandleCheckpoint reports a wire.Checkpoint in the entry being applied.
-	HandleCheckpoint()
+	HandleCheckpoint(wire.Checkpoint)
 }
 
 // NoObserver is an Observer that ignores everything.
@@ -46,7 +47,7 @@ func (NoObserver) HandleEvent(string) {}
 func (NoObserver) HandleKeyRemoval(Topic) {}
 
 // HandleCheckpoint implements Observer.
-func (NoObserver) HandleCheckpoint() {}
+func (NoObserver) HandleCheckpoint(wire.Checkpoint) {}
 
 // Outcome is the answer to a request. Apart from Verifier and IsProvisional, exactly one field is set.
 // Open may be used only on the Ledger's goroutine. The other fields are immutable, so any goroutine may

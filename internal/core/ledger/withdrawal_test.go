@@ -168,7 +168,7 @@ func TestVersion1KnowsNoWithdrawalRotationOrPlatformFreeze(t *testing.T) {
 		wire.FreezeWallet:   f.sign(admin1, "POST", "/wallets/w/close", nil),
 		wire.FreezeBusiness: f.sign(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}}),
 	} {
-		entry := wire.EncodeEntry(f.now, wire.AppendCheckpoint(f.AppendRequest(nil, request)))
+		entry := wire.EncodeEntry(f.now, wire.AppendCheckpoint(f.AppendRequest(nil, request), wire.Checkpoint{}))
 		entry[0] = byte(wire.EntryVersion1)
 		f.applyEntry(entry)
 		expectEqual(t, "executed commands", len(f.outcomes)+f.checkpoints, 0)

@@ -78,6 +78,8 @@ type ShardView struct {
 	// index of any reported replica.
 	CaughtUp   cluster.OperatorSet
 	MinApplied uint64
+	// MaxBaseIndex is the index after which every caught-up replica has the log.
+	MaxBaseIndex uint64
 	// Signers holds the operators with a caught-up replica and a correct clock, and the bans of all holders.
 	Signers SignerSet
 	// HasVoters says that the leader has reported the remaining fields itself.
@@ -89,6 +91,11 @@ type ShardView struct {
 	// caughtUpApplied holds the highest applied index of each operator's caught-up replicas.
 	caughtUpApplied [cluster.OperatorCount]uint64
 	unstocked       cluster.OperatorSet
+}
+
+// GetAppliedIndex returns the highest index that a caught-up replica of operator has applied, or zero.
+func (s *ShardView) GetAppliedIndex(operator cluster.Operator) uint64 {
+	return s.caughtUpApplied[operator-1]
 }
 
 // GetIndexAppliedBy returns the highest index that caught-up replicas of operatorCount operators have applied.
@@ -177,7 +184,7 @@ func summarizeShards(peers []Peer, shardCount int) []ShardView {
 func (s *ShardView) add(from cluster.NodeID, status *wire.ShardStatus) {
 	s.MinApplied = min(s.MinApplied, status.Applied)
 	if status.IsCaughtUp {
-		s.CaughtUp = s.CaughtUp.With(from.Operator())
+		s.CaughtUp, s.MaxBaseIndex = s.CaughtUp.With(from.Operator()), max(s.MaxBaseIndex, status.BaseIndex)
 		s.caughtUpApplied[from.Operator()-1] = max(s.caughtUpApplied[from.Operator()-1], status.Applied)
 	}
 	if status.Leader.IsValid() && status.Term > s.term {

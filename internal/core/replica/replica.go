@@ -103,6 +103,8 @@ type Status struct {
 	// so the host keeps the data until it has verified the checkpoint.
 	NeedsRebuild               bool
 	Commit, Applied, LastIndex uint64
+	// BaseIndex is the index after which the log starts.
+	BaseIndex uint64
 	// Voters holds the node of operator i at index i-1, or zero if it has no voter.
 	Voters [cluster.OperatorCount]cluster.NodeID
 }
@@ -328,6 +330,7 @@ func (r *Replica) GetStatus() Status {
 		Commit:       r.log.hardState.Commit,
 		Applied:      r.applied,
 		LastIndex:    r.log.lastIndex,
+		BaseIndex:    r.log.baseIndex,
 	}
 	status.IsRestored, status.IsEpochUnknown = r.isRestored(), r.membership.isEpochUnknown()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld

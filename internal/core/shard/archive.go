@@ -26,6 +26,23 @@ func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
 			done(0)
 			return
 		}
-		done(s.member.replica.ReleaseLog(index))
+		done(s.member.replica.ReleaseLog(s.member.checkpoints.LimitArchiving(s.member.now, index)))
 	})
+}
+
+func (m *member) recordReportedIndexes() {
+	reported := m.set.Peers.GetView().GetShard(m.shard.id)
+	for operator := range cluster.AllOperators.All() {
+		m.reportedIndexes[operator-1] = max(m.reportedIndexes[operator-1], reported.GetAppliedIndex(operator))
+	}
+}
+
+// chooseBaseIndex returns the index after which a checkpoint for requester includes the log. Like archiving, it keeps
+// the entries that another operator may lack, but only those that every possible signer has.
+func (m *member) chooseBaseIndex(requester cluster.Operator) uint64 {
+	index := m.status.Applied
+	for operator := range cluster.AllOperators.Without(requester).All() {
+		index = min(index, m.reportedIndexes[operator-1])
+	}
+	return max(index, m.set.Peers.GetView().GetShard(m.shard.id).MaxBaseIndex)
 }

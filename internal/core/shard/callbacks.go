@@ -59,15 +59,19 @@ func (h host) Apply(index uint64, entry []byte) error {
 		h.set.Alarms.Raise(alarm.ForgedRecord, h.shard.id, fmt.Sprintf("the entry at log index %d has an invalid signature or an unproven failure", index))
 	}
 	h.releaseSealedShares()
-	if !h.isCheckpointDue {
+	if h.dueCheckpoint == nil {
 		return nil
 	}
-	h.isCheckpointDue = false
+	baseIndex := index
+	if h.dueCheckpoint.HasLog {
+		baseIndex = min(index, h.dueCheckpoint.BaseIndex)
+	}
+	h.dueCheckpoint = nil
 	if membership, term, isKnown := h.replica.ExportMembership(); isKnown {
 		if err := h.ledger.Flush(); err != nil {
 			return err
 		}
-		h.checkpoints.Add(h.now, h.state, index, term, membership)
+		h.checkpoints.Add(h.now, h.log, h.state, wire.CheckpointOffer{Index: index, Term: term, BaseIndex: baseIndex, Membership: membership})
 	}
 	return nil
 }
@@ -115,7 +119,9 @@ func (o observer) HandleEvent(business string) {
 
 func (o observer) HandleKeyRemoval(topic ledger.Topic) { o.shard.watchers.wake(topic) }
 
-func (o observer) HandleCheckpoint() {
+func (o observer) HandleCheckpoint(command wire.Checkpoint) {
 	//guard:require I10 sim.TestDivergedReplicaOffersNoCheckpoint group=offer
-	o.isCheckpointDue = o.status.IsTrusted()
+	if o.status.IsTrusted() {
+		o.dueCheckpoint = &command
+	}
 }

@@ -41,6 +41,9 @@ type lifecycle struct {
 	extension                   *ledger.ExtensionCheck
 	extensionIndex              uint64
 	refetchAt, nextFetchWarning time.Duration
+	// omitsLog says that the signers of a checkpoint have disagreed. Heads cover neither terms nor Raft's own
+	// entries, so a dishonest leader can make logs differ whose states are equal.
+	omitsLog bool
 	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
 	hasCaughtUp bool
 	// isBusy says that a background task is replacing or deleting the disk, and isRetiring that it is deleting it.
@@ -199,6 +202,7 @@ func (s *Shard) startFetch(now time.Duration) error {
 		after = max(after, m.status.LastIndex)
 	}
 	s.fetcher = checkpoint.NewFetcher(now, s.getCheckpointEnvironment(), after, binary.LittleEndian.Uint64(choice[:]), installation)
+	s.fetcher.OmitsLog = s.omitsLog
 	return nil
 }
 
@@ -208,7 +212,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.ReleaseUnused(now) {
 		return err
 	}
-	s.fetcher, s.extension = nil, nil
+	s.fetcher, s.extension, s.omitsLog = nil, nil, fetcher.HasConflictingOffers()
 	s.set.fetchCount.Add(-1)
 	if state == checkpoint.Failed && now >= s.nextFetchWarning {
 		s.nextFetchWarning = now + fetchWarningInterval
@@ -249,15 +253,22 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 		s.set.Alarms.Raise(alarm.ReplicaRebuilt, s.id, fmt.Sprintf(
 			"the log ends at index %d, before the leader's begins; replaced by the checkpoint at index %d", m.status.LastIndex, fetcher.GetIndex()))
 	}
-	s.replaceDisk(func(done func(error)) {
-		if hasEntries {
-			if err := s.set.config.Storage.SetAsideShard(s.id); err != nil {
-				done(err)
-				return
-			}
+	var install func(done func(error))
+	install = func(done func(error)) {
+		hasMore, err := fetcher.PrepareLog()
+		if err == nil && hasMore {
+			s.set.throttle.addTask(func() { install(done) })
+			return
 		}
-		done(fetcher.Install(predecessor))
-	}, func() {
+		if err == nil && hasEntries {
+			err = s.set.config.Storage.SetAsideShard(s.id)
+		}
+		if err == nil {
+			err = fetcher.Install(predecessor)
+		}
+		done(err)
+	}
+	s.replaceDisk(install, func() {
 		s.isStored = true
 		s.set.config.Logger.Info("installed a checkpoint", "shard", s.id, "index", fetcher.GetIndex())
 	})

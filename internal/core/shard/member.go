@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/signer"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -60,8 +61,10 @@ type member struct {
 	handoverDeadline time.Duration
 	// initialCommit is the stored commit index at start. The replica may have applied that far before.
 	initialCommit uint64
-	// isCheckpointDue says that the entry being applied asks for a checkpoint.
-	isCheckpointDue bool
+	// dueCheckpoint is set if the entry being applied asks for a checkpoint.
+	dueCheckpoint *wire.Checkpoint
+	// reportedIndexes holds the highest applied index that each operator has reported since this replica was opened.
+	reportedIndexes [cluster.OperatorCount]uint64
 	// coordinator is set while the replica leads in coordinatorTerm.
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
@@ -205,6 +208,7 @@ func (m *member) tick() {
 	}
 	m.releaser.Tick()
 	m.ledger.TrimCaches()
+	m.recordReportedIndexes()
 	m.recordError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	m.collector.Tick(m.now)

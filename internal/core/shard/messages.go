@@ -77,6 +77,6 @@ func (m *member) handleCheckpointRequest(from cluster.NodeID, request *wire.Chec
 	}
 	if m.coordinator != nil && m.now >= m.nextCheckpoint {
 		m.nextCheckpoint = m.now + checkpointInterval
-		m.coordinator.ProposeCommands(wire.AppendCheckpoint(nil))
+		m.coordinator.ProposeCommands(wire.AppendCheckpoint(nil, wire.Checkpoint{HasLog: !request.OmitsLog, BaseIndex: m.chooseBaseIndex(from.Operator())}))
 	}
 }

@@ -197,7 +197,7 @@ func (s *Set) broadcastStatus() {
 		}
 		reported := wire.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(),
-			IsReplaced: status.IsReplaced, Load: status.Load, Applied: status.Applied, WalletCount: status.WalletCount,
+			IsReplaced: status.IsReplaced, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

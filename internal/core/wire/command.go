@@ -99,7 +99,11 @@ func (r *Renumbering) AppendStatement(statement []byte, clusterID cluster.ID, sh
 }
 
 // Checkpoint changes no state. It tells each replica to take a snapshot after this entry.
-type Checkpoint struct{}
+type Checkpoint struct {
+	// If HasLog is set, the snapshot includes the log's entries after BaseIndex.
+	HasLog    bool
+	BaseIndex uint64
+}
 
 // CompactPayment is the log form of a canonical payment request.
 type CompactPayment struct {
@@ -242,4 +246,9 @@ func (d *Decoder) ReadFreezeAll() FreezeAll {
 }
 
 // AppendCheckpoint appends a Checkpoint command.
-func AppendCheckpoint(commands []byte) []byte { return append(commands, tagCheckpoint) }
+func AppendCheckpoint(commands []byte, checkpoint Checkpoint) []byte {
+	if !checkpoint.HasLog {
+		return append(commands, tagCheckpoint)
+	}
+	return binary.AppendUvarint(append(commands, tagCheckpointWithLog), checkpoint.BaseIndex)
+}

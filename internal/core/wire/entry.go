@@ -38,6 +38,7 @@ const (
 	tagRenumbering // from EntryVersion3 on
 	tagFailure
 	tagDivergence
+	tagCheckpointWithLog
 )
 
 // ErrUnknownVersion reports data that a later release wrote. It must not be skipped like malformed
@@ -152,6 +153,10 @@ func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)
+	case tagCheckpointWithLog:
+		if version >= EntryVersion3 {
+			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}
+		}
 	case tagRejection:
 		if version >= EntryVersion2 {
 			return d.readRejection()

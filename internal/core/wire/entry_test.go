@@ -28,7 +28,7 @@ func encodeCommands(commands []Command) (encoded []byte) {
 		case *FreezeAll:
 			encoded = AppendFreezeAll(encoded, *c)
 		case *Checkpoint:
-			encoded = AppendCheckpoint(encoded)
+			encoded = AppendCheckpoint(encoded, *c)
 		}
 	}
 	return encoded
@@ -53,7 +53,8 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no"}),
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no", Signature: [64]byte{3}}),
 		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),
-		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40})),
+		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40}), Checkpoint{}),
+		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {
 			f.Fatal(err)

@@ -15,19 +15,31 @@ func (*MoveRequest) readFrom(*Decoder)           {}
 
 // CheckpointRequest asks a replica to offer its checkpoints with an index above After, and a leader
 // that has none to start one.
-type CheckpointRequest struct{ After uint64 }
+type CheckpointRequest struct {
+	After uint64
+	// OmitsLog asks that a new checkpoint include no log entries.
+	OmitsLog bool
+}
 
-func (*CheckpointRequest) getKind() messageKind          { return kindCheckpointRequest }
-func (m *CheckpointRequest) appendTo(data []byte) []byte { return binary.AppendUvarint(data, m.After) }
-func (m *CheckpointRequest) readFrom(decoder *Decoder)   { m.After = decoder.ReadUvarint() }
+func (*CheckpointRequest) getKind() messageKind { return kindCheckpointRequest }
+
+func (m *CheckpointRequest) appendTo(data []byte) []byte {
+	return AppendBool(binary.AppendUvarint(data, m.After), m.OmitsLog)
+}
+
+func (m *CheckpointRequest) readFrom(decoder *Decoder) {
+	m.After, m.OmitsLog = decoder.ReadUvarint(), decoder.ReadBool()
+}
 
 // CheckpointOffer is an operator's signed description of a shard's state after one log entry.
 type CheckpointOffer struct {
 	Index, Term uint64
+	// BaseIndex and BaseTerm name the entry that precedes those in the stream.
+	BaseIndex, BaseTerm uint64
 	// Membership is in the format of package replica.
 	Membership []byte
-	// Size and Digest are the length and the SHA-256 hash of the state's stream: each key and its
-	// value, in order, with their lengths as prefixes. The state includes the ledger's hash chain head.
+	// Size and Digest are the length and the SHA-256 hash of the stream: the entries up to Index, then each key
+	// and its value, in order, with their lengths as prefixes. The state includes the ledger's hash chain head.
 	Size   uint64
 	Digest [32]byte
 	// MaxFieldSize is the length of the stream's longest key or value, and so bounds what a receiver buffers.
@@ -38,7 +50,7 @@ type CheckpointOffer struct {
 }
 
 func (m *CheckpointOffer) appendContent(data []byte) []byte {
-	for _, value := range [...]uint64{m.Index, m.Term, m.Size, m.MaxFieldSize} {
+	for _, value := range [...]uint64{m.BaseIndex, m.BaseTerm, m.Index, m.Term, m.Size, m.MaxFieldSize} {
 		data = binary.AppendUvarint(data, value)
 	}
 	return append(AppendBytes(data, m.Membership), m.Digest[:]...)
@@ -57,6 +69,7 @@ func (m *CheckpointOffer) appendTo(data []byte) []byte {
 }
 
 func (m *CheckpointOffer) readFrom(decoder *Decoder) {
+	m.BaseIndex, m.BaseTerm = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Index, m.Term, m.Size = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.MaxFieldSize, m.Membership = decoder.ReadUvarint(), decoder.ReadBytes()
 	decoder.ReadFixed(m.Digest[:])

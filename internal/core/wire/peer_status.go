@@ -49,6 +49,8 @@ type ShardStatus struct {
 	// Load is the number of requests per second that the sender coordinates in the shard.
 	Load    uint64
 	Applied uint64
+	// BaseIndex is the index after which the sender's log starts.
+	BaseIndex uint64
 	// WalletCount predicts the load of a shard whose traffic has not begun.
 	WalletCount uint64
 	// VoterNumbers holds the node number of each operator's voter, or zero.
@@ -66,7 +68,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	data = append(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
-		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.WalletCount} {
+		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.BaseIndex, shard.WalletCount} {
 			data = binary.AppendUvarint(data, value)
 		}
 		data = append(AppendBool(AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
@@ -75,7 +77,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 }
 
 func (m *NodeStatus) readFrom(decoder *Decoder) {
-	const minShardStatusSize = 12
+	const minShardStatusSize = 13
 	m.WallTime, m.SteadyTime = decoder.ReadVarint(), decoder.ReadVarint()
 	m.SentAt = time.Duration(decoder.ReadVarint())
 	m.Echo = time.Duration(decoder.ReadVarint())
@@ -98,6 +100,7 @@ func (m *NodeStatus) readFrom(decoder *Decoder) {
 		shard.Leader = readUint16[cluster.NodeID](decoder)
 		shard.Load = decoder.ReadUvarint()
 		shard.Applied = decoder.ReadUvarint()
+		shard.BaseIndex = decoder.ReadUvarint()
 		shard.WalletCount = decoder.ReadUvarint()
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])

@@ -20,7 +20,7 @@ func listSampleMessages() []Message {
 		&NodeStatus{
 			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, Weight: 5, IsStopping: true, Banned: 0b1010, Unstocked: []cluster.NodeID{0x302},
 			Responsive: []cluster.NodeID{0x101, 0x502},
-			Shards:     []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
+			Shards:     []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, Load: 4, Applied: 5, BaseIndex: 3, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},
 		&NonceRequest{Count: 300, Total: 600},
 		&Commitments{FirstID: 1 << 40, Total: 600, Commitments: []frost.Commitment{{1}, {2}}},
@@ -48,8 +48,8 @@ func listSampleMessages() []Message {
 		&MoveRequest{},
 		&ReceiptRequest{Index: 1, Level: "applied", Keys: []VerdictKey{{Business: "b", Wallet: "w", RequestID: "r"}, {Acknowledgement: [32]byte{2}}}},
 		&ReceiptReply{Root: [32]byte{1}, Level: "cleared", Signature: [64]byte{2}},
-		&CheckpointRequest{After: 1},
-		&CheckpointOffer{Index: 1, Term: 2, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
+		&CheckpointRequest{After: 1, OmitsLog: true},
+		&CheckpointOffer{Index: 1, Term: 2, BaseIndex: 7, BaseTerm: 8, Membership: data, Size: 3, MaxFieldSize: 6, Digest: [32]byte{4}, IsSigned: true, Signature: [64]byte{5}},
 		&ChunkRequest{Index: 1, Offset: 2, Cursor: cursor, IsRenewal: true},
 		&Chunk{Index: 1, Offset: 2, Data: data, Next: cursor, IsMissing: true},
 	}
@@ -79,7 +79,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "7ca3b226a72e25a4"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -29,6 +29,8 @@ type catalogLog struct {
 	disk.LogState
 	// IndexOrigin is the BaseIndex at creation. The index file starts with the entry after it.
 	IndexOrigin uint64
+	// IsPrepared says that the log is not the shard's yet (see recordPrepare).
+	IsPrepared bool `json:",omitzero"`
 
 	// recentPositions holds the record positions of the last entries, which the index file lacks.
 	recentPositions []uint64
@@ -44,7 +46,7 @@ func (l *catalogLog) getFirstRecentIndex() uint64 {
 // findGeneration returns the shard's current generation, or 0.
 func (c *catalog) findGeneration(shard cluster.Shard) generation {
 	for generation, log := range c.Logs {
-		if log.Shard == shard {
+		if log.Shard == shard && !log.IsPrepared {
 			return generation
 		}
 	}
@@ -56,7 +58,7 @@ func (c *catalog) findGeneration(shard cluster.Shard) generation {
 func (c *catalog) stage(r *record) error {
 	log := c.Logs[r.generation]
 	switch {
-	case r.kind == recordCreate && log == nil, r.kind == recordDelete && log != nil:
+	case r.kind == recordPrepare && log == nil, r.kind == recordCreate && (log == nil || log.IsPrepared), r.kind == recordDelete && log != nil:
 		return nil
 	case log == nil:
 		return ErrClosed
@@ -81,14 +83,15 @@ func (c *catalog) apply(r *record, position uint64) {
 			}
 		}
 		_ = log.Apply(r.write) // stage has checked the write
+	case recordPrepare:
+		c.prepareLog(r)
 	case recordCreate:
-		state := disk.LogState{
-			HardState: r.write.HardState, Metadata: slices.Clone(r.write.Metadata),
-			BaseIndex: r.baseIndex, BaseTerm: r.baseTerm, LastIndex: r.baseIndex,
+		if log == nil {
+			log = c.prepareLog(r)
 		}
 		delete(c.Logs, c.findGeneration(r.shard))
-		c.Logs[r.generation] = &catalogLog{Shard: r.shard, LogState: state, IndexOrigin: r.baseIndex, staged: state}
-		c.LastGeneration = max(c.LastGeneration, r.generation)
+		log.HardState, log.Metadata, log.IsPrepared = r.write.HardState, slices.Clone(r.write.Metadata), false
+		log.staged = log.LogState
 	case recordDelete:
 		delete(c.Logs, r.generation)
 	case recordMoveBase:
@@ -97,13 +100,21 @@ func (c *catalog) apply(r *record, position uint64) {
 	}
 }
 
+func (c *catalog) prepareLog(r *record) *catalogLog {
+	state := disk.LogState{BaseIndex: r.baseIndex, BaseTerm: r.baseTerm, LastIndex: r.baseIndex}
+	log := &catalogLog{Shard: r.shard, LogState: state, IndexOrigin: r.baseIndex, IsPrepared: true, staged: state}
+	c.Logs[r.generation], c.LastGeneration = log, max(c.LastGeneration, r.generation)
+	return log
+}
+
 // clone returns a copy that later records do not change.
 func (c *catalog) clone() *catalog {
 	cloned := *c
 	cloned.Logs = make(map[generation]*catalogLog, len(c.Logs))
 	for generation, log := range c.Logs {
 		cloned.Logs[generation] = &catalogLog{
-			Shard: log.Shard, LogState: log.LogState, IndexOrigin: log.IndexOrigin, recentPositions: slices.Clone(log.recentPositions),
+			Shard: log.Shard, LogState: log.LogState, IndexOrigin: log.IndexOrigin, IsPrepared: log.IsPrepared,
+			recentPositions: slices.Clone(log.recentPositions),
 		}
 	}
 	return &cloned

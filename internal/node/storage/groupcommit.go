@@ -102,11 +102,17 @@ func (c *committer) signalIfReady() {
 	}
 }
 
-// commit queues r and waits until it is durable.
-func (c *committer) commit(r record) error {
-	result := make(chan error, 1)
-	c.submit(r, func(err error) { result <- err })
-	return <-result
+// commit queues records and waits until they are durable. It returns the first error.
+func (c *committer) commit(records ...record) (err error) {
+	results := make(chan error, len(records))
+	for _, r := range records {
+		c.submit(r, func(err error) { results <- err })
+	}
+	c.startSync()
+	for range records {
+		err = cmp.Or(err, <-results)
+	}
+	return err
 }
 
 // close completes the queued requests and releases the segment and the anchor.

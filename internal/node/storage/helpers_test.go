@@ -108,11 +108,11 @@ func readAppliedIndex(reader disk.Reader) (uint64, error) {
 	return strconv.ParseUint(string(value), 10, 64)
 }
 
-// installState installs the state that follows the entry at baseIndex.
-func installState(store *Store, shard cluster.Shard, baseIndex uint64) error {
+// startInstallation returns an installation with the state that follows the entry at baseIndex.
+func startInstallation(store *Store, shard cluster.Shard, baseIndex uint64) (*Installation, error) {
 	installation, err := store.InstallShard(shard)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Commit returns any error of Set.
 	_ = installation.Set([]byte(appliedKey), strconv.AppendUint(nil, baseIndex, 10))
@@ -123,6 +123,15 @@ func installState(store *Store, shard cluster.Shard, baseIndex uint64) error {
 	}
 	for _, key := range slices.Sorted(maps.Keys(hashed)) {
 		_ = installation.Set([]byte(key), hashed[key])
+	}
+	return installation, nil
+}
+
+// installState installs that state with an empty log.
+func installState(store *Store, shard cluster.Shard, baseIndex uint64) error {
+	installation, err := startInstallation(store, shard, baseIndex)
+	if err != nil {
+		return err
 	}
 	return installation.Commit(disk.LogState{
 		BaseIndex: baseIndex, BaseTerm: newEntry(baseIndex).Term, HardState: disk.HardState{Term: 99}, Metadata: []byte("installed"),

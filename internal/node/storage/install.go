@@ -23,6 +23,7 @@ type Installation struct {
 	generation generation
 
 	index   indexBuilder
+	spool   entrySpool
 	paths   []string
 	writer  *sstable.Writer
 	key     []byte // the last key, with the generation; empty before the first one
@@ -75,15 +76,22 @@ func (i *Installation) addKey(key, value []byte) error {
 func (i *Installation) startTable() error {
 	s := i.store
 	path := filepath.Join(s.directory, incomingDirectoryName, fmt.Sprintf("%d-%d.sst", i.generation, len(i.paths)))
-	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := i.createFile(path)
 	if err != nil {
 		return err
 	}
 	i.paths = append(i.paths, path)
-	// Syncing in steps keeps a burst of dirty pages from delaying the log's syncs.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.states.options.BytesPerSync})
 	i.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.states.tableOptions)
 	return nil
+}
+
+// createFile returns a file that syncs in steps, which keeps a burst of dirty pages from delaying the log's syncs.
+func (i *Installation) createFile(path string) (vfs.File, error) {
+	file, err := i.store.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: i.store.states.options.BytesPerSync}), nil
 }
 
 func (i *Installation) finishTable() error {
@@ -94,13 +102,19 @@ func (i *Installation) finishTable() error {
 	return writer.Close()
 }
 
-// Commit durably makes the keys the shard's state, with a log that has no entries and takes
+// Commit durably makes the keys the shard's state, with a log that has the appended entries and takes
 // HardState, Metadata, BaseIndex and BaseTerm from base. If the shard exists, its log and state are
 // deleted and their handles return ErrClosed.
 func (i *Installation) Commit(base disk.LogState) error {
 	defer i.Abort()
 	if err := errors.Join(i.outcome, i.finishTable()); err != nil {
 		return err
+	}
+	for hasMore := true; hasMore; {
+		var err error
+		if hasMore, err = i.PrepareLog(base.BaseIndex, base.BaseTerm); err != nil {
+			return err
+		}
 	}
 	s := i.store
 	return s.runExclusive(func() error {
@@ -120,10 +134,10 @@ func (i *Installation) Commit(base disk.LogState) error {
 	})
 }
 
-// Abort discards the keys. After Commit it does nothing.
+// Abort discards the keys and entries. After Commit it does nothing.
 func (i *Installation) Abort() {
 	// The errors do not matter: the next Open removes whatever remains.
-	_ = i.finishTable()
+	_ = errors.Join(i.finishTable(), i.removeSpool())
 	i.index.abort()
 	for _, path := range i.paths {
 		_ = i.store.fileSystem.Remove(path)

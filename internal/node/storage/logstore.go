@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -97,6 +98,7 @@ func (l *logStore) load() (err error) {
 			return err
 		}
 	}
+	maps.DeleteFunc(l.catalog.Logs, func(_ generation, log *catalogLog) bool { return log.IsPrepared })
 	return nil
 }
 

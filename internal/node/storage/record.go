@@ -27,6 +27,9 @@ const (
 	recordDelete
 	// recordMoveBase drops the generation's entries up to baseIndex.
 	recordMoveBase
+	// recordPrepare creates the generation's log with the given base, for appends that precede its recordCreate.
+	// Without that record, the next Open drops the log.
+	recordPrepare
 )
 
 // A record is one atomic change to the logs of a store.

@@ -64,6 +64,22 @@ func TestOldPaymentsSurviveArchivingAndRebuilds(t *testing.T) {
 	f.checkWithOnly(1, 2, 3)
 }
 
+func TestLaggingOperatorSignsWithTwoRebuiltOnes(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
+	f.payMany(20)
+	f.waitUntilArchived()
+	f.check(f.Kill(5))
+	for index := 1; index <= 2; index++ {
+		f.payMany(20)
+		f.wipeNode(index)
+		f.startNodes(index)
+	}
+	f.check(f.Kill(3))
+	f.check(f.Kill(4))
+	f.startNodes(5)
+	f.checkWithOnly(1, 2, 5)
+}
+
 // Only the periodic flush of the state meets the damage.
 func TestIdleNodeExitsAfterABackgroundFailure(t *testing.T) {
 	exits := make(chan error, cluster.OperatorCount)

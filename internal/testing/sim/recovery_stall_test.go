@@ -43,8 +43,8 @@ func (s *scenario) startInOrder(nodes ...*node) {
 func TestRecoveryOfThreeVotersThatCannotCatchUp(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.nodes[4].kill()
-		s.rebuildNode(s.nodes[0])
-		s.rebuildNode(s.nodes[1])
+		s.rebuildWithoutLog(s.nodes[0])
+		s.rebuildWithoutLog(s.nodes[1])
 		s.recoverFromLoss(1, s.nodes[2:4]...)
 		s.startInOrder(s.nodes...)
 		s.waitForRecovery(cluster.AllOperators)
@@ -192,7 +192,7 @@ func TestImagesWithAnchorsElectNoLeader(t *testing.T) {
 func TestRecoveryReplacesLaggingAndEmptyReplicas(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.nodes[1].kill()
-		s.rebuildNode(s.nodes[0])
+		s.rebuildWithoutLog(s.nodes[0])
 		s.killAll()
 		for _, n := range s.nodes[2:] {
 			n.storage.wipe()

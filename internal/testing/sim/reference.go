@@ -138,4 +138,4 @@ func (*reference) AwaitsRequest(*[64]byte) bool            { return false }
 func (*reference) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*reference) HandleEvent(string)                      {}
 func (*reference) HandleKeyRemoval(ledger.Topic)           {}
-func (*reference) HandleCheckpoint()                       {}
+func (*reference) HandleCheckpoint(wire.Checkpoint)        {}

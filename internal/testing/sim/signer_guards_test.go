@@ -156,7 +156,7 @@ func TestNonceEndsWithItsConnection(t *testing.T) {
 // obtainsCheckpointOffer reports whether n offers the state of a new checkpoint entry.
 func (r *rogue) obtainsCheckpointOffer(n *node) (hasOffer bool) {
 	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.CheckpointOffer) { hasOffer = true })
-	r.appendEntry(0, wire.AppendCheckpoint(nil))
+	r.appendEntry(0, wire.AppendCheckpoint(nil, wire.Checkpoint{}))
 	r.ask(n.id.Operator(), &wire.CheckpointRequest{})
 	return hasOffer
 }

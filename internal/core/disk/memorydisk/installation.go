@@ -7,8 +7,10 @@ import (
 )
 
 type installation struct {
-	state   *tree
-	publish func(*Disk)
+	state         *tree
+	entries       []disk.Entry
+	preparedCount int
+	publish       func(*Disk)
 }
 
 // NewInstallation returns a disk.Installation whose Commit passes a new, durable Disk to publish.
@@ -21,10 +23,25 @@ func (i *installation) Set(key, value []byte) error {
 	return nil
 }
 
-func (i *installation) Commit(base disk.LogState) error {
-	base.Metadata, base.LastIndex = bytes.Clone(base.Metadata), base.BaseIndex
-	i.publish(&Disk{logState: base, current: i.state.Clone(), durable: i.state.Clone()})
+func (i *installation) AppendEntry(entry disk.Entry) error {
+	entry.Data = bytes.Clone(entry.Data)
+	i.entries = append(i.entries, entry)
 	return nil
 }
 
-func (i *installation) Abort() { i.state = newTree() }
+func (i *installation) PrepareLog(_, _ uint64) (hasMore bool, err error) {
+	const entriesPerCall = 8
+	i.preparedCount += entriesPerCall
+	return i.preparedCount < len(i.entries), nil
+}
+
+func (i *installation) Commit(base disk.LogState) error {
+	base.Metadata, base.LastIndex = bytes.Clone(base.Metadata), base.BaseIndex
+	if err := base.Apply(disk.LogWrite{Entries: i.entries}); err != nil {
+		return err
+	}
+	i.publish(&Disk{logState: base, entries: i.entries, current: i.state.Clone(), durable: i.state.Clone()})
+	return nil
+}
+
+func (i *installation) Abort() { i.state, i.entries = newTree(), nil }

@@ -194,4 +194,4 @@ func (s *shard) HandleEvent(business string) { s.wakeTopic(ledger.Topic{Business
 
 func (s *shard) HandleKeyRemoval(topic ledger.Topic) { s.wakeTopic(topic) }
 
-func (s *shard) HandleCheckpoint() {}
+func (s *shard) HandleCheckpoint(wire.Checkpoint) {}

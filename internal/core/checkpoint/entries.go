@@ -1,0 +1,76 @@
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// A checkpoint's stream starts with one record for each log entry in (BaseIndex, Index]. The new replica does not
+// apply them. It keeps them for an operator that lags: with two others down, that one can obtain no checkpoint.
+const (
+	// entryKeySize is a zero byte, which precedes every key of the ledger, and the index.
+	entryKeySize = 1 + 8
+	// entryHeaderSize is the term and the type, which precede the data in a record's value.
+	entryHeaderSize = 8 + 1
+	// entryReadSize bounds one read from the log.
+	entryReadSize = 256 << 10
+)
+
+func makeEntryKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 1, entryKeySize), index)
+}
+
+// decodeEntry returns false unless the record is that of the entry at index. The entry aliases value.
+func decodeEntry(index uint64, key, value []byte) (disk.Entry, bool) {
+	if !bytes.Equal(key, makeEntryKey(index)) || len(value) < entryHeaderSize {
+		return disk.Entry{}, false
+	}
+	return disk.Entry{Index: index, Term: binary.BigEndian.Uint64(value), Type: value[entryHeaderSize-1], Data: value[entryHeaderSize:]}, true
+}
+
+// content is the entries in (baseIndex, lastIndex] of a log, followed by the state after them.
+type content struct {
+	log                  disk.Log
+	baseIndex, lastIndex uint64
+	state                disk.Reader
+}
+
+// scanRecords visits the records from the key lower until visit returns false. It returns disk.ErrOutOfRange if an
+// entry has been archived.
+func (c *content) scanRecords(lower []byte, visit func(key, value []byte) bool) error {
+	var start [entryKeySize]byte
+	copy(start[:], lower)
+	var value []byte
+	for next := max(c.baseIndex+1, binary.BigEndian.Uint64(start[1:])); start[0] == 0 && next <= c.lastIndex; {
+		entries, err := c.log.Entries(next, c.lastIndex+1, entryReadSize)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			value = append(append(binary.BigEndian.AppendUint64(value[:0], entry.Term), entry.Type), entry.Data...)
+			if !visit(makeEntryKey(entry.Index), value) {
+				return nil
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return c.state.Scan(lower, nil, false, visit)
+}
+
+// readBaseTerm returns the term at offer.BaseIndex, or disk.ErrOutOfRange if log starts later.
+func readBaseTerm(log disk.Log, offer *wire.CheckpointOffer) (uint64, error) {
+	if offer.BaseIndex == offer.Index {
+		return offer.Term, nil
+	}
+	if stored, err := log.Load(); err != nil || stored.BaseIndex == offer.BaseIndex {
+		return stored.BaseTerm, err
+	}
+	entries, err := log.Entries(offer.BaseIndex, offer.BaseIndex+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].Term, nil
+}

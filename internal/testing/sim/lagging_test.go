@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// rebuildWithoutLog is rebuildNode for a node that then archives its whole log, as it may with a low disk.
+func (s *scenario) rebuildWithoutLog(n *node) {
+	s.rebuildNode(n)
+	n.archiveLog(0, n.getStatus(0).Applied)
+	s.runFor(100 * time.Millisecond)
+}
+
+// Operator 5 is down while operators 1 and 2 take checkpoints, and returns to only those two.
+func TestLaggingOperatorCatchesUpFromTwoRebuiltOnes(t *testing.T) {
+	t.Parallel()
+	for variant := range 16 {
+		isArchived, isRestarted, isMoved, isWiped := variant&1 != 0, variant&2 != 0, variant&4 != 0, variant&8 != 0
+		t.Run(fmt.Sprintf("archived=%t restarted=%t moved=%t wiped=%t", isArchived, isRestarted, isMoved, isWiped), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, uint64(variant), func(w *world) {
+				var largeOperators cluster.OperatorSet
+				if isMoved {
+					largeOperators = cluster.NewOperatorSet(2)
+				}
+				s := newScenarioWithSiblings(w, largeOperators)
+				if s.wallet = s.addWallet(100 * paymentAmount); isArchived {
+					s.archiveContinuously(100 * time.Millisecond)
+					s.runFor(10 * time.Second)
+				}
+				s.nodes[4].kill()
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				if isRestarted { // No node then remembers how far operator 5 has come.
+					for _, n := range s.nodes[:4] {
+						n.kill()
+						s.startInOrder(n)
+					}
+				}
+				if s.rebuildNode(s.nodes[0]); isMoved {
+					s.nodes[1].setDraining(true)
+					s.waitUntil(recoveryTimeout, "the replica has moved", func() bool { return !s.nodes[1].getStatus(0).IsHosted })
+				} else {
+					s.rebuildNode(s.nodes[1])
+				}
+				s.require(s.coverage["checkpoint installed"] == 2, "%d checkpoints were installed, expected 2", s.coverage["checkpoint installed"])
+
+				s.monitor.damaged = cluster.NewOperatorSet(3, 4)
+				for _, n := range s.nodes[2:4] {
+					if n.kill(); isWiped {
+						n.storage.wipe()
+					}
+				}
+				s.nodes[4].start()
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.healAll()
+				s.finish()
+			})
+		})
+	}
+}
+
+// A dishonest leader can give each follower another invalid membership change, and no head shows that.
+func TestNodeIsRebuiltFromLogsThatDifferInRaftsOwnEntries(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.runFor(10 * time.Second)
+		s.killAll()
+		s.nodes[1].isDishonest = true // The monitor compares the logs of honest nodes.
+		stored := s.nodes[1].storage.disks[0]
+		entries := must(stored.Log().Entries(1, must(stored.Log().Load()).LastIndex+1, 1<<30))
+		entries[0].Data = []byte("other")
+		stored.Log().Append(disk.LogWrite{Entries: entries}, mustSucceed)
+		stored.Sync()
+		s.startInOrder(s.nodes[:4]...)
+		s.rebuildNode(s.nodes[0])
+		s.require(s.nodes[0].getStatus(0).BaseIndex > 0, "node %v has entries that only two operators signed", s.nodes[0].id)
+	})
+}
