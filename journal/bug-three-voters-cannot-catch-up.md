@@ -1,15 +1,27 @@
-# Three voters that could not catch up had no way back
+# A lagging operator could not catch up from two rebuilt ones
 
-**Found by** argument, in [Stalls during moves](stalls-during-moves.md).
+**Found by** argument, in [Stalls during moves](stalls-during-moves.md), and then by a model on real processes.
 
-**Symptom.** One operator lags, two are rebuilt from checkpoints, and the last two lose their disks. The shard never committed again, and `recover approve` said
-that no recovery was needed.
+**How it showed.** One operator is down, two are rebuilt or moved by checkpoint, and it returns as the last two fail. Three operators were up, and nothing was signed.
+If the last two had lost their disks, `recover approve` also said that no recovery was needed.
 
-**Cause.** `approve` counted every log that took itself for a voter.
+**Cause.** A rebuilt log began at its checkpoint, and two operators can sign no other. `approve` counted every log that took itself for a voter.
 
-**Fix.** It counts only voters of the most up-to-date log's membership that can catch up without a checkpoint. `apply --copy-from` now serves every plan, and
+**Fix.** A checkpoint includes the entries that another operator may lack. The leader names their start in its command: the lowest index that the others last reported, but no
+lower than any signer's log begins. The three signatures cover them. They are spooled to a file, and become visible together with the state.
+
+A dishonest leader can make logs differ in bytes that no head covers. After signers disagree, the next attempt therefore asks for the state alone.
+
+`approve` counts only voters of the most up-to-date log's membership that can catch up without a checkpoint. `apply --copy-from` serves every plan, and
 also replaces a replica that is behind the source's log.
 
-**Cost.** The shard still needs the operators, and its businesses are frozen although no entry was lost. The lagging operator takes the state on one node's word.
+**Not used.** Replaying the log while an operator is down does not help once it is archived. Two signatures would let two operators forge a policy.
 
-**Test.** `sim.TestRecoveryOfThreeVotersThatCannotCatchUp`.
+**What remains.** The entries are missing if low disks have archived them, if an earlier release made the checkpoints, or if a dishonest operator has them left out.
+The shard then needs a fourth operator, or a recovery, which freezes its businesses although no entry was lost.
+
+**Cost.** While an operator is down, a rebuild or a move also copies the log since then, and writes it twice. If the leader has restarted since, that is all the log that is not archived.
+One command in entry version 3, fields in protocol 9, and one kind of record in version 3 of the store.
+
+**Tests.** `sim.TestLaggingOperatorCatchesUpFromTwoRebuiltOnes`, `e2e.TestLaggingOperatorSignsWithTwoRebuiltOnes`, `sim.TestNodeIsRebuiltFromLogsThatDifferInRaftsOwnEntries`,
+`storage.TestInstalledEntriesAppearOnlyWithTheState`, `checkpoint.TestEntriesNeedThreeOperatorsSignatures`, `sim.TestRecoveryOfThreeVotersThatCannotCatchUp`.
