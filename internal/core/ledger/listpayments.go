@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"math"
-	"sort"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -179,11 +178,7 @@ func (q *paymentQuery) findLastEvent() uint64 {
 	if q.filter.Until.IsZero() {
 		return q.business.eventCount
 	}
-	lastRecordTime := q.findLastRecordTime(q.business, q.filter.Until.UnixMilli())
-	return uint64(sort.Search(int(q.business.eventCount), func(index int) bool {
-		event, _ := q.loadEvent(q.business, uint64(index+1))
-		return event == nil || event.Time > lastRecordTime
-	}))
+	return q.countEventsUntil(q.business, q.findLastRecordTime(q.business, q.filter.Until.UnixMilli()))
 }
 
 // scanFinal reads the business's events backwards from start, or from the result of findLastEvent.
