@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
@@ -33,9 +34,7 @@ func (c *Coordinator) proposeFailure(job *opening) bool {
 		if !mask.AreConsistent(job.keys.Batch.Group, failure.Holders, &failure.Shares) {
 			continue
 		}
-		for operator := range job.suspects.All() {
-			c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration
-		}
+		c.recordSuspects(job)
 		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard, fmt.Sprintf(
 			"the seal of the payment evaluated at log index %d, with signers %v, does not open to a valid signature", p.evaluation.Index, job.seal.Signers.ListNumbers()))
 		c.setPhase(p, phaseRecording)
@@ -43,4 +42,17 @@ func (c *Coordinator) proposeFailure(job *opening) bool {
 		return true
 	}
 	return false
+}
+
+// recordSuspects lowers the rank of the signers that may have spoiled the seal of job. It believes the seal's list
+// of signers only for a round of this coordinator, because an earlier leader could name any.
+func (c *Coordinator) recordSuspects(job *opening) {
+	for operator := range job.suspects.All() {
+		c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration
+	}
+	isOwnRound := job.sealedRound != nil && bytes.Equal(c.service.protocols[job.payment.getScheme()].combineNonces(&job.sealedRound.replies), job.seal.R)
+	if isOwnRound && job.faulty|job.suspects == 0 {
+		//guard:effect I7 sim.TestSignerOfBadECDSASharesFailsOnlyOnePayment
+		c.service.suspects.addBadSet(job.seal.Signers.Without(c.service.config.Self.Operator()), c.now)
+	}
 }

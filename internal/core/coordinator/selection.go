@@ -105,7 +105,7 @@ func (c *Coordinator) getRanking() *ranking {
 		if !isFast || placement.IsUnfit(view, &c.status.Voters, peer.ID) {
 			c.ranking.slow = c.ranking.slow.With(operator)
 		}
-		if c.now < c.suspectedUntil[operator-1] {
+		if c.now < c.suspectedUntil[operator-1] || c.service.suspects.getSuspects(c.now).Contains(operator) {
 			rank |= penaltySuspect
 		}
 		isCaughtUp := peer.ID == self || view.GetShard(c.config.Shard).CaughtUp.Contains(operator)

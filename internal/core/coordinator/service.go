@@ -42,6 +42,7 @@ type Service struct {
 	config       ServiceConfig
 	protocols    [scheme.Count]protocol
 	hedgeBudgets [scheme.Count]hedgeBudget
+	suspects     suspectTracker
 	// clearingCounts is the sum of Coordinator.clearingCounts over the running coordinators.
 	clearingCounts [scheme.Count]atomic.Int64
 }

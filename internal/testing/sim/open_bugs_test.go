@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -144,7 +143,9 @@ func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
 				failures = append(failures, err)
 			}
 		}
-		knownbug.ExpectFailure(t, errors.Join(failures[min(1, len(failures)):]...))
+		if len(failures) != 1 || !slices.ContainsFunc(w.payments, func(p *payment) bool { return p.answer.Status == api.StatusFailed }) {
+			w.fail("the errors are %v, expected one failed payment", failures)
+		}
 	})
 }
 

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// suspectTracker finds faulty signers by elimination, for a scheme whose shares cannot be checked. It covers all
+// shards and terms of a node, and is safe for concurrent use.
+type suspectTracker struct {
+	// suspects is a cluster.OperatorSet that holds until the monotonic time expiresAt.
+	suspects  atomic.Uint32
+	expiresAt atomic.Int64
+
+	mutex sync.Mutex
+	// badSets holds the sets of signers that contain a faulty one.
+	badSets [cluster.AllOperators + 1]bool
+}
+
+// addBadSet records that one of signers is faulty. The suspects become the two operators that cover the most
+// recorded sets. A round without them either succeeds or refutes that pair.
+func (t *suspectTracker) addBadSet(signers cluster.OperatorSet, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.getSuspects(now) == 0 {
+		clear(t.badSets[:])
+	}
+	t.badSets[signers] = true
+	var best cluster.OperatorSet
+	for pair := range cluster.AllOperators {
+		if pair.Len() == cluster.OperatorCount-cluster.Threshold && t.computeScore(pair) > t.computeScore(best) {
+			best = pair
+		}
+	}
+	t.suspects.Store(uint32(best))
+	t.expiresAt.Store(int64(now + suspectAvoidDuration))
+}
+
+// computeScore orders pairs by the number of bad sets that they intersect, and then by the size of those intersections.
+func (t *suspectTracker) computeScore(pair cluster.OperatorSet) (score int) {
+	for set, isBad := range t.badSets {
+		if overlap := (cluster.OperatorSet(set) & pair).Len(); isBad && overlap > 0 {
+			score += len(t.badSets) + overlap
+		}
+	}
+	return score
+}
+
+func (t *suspectTracker) getSuspects(now time.Duration) cluster.OperatorSet {
+	if int64(now) >= t.expiresAt.Load() {
+		return 0
+	}
+	return cluster.OperatorSet(t.suspects.Load())
+}
