@@ -22,7 +22,14 @@ the seal themselves. Shares are signed only after an opening has failed. Any oth
 | Two operators send mask shares that agree with two honest ones on a wrong mask. | It looks like a bad seal with one operator down. Waiting for all five would let any bad signer keep payments open for ever. |
 | A leader withholds the signature, or answers `failed`, while it leads. | `failed` has no receipt. The log keeps the seal. |
 
-**Cost.** Five more signature checks for each payment, in the shard's serial step and in every replay. Entry version 3 and peer protocol 9.
+**Cost.** Five more signature checks for each payment, in the shard's serial step and in every replay. Entry version 3 and peer protocol 9. These are medians of three
+12 s runs of `cuvane-bench`, with five nodes and the generator on one 32-core AMD EPYC. Catch-up was not measured.
+
+| Workload | Nodes' CPU for each payment | Other effect |
+| --- | --- | --- |
+| `capacity.json`, `--rate 3000` | 3.71 to 4.03 ms | p99 from 10 to 11 ms |
+| `base.json`, `--rate 3000` | 6.61 to 7.31 ms | p99 from 31 to 33 ms |
+| `capacity.json`, `--rate 30000`, which overloads both | 1.22 to 1.49 ms | From 21,000 to 17,400 signed a second |
 
 **Tests.** `sim.TestLeaderCannotMisreportSealedPayment`, and those in `ledger/opening_test.go`. `sim.TestLeaderHoldsSignatureOfPaymentThatProvablyFailed` shows the first open case, and
 `sim.TestTwoOperatorsCannotFailAGoodSeal`, which is expected to fail, the second.
