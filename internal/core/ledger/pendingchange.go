@@ -28,6 +28,8 @@ type proposal struct {
 	createdAt int64
 	// isFrozenPolicy is set only from entry version 3. saveAdminState stores it after all proposals.
 	isFrozenPolicy bool
+	// size is the number of bytes that the last vote loaded or stored. It is not stored, and only EstimateVoteCost reads it.
+	size int
 }
 
 func (p *proposal) isExpired(now int64) bool { return now >= p.createdAt+ProposalLifetime }
@@ -77,6 +79,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 	index := b.findProposal(c.ID, now)
 	if c.Required = b.policy.GetQuorum(); index >= 0 {
 		summary, c.Calls = b.proposals[index], l.loadProposal(b, c.ID).Calls
+		b.proposals[index].size = c.measureContent()
 	}
 	hasVoted := hasCaller(c.Calls, request.Key)
 	switch {
@@ -97,6 +100,9 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 		l.commitChange(b, c)
 		return answer{business: b}
 	}
+	if hasVoted && l.version >= wire.EntryVersion3 {
+		return answer{pending: l.describeChange(c, summary.createdAt)}
+	}
 	data := c.append(nil)
 	//guard:reject I7 TestStoredBodiesOfOneChangeAreBounded
 	if len(data) > MaxProposalSize {
@@ -109,9 +115,10 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 			return answer{problem: problem}
 		}
 		l.removeProposals(b, func(p *proposal) bool { return p.id == c.ID })
-		b.proposals = append(b.proposals, summary)
+		index, b.proposals = len(b.proposals), append(b.proposals, summary)
 		l.saveAdminState(b)
 	}
+	b.proposals[index].size = c.measureContent()
 	l.setShared(l.makeProposalKey(b.number, c.ID), data)
 	l.verdicts = append(append(append(l.verdicts, verdictProposal), c.ID[:]...), byte(len(c.Calls)))
 	pending := l.describeChange(c, summary.createdAt)

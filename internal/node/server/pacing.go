@@ -16,27 +16,34 @@ import (
 const (
 	// maxRunningKeyBatches is what one shard generates in about 3 s at a round trip of 70 ms.
 	maxRunningKeyBatches = 192
+	keyBatchShare        = maxRunningKeyBatches / admission.TenantsPerWindow
 	// rotationShare is the cost of running rotations at which their business's next one waits. Its unit is that of
 	// Ledger.EstimateRotationCost.
-	rotationShare = 256
+	rotationShare        = 256
+	bodyBytesPerCostUnit = 2 << 10
 	// A finished rotation stays in that share for rotationPenaltyFactor times its duration. That is at most
 	// maxRotationPenalty, so that the first waiting rotation starts within one call.
 	rotationPenaltyFactor = 3
 	maxRotationPenalty    = 500 * time.Millisecond
 )
 
-// submitPaced passes request to the backend. A creation or a rotation first waits for its business's turn.
+// submitPaced passes request to the backend. A costly admin change first waits for its business's turn.
 func (s *Server) submitPaced(c *call, request *wire.Request) (ledger.Outcome, error) {
+	cost, err := s.estimateChangeCost(c, request)
 	switch {
+	case err != nil:
+		return ledger.Outcome{}, err
 	case len(request.Wallets) > 0:
 		batchCount := (len(request.Wallets) + dkg.MaxKeys - 1) / dkg.MaxKeys
-		ticket, err := s.admitChange(c, s.queues.creations, newAdmissionRequest(c, batchCount), "wallet creations")
+		ticket, err := s.admitChange(c, s.queues.creations, newAdmissionRequest(c, max(batchCount, cost*keyBatchShare/rotationShare)), "wallet creations")
 		if err != nil {
 			return ledger.Outcome{}, err
 		}
 		defer ticket.Release()
-	case request.Rotation != nil:
-		ticket, err := s.admitRotation(c, request.Rotation)
+	case cost > 0:
+		change := newAdmissionRequest(c, cost)
+		change.IsRetry = request.Rotation != nil && request.Rotation.NewKey == nil // A revocation precedes its sender's other changes.
+		ticket, err := s.admitChange(c, s.queues.rotations, change, "agent rotations or votes")
 		if err != nil {
 			return ledger.Outcome{}, err
 		}
@@ -49,20 +56,27 @@ func (s *Server) submitPaced(c *call, request *wire.Request) (ledger.Outcome, er
 	return s.config.Backend.Submit(s.deadlines.getContext(c.deadline), c.shard, request, s.isVerifiedInBatch(c, request))
 }
 
-// admitRotation charges a rotation for its size, so that small ones share a commit.
-func (s *Server) admitRotation(c *call, rotation *api.AgentRotation) (admission.Ticket, error) {
-	// The read may outlast the call, so it must not refer to c.
-	caller, business := c.key, c.business
-	var cost atomic.Int64
-	err := s.config.Backend.ReadReplica(s.deadlines.getContext(c.deadline), c.shard, func(l *ledger.Ledger) {
-		cost.Store(int64(l.EstimateRotationCost(caller, business, rotation.Wallets, rotationShare)))
-	})
-	if err != nil {
-		return admission.Ticket{}, err
+// estimateChangeCost returns at most rotationShare, so that small changes share a commit. It returns zero if the
+// size of request's body accounts for its work.
+func (s *Server) estimateChangeCost(c *call, request *wire.Request) (int, error) {
+	switch request.Kind {
+	case wire.PutBusiness, wire.PutWalletPolicy, wire.CreateWallets, wire.PutWithdrawal, wire.CloseWallet, wire.RotateAgent:
+	default:
+		return 0, nil
 	}
-	request := newAdmissionRequest(c, int(cost.Load()))
-	request.IsRetry = rotation.NewKey == nil // A revocation precedes its sender's other rotations.
-	return s.admitChange(c, s.queues.rotations, request, "agent rotations")
+	// The read may outlast the call, so it must not refer to c.
+	change, bodySize := *request, len(request.GetSignedCall().Body)
+	var result atomic.Int64
+	err := s.config.Backend.ReadReplica(s.deadlines.getContext(c.deadline), c.shard, func(l *ledger.Ledger) {
+		cost := l.EstimateVoteCost(&change)
+		if change.Rotation != nil {
+			cost += l.EstimateRotationCost(change.Key, change.Business, change.Rotation.Wallets, rotationShare)
+		} else if cost > 0 { // admitChange releases the ticket that the body was charged for.
+			cost += bodySize / bodyBytesPerCostUnit
+		}
+		result.Store(int64(min(cost, rotationShare)))
+	})
+	return int(result.Load()), err
 }
 
 // admitChange moves an authentic admin change from the queue of c.ticket to queue. A caller who may not send
