@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -402,11 +403,30 @@ func (r *Replica) detectReplacement() {
 		return
 	}
 	successor := successors[cluster.Threshold-1]
-	if len(slices.DeleteFunc(successors, func(id ID) bool { return id != successor })) >= cluster.Threshold {
-		r.logger.Info("replica was replaced", "id", r.id, "successor", successor)
-		r.isRemoved = r.isOnOtherNode(successor)
-		r.needsNewID = !r.isRemoved
+	if len(slices.DeleteFunc(successors, func(id ID) bool { return id != successor })) < cluster.Threshold {
+		return
 	}
+	// The host archives only applied entries, and compares its head with the peers' only after the replay.
+	if r.isOnOtherNode(successor) && r.applied < r.log.hardState.Commit {
+		return
+	}
+	r.logger.Info("replica was replaced", "id", r.id, "successor", successor)
+	//guard:require I8 sim.TestReplicaFromBeforeARecoveryIsNotRetired only=hasMissedRecovery
+	r.isRemoved = r.isOnOtherNode(successor) && !r.hasMissedRecovery()
+	r.needsNewID = !r.isRemoved
+}
+
+// hasMissedRecovery reports whether two operators report a later offline recovery than the replica knows. Its log may then
+// be the only record of dropped entries, so it must not be deleted. As a learner it catches up only if it has none.
+func (r *Replica) hasMissedRecovery() bool {
+	reportCount := 0
+	for i := range r.reports {
+		reported, own := &r.reports[i].membership, &r.membership
+		if cmp.Or(cmp.Compare(reported.recoveryTime, own.recoveryTime), cmp.Compare(reported.recoveryIndex, own.recoveryIndex)) > 0 {
+			reportCount++
+		}
+	}
+	return reportCount >= cluster.Threshold-1
 }
 
 // updateCaughtUp ends recovery once the replica has applied everything that the leader held after
