@@ -20,6 +20,8 @@ const (
 	// ReplicaHalted means that two operators signed heads that are not on this replica's log, so it neither
 	// signs nor opens until a recovery.
 	ReplicaHalted Kind = "replica_halted"
+	// ReplicaFailed means that a log entry met a defect in the ledger, which stopped the replica until the next start.
+	ReplicaFailed Kind = "replica_failed"
 	// ForgedRequest means that the log holds a payment that its agent did not sign.
 	ForgedRequest Kind = "forged_request"
 	// ForgedRecord means that a leader appended an invalid signature or an unproven failure, which had no effect.
@@ -37,7 +39,7 @@ const (
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{HeadConflict, ReplicaHalted, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt}
+var Kinds = []Kind{HeadConflict, ReplicaHalted, ReplicaFailed, ForgedRequest, ForgedRecord, BadKeyShare, FaultySigner, BadCorrelations, PaymentFailed, ReplicaRebuilt}
 
 // Alarm is the latest occurrence of one kind of alarm in one shard.
 type Alarm struct {

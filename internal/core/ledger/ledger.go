@@ -135,7 +135,8 @@ func Open(config Config) (*Ledger, error) {
 // are those of the disk and wire.ErrUnknownVersion.
 //
 // Apply verifies the signatures of all commands except payments, which their signers verify.
-func (l *Ledger) Apply(index uint64, entry []byte) error {
+func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
+	defer l.recoverDefect(&err)
 	//guard:reject I8 TestAppliedIndexIsNeverAppliedAgain only=index
 	if l.err != nil || index <= l.head.Index {
 		return l.err

@@ -52,6 +52,8 @@ type lifecycle struct {
 	diskTask func()
 	rejoinAt time.Duration
 	err      error
+	// abandonedCheckpoints is set once a defect has stopped the replica, and holds its snapshots.
+	abandonedCheckpoints *checkpoint.Source
 }
 
 // checkedInstallation passes each record of a checkpoint to extension too.
@@ -114,6 +116,8 @@ func (s *Shard) acceptsOfferFrom(node cluster.NodeID) bool {
 // advanceLifecycle opens, rebuilds or removes the node's replica.
 func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	switch m := s.member; {
+	case s.abandonedCheckpoints != nil:
+		return s.abandonedCheckpoints.Tick(now)
 	case s.diskTask != nil:
 		s.startDiskTask()
 	case s.err != nil || s.isBusy || !s.isAssigned:
@@ -275,13 +279,24 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	return nil
 }
 
+func (s *Shard) stopMember() {
+	s.member.stopCoordinator()
+	s.member.collector.Stop()
+	s.member.ledger.Close()
+	s.member = nil
+}
+
+// abandonMember stops the replica until the node's next start. Stopping the node would stop every shard, at all operators.
+func (s *Shard) abandonMember(defect error) {
+	s.set.Alarms.Raise(alarm.ReplicaFailed, s.id, defect.Error())
+	s.abandonedCheckpoints = s.member.checkpoints
+	s.stopMember()
+}
+
 // replaceDisk stops the replica, starts change in the background, and calls finish on the event loop once that is done.
 func (s *Shard) replaceDisk(change func(done func(error)), finish func()) {
 	if s.isBusy = true; s.member != nil {
-		s.member.stopCoordinator()
-		s.member.collector.Stop()
-		s.member.ledger.Close()
-		s.member = nil
+		s.stopMember()
 	}
 	s.diskTask = func() {
 		change(func(err error) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/checkpoint"
@@ -180,6 +181,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 		rejectSubmissions(input.submissions)
 	} else {
 		m.coordinator.SubmitAll(input.submissions)
+		input.submissions = slices.Delete(input.submissions, 0, len(input.submissions)) // The coordinator answers them.
 		m.recordError(m.coordinator.Process())
 		// This sends the proposal. It commits nothing, unless entries were left over above.
 		hadMore := hasMore

@@ -233,6 +233,8 @@ func (s *Set) Close() (err error) {
 		}
 		if m := shard.member; m != nil {
 			err = cmp.Or(err, m.checkpoints.Close(), m.ledger.Flush())
+		} else if shard.abandonedCheckpoints != nil {
+			err = cmp.Or(err, shard.abandonedCheckpoints.Close())
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -202,7 +203,10 @@ func (s *Shard) Run() error {
 
 	startedAt := s.set.config.Clock.GetMonotonicTime()
 	hasMore, err := s.process(startedAt, &s.taken)
-	if err != nil {
+	if errors.Is(err, ledger.ErrDefect) {
+		s.abandonMember(err)
+		rejectSubmissions(s.taken.submissions)
+	} else if err != nil {
 		if s.member != nil { // The pass may have answered calls from entries that it applied before the error.
 			s.mutex.Lock()
 			s.status.Applied = s.member.ledger.GetHead().Index

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -56,6 +57,7 @@ type process struct {
 	program program
 	// set is nil unless it is the program.
 	set       *shard.Set
+	chains    map[api.Chain]chain.Chain
 	startedAt time.Duration
 	links     map[*node]*link
 	lastEpoch uint64
@@ -83,9 +85,10 @@ func (n *node) start() {
 		return
 	}
 	w, p := n.world, n.startProcess()
+	p.chains = w.newChains()
 	p.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: w.credentials.manifest, Secrets: w.credentials.secrets[n.id.Operator()-1], Rules: n,
-		Chains: w.newChains(), Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
+		Chains: p.chains, Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 	})
 	p.set.SetDraining(n.isDraining)

@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+)
+
+// ErrDefect reports a runtime error in Apply. Unlike a failure of the disk, it recurs on every replica at each start.
+var ErrDefect = errors.New("ledger: runtime error")
+
+// recoverDefect, when deferred, stops the ledger after a runtime error, so that no partly applied entry is flushed.
+func (l *Ledger) recoverDefect(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		if l.err == nil { // Otherwise a failed read may be the cause.
+			l.err = fmt.Errorf("%w at index %d: %w\n%s", ErrDefect, l.head.Index, cause, debug.Stack())
+		}
+		*err = l.err
+	default:
+		panic(cause)
+	}
+}
