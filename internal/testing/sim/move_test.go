@@ -98,3 +98,28 @@ func TestLossOfTheOldNodeBeforeItsHandoverWithTwoOperatorsDown(t *testing.T) {
 		})
 	}
 }
+
+// Four operators have a running voter. The next configuration has only three, and one of their votes is marked.
+func TestLossOfTheNewNodeDuringItsPromotionBesideAReboot(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+		leader, successor := s.nodes[0], s.nodes[5]
+		s.nodes[4].kill()
+		s.runFor(time.Second)
+		s.nodes[1].setDraining(true)
+		s.waitUntil(recoveryTimeout, "the checkpoint is installed", func() bool { return successor.getStatus(0).Applied > 0 })
+		lastIndex := leader.getStatus(0).LastIndex
+		s.waitUntil(recoveryTimeout, "the promotion is proposed", func() bool { return leader.getStatus(0).LastIndex > lastIndex })
+		successor.kill()
+		s.waitUntil(time.Second, "the promotion is committed", func() bool { return leader.getStatus(0).Commit > lastIndex })
+		leader.cutPower()
+		leader.start()
+		s.runFor(5 * time.Second)
+		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
+
+		s.nodes[4].start()
+		s.runFor(5 * time.Second)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
+}
