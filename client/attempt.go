@@ -91,6 +91,7 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", nodeURL, err)
 	}
+	c.transport.usesHTTP1.Store(httpResponse.ProtoMajor == 1)
 	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, max(maxResponseSize, request.responseSizeLimit)), &progressWriter{report: reportProgress}))
 	_ = httpResponse.Body.Close()
 	if errors.Is(err, errDownloadCanceled) {

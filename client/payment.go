@@ -27,6 +27,19 @@ func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duratio
 		}
 		return &request
 	}
+	if wait > 0 && c.transport.tryAcquirePoll() {
+		defer c.transport.releasePoll()
+	} else if wait > 0 {
+		payment, err := fetch(ctx, c, newRequest(0), verify)
+		if err == nil && payment.Status == api.StatusPendingApproval {
+			if err := sleep(ctx, min(wait, pollWait)); err != nil {
+				return nil, err
+			}
+		}
+		if err != nil || payment.Status != api.StatusSigning { // That status ends soon, so its poll may exceed the limit.
+			return payment, err
+		}
+	}
 	return fetchLongPoll(ctx, c, wait, newRequest, verify, func(payment *api.Payment) bool {
 		return payment.Status != api.StatusPendingApproval && payment.Status != api.StatusSigning
 	})

@@ -5,15 +5,22 @@ import (
 	"crypto/x509"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
+
+// maxHTTP1PollCount leaves an eighth of a pool's connections to other calls.
+const maxHTTP1PollCount = 896
 
 // transport holds the connections to each node.
 type transport struct {
 	tlsConfig *tls.Config
 	mutex     sync.Mutex
 	pools     map[poolKey]*httppool.Pool
+	// usesHTTP1 describes the latest response.
+	usesHTTP1 atomic.Bool
+	pollCount atomic.Int32
 }
 
 // poolKey gives large bodies their own connections, so that no small call queues behind an upload.
@@ -35,6 +42,17 @@ func (t *transport) getPool(nodeURL *url.URL, isUpload bool) *httppool.Pool {
 	}
 	return t.pools[key]
 }
+
+// tryAcquirePoll reports whether there is room for a long poll of a payment. If so, the caller must call releasePoll.
+func (t *transport) tryAcquirePoll() bool {
+	if t.pollCount.Add(1) > maxHTTP1PollCount && t.usesHTTP1.Load() {
+		t.releasePoll()
+		return false
+	}
+	return true
+}
+
+func (t *transport) releasePoll() { t.pollCount.Add(-1) }
 
 func (t *transport) closeIdle() {
 	t.mutex.Lock()

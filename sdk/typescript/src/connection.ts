@@ -120,8 +120,24 @@ export class Connection {
     this.session.transport.close();
   }
 
-  /** Reads a payment. It polls again if an answer comes before `waitMs`, as after a retry, and has no news. */
+  /** Reads a payment. Without room for a long poll, it waits without a connection. */
   async fetchPayment(resource: Resource, options: RequestOptions<Payment>): Promise<Payment> {
+    const { transport } = this.session;
+    const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
+    if (waitMs > 0 && transport.tryAcquirePoll()) {
+      return this.#pollPayment(resource, options).finally(() => transport.releasePoll());
+    }
+    const payment = await this.#pollPayment(resource, { ...options, waitMs: 0 });
+    if (waitMs > 0 && payment.status === "pending_approval") {
+      const { signal } = options;
+      await sleep(Math.min(waitMs, POLL_WAIT_MS), undefined, { signal }).catch(() => signal?.throwIfAborted());
+    }
+    // That status ends soon, so its poll may exceed the limit.
+    return waitMs > 0 && payment.status === "signing" ? this.#pollPayment(resource, options) : payment;
+  }
+
+  /** Polls again if an answer comes before `waitMs`, as after a retry, and has no news. */
+  async #pollPayment(resource: Resource, options: RequestOptions<Payment>): Promise<Payment> {
     let { waitMs = 0 } = options;
     for (const deadline = performance.now() + waitMs; ; waitMs = Math.max(Math.ceil(deadline - performance.now()), 0)) {
       const payment = await this.request("GET", resource, { ...options, waitMs, needsSealReceipt: true });

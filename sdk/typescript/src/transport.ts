@@ -23,6 +23,8 @@ const MAX_UPLOAD_MS = 20_000;
 /** The least part of a response that counts as progress. */
 const PROGRESS_SIZE = 4 << 10;
 const MAX_HTTP1_CONNECTIONS = 1024;
+/** Leaves an eighth of those to other calls. */
+const MAX_HTTP1_POLL_COUNT = 896;
 const MAX_RESPONSE_SIZE = 256 << 20;
 
 /** One request, independent of the node that receives it. */
@@ -67,6 +69,9 @@ export class Transport {
   readonly #secureContext: SecureContext;
   readonly #pools = new Map<string, Http2Pool>();
   readonly #agent: Agent;
+  /** Describes the latest request. */
+  #usesHttp1 = false;
+  #pollCount = 0;
 
   constructor(ca: string | Buffer | undefined) {
     this.#secureContext = createSecureContext({ ca });
@@ -93,6 +98,7 @@ export class Transport {
     for (const deadline = performance.now() + ATTEMPT_TIMEOUT_MS; pool.isSupported; signal?.throwIfAborted()) {
       const connection = pool.findConnection();
       if (connection !== undefined) {
+        this.#usesHttp1 = false;
         const silenceTimeoutMs = SILENCE_TIMEOUT_MS + getAllowanceMs(request);
         const stream = connection.openStream(
           { ":method": method, ":path": target, ...headers },
@@ -118,6 +124,7 @@ export class Transport {
         throw new ConnectError(getErrorMessage(cause), { cause });
       });
     }
+    this.#usesHttp1 = true;
     const outgoing = sendRequest(nodeUrl, { agent: this.#agent, method, path: target, headers, signal });
     try {
       return await exchange(outgoing, request, onProgress, (response: IncomingMessage, reportProgress) =>
@@ -127,6 +134,19 @@ export class Transport {
       pool.isSupported = true; // The node may have restarted with a newer version.
       throw error;
     }
+  }
+
+  /** Reports whether there is room for a long poll of a payment. If so, the caller must call `releasePoll`. */
+  tryAcquirePoll(): boolean {
+    if (this.#usesHttp1 && this.#pollCount >= MAX_HTTP1_POLL_COUNT) {
+      return false;
+    }
+    this.#pollCount++;
+    return true;
+  }
+
+  releasePoll(): void {
+    this.#pollCount--;
   }
 
   close(): void {

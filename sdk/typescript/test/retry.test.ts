@@ -136,6 +136,25 @@ test("a 403 is a rejection, unless an earlier or a running attempt may have take
   }
 });
 
+test("polls leave HTTP/1.1 connections for other calls", { timeout: 55_000 }, async (context) => {
+  const { agent, business, wallet, proxies } = await createProxiedFixture(context);
+  const controllers = Array.from({ length: 1100 }, () => new AbortController());
+  context.after(() => controllers.forEach((controller) => controller.abort()));
+  const paths = new Set<string>();
+  await new Promise<void>((resolve) => {
+    proxies.intercept = ({ path = "" }) => {
+      if (paths.add(path).size === controllers.length) {
+        resolve();
+      }
+      return path.includes("?wait=") ? "hang" : { status: 200, body: '{"status":"pending_approval"}' };
+    };
+    for (const [index, { signal }] of controllers.entries()) {
+      agent.getPayment(business, wallet.id, `order-${index}`, { waitMs: 60_000, signal }).catch(() => undefined);
+    }
+  });
+  assert([...paths].filter((path) => path.includes("?wait=")).length < 1024);
+});
+
 test("an error while a payment waits for approvers is an unknown outcome, and pay resumes it", async (context) => {
   const fixture = await createProxiedFixture(context);
   const intent = { ...INTENT, amount: "250" };

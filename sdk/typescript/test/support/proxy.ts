@@ -20,6 +20,8 @@ export interface Reply {
 export interface ProxiedRequest {
   proxyIndex: number;
   method: string;
+  /** The path and query. */
+  path?: string;
   /** The header Cuvane-Timestamp. */
   timestamp: number;
   /** Sends the request on to the node. */
@@ -63,7 +65,7 @@ export async function startProxies(context: TestContext, cluster: DevCluster): P
           response.end(replaceNodes((await forward()).body, proxies.urls));
           return;
         }
-        const request = { proxyIndex, method, timestamp: Number(headers["cuvane-timestamp"]), forward };
+        const request = { proxyIndex, method, path, timestamp: Number(headers["cuvane-timestamp"]), forward };
         proxies.requests.push(request);
         const reply = await proxies.intercept(request);
         if (reply === "reset") {
