@@ -78,11 +78,18 @@ func readBanFile(path string) (operators cluster.OperatorSet, _ error) {
 	return operators, nil
 }
 
-// writeFileDurably also syncs the directory, without which a power loss can undo the rename.
 func writeFileDurably(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	return syncParentDirectory(path)
+}
+
+// syncParentDirectory keeps a power loss from undoing the creation or removal of path.
+func syncParentDirectory(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(path, content, 0o600), directory.Sync(), directory.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -1,13 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/internal/node/config"
 )
@@ -20,12 +19,13 @@ func locateDrainMarker(settings *config.Node) string { return settings.AnchorFil
 
 // StartDrain makes the node hand its replicas to its operator's other nodes, also after a restart.
 func StartDrain(settings *config.Node) error {
-	return renameio.WriteFile(locateDrainMarker(settings), []byte("Remove this file with `cuvane operator drain --cancel`.\n"), 0o644)
+	return writeFileDurably(locateDrainMarker(settings), []byte("Remove this file with `cuvane operator drain --cancel`.\n"))
 }
 
 // CancelDrain lets the node take replicas again.
 func CancelDrain(settings *config.Node) error {
-	if err := os.Remove(locateDrainMarker(settings)); !errors.Is(err, fs.ErrNotExist) {
+	path := locateDrainMarker(settings)
+	if err := cmp.Or(os.Remove(path), syncParentDirectory(path)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
