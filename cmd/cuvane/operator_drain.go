@@ -65,13 +65,16 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 	if err != nil {
 		return client.Config{}, err
 	}
-	for _, path := range slices.DeleteFunc([]string{nodeConfig.TLSCertFile, caFile}, func(path string) bool { return path == "" }) {
-		certificates, err := os.ReadFile(path)
+	if certificates, err := os.ReadFile(nodeConfig.TLSCertFile); err == nil { // The node outlasts a failed renewal of this file.
+		roots.AppendCertsFromPEM(certificates)
+	}
+	if caFile != "" {
+		certificates, err := os.ReadFile(caFile)
 		if err != nil {
 			return client.Config{}, err
 		}
 		if !roots.AppendCertsFromPEM(certificates) {
-			return client.Config{}, fmt.Errorf("%s holds no PEM certificate", path)
+			return client.Config{}, fmt.Errorf("%s holds no PEM certificate", caFile)
 		}
 	}
 	return client.Config{URLs: []string{nodeConfig.APIURL}, ClusterID: api.Hash(manifest.ID()), RootCAs: roots, Timeout: statusTimeout}, nil

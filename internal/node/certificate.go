@@ -32,8 +32,8 @@ func (n *Node) loadCertificate() error {
 		return nil
 	}
 	// A defect that is not new is only logged: a proxy in front of the node may accept such a certificate.
-	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous, nil))
-	for _, check := range []func(*tls.Certificate) error{n.checkCertificateHost, checkLeafPeriod, checkServerUsage, checkIntermediates} {
+	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous, nil), checkNewIntermediates(&loaded, previous))
+	for _, check := range []func(*tls.Certificate) error{n.checkCertificateHost, checkLeafPeriod, checkServerUsage, checkIssuerKey, checkLeafIssuer} {
 		if previous == nil || check(previous) == nil {
 			defects = errors.Join(defects, check(&loaded))
 		}
@@ -128,7 +128,7 @@ func followSignatures(leaf *x509.Certificate, intermediates []*x509.Certificate)
 	return path
 }
 
-// findPath is followSignatures for chain. checkIntermediates reports parse errors.
+// findPath is followSignatures for chain. checkNewIntermediates reports parse errors.
 func findPath(chain *tls.Certificate) []*x509.Certificate {
 	intermediates, _ := parseIntermediates(chain)
 	return followSignatures(chain.Leaf, intermediates)
@@ -149,11 +149,23 @@ func isIssuer(issuer, issued *x509.Certificate) bool {
 	return hasIssuerName(issuer, issued) && issuer.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature) == nil
 }
 
-func checkIntermediates(chain *tls.Certificate) error {
-	intermediates, err := parseIntermediates(chain)
-	for _, intermediate := range intermediates {
-		err = errors.Join(err, checkValidityPeriod(intermediate))
+// checkNewIntermediates detects a malformed or expired intermediate that previous, which may be nil, lacks.
+func checkNewIntermediates(chain, previous *tls.Certificate) (defects error) {
+	for _, encoded := range chain.Certificate[1:] {
+		if previous != nil && slices.ContainsFunc(previous.Certificate, func(other []byte) bool { return bytes.Equal(other, encoded) }) {
+			continue
+		}
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err == nil {
+			err = checkValidityPeriod(intermediate)
+		}
+		defects = errors.Join(defects, err)
 	}
+	return defects
+}
+
+func checkIssuerKey(chain *tls.Certificate) error {
+	intermediates, _ := parseIntermediates(chain)
 	path := followSignatures(chain.Leaf, intermediates)
 	last := path[len(path)-1]
 	if slices.ContainsFunc(intermediates, func(c *x509.Certificate) bool {
@@ -161,10 +173,14 @@ func checkIntermediates(chain *tls.Certificate) error {
 	}) {
 		return fmt.Errorf("the key of the intermediate certificate %q did not sign %q", last.Issuer, last.Subject)
 	}
-	if last == chain.Leaf && len(intermediates) > 0 {
+	return nil
+}
+
+func checkLeafIssuer(chain *tls.Certificate) error {
+	if len(chain.Certificate) > 1 && len(findPath(chain)) == 1 {
 		return fmt.Errorf("chain lacks the leaf's issuer %q", chain.Leaf.Issuer)
 	}
-	return err
+	return nil
 }
 
 func checkLeafPeriod(chain *tls.Certificate) error { return checkValidityPeriod(chain.Leaf) }

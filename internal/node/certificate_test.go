@@ -171,6 +171,17 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 	if subjects := retainIntermediates(makeChain(lower, lower), makeChain(lower, lower, issueCertificate("upper", keys[upper], root))); len(subjects) > 0 {
 		t.Errorf("the expired certificates %q are retained, expected none", subjects)
 	}
+	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
+	lifetime = time.Hour
+	for chain, isValid := range map[*tls.Certificate]bool{
+		makeChain(lower, lower, upper, expiredRoot): true, makeChain(expiredIssuer, expiredIssuer, upper, expiredRoot): false,
+		makeChain(reissued, lower, upper, expiredRoot): false, makeChain(expiring, lower, upper, expiredRoot): false,
+	} {
+		n.certificate.Store(makeChain(lower, lower, upper, expiredRoot))
+		if err := errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()); (err == nil) != isValid {
+			t.Errorf("issuer %q after a chain with an expired root: error = %v, expected adoption: %t", chain.Leaf.Issuer, err, isValid)
+		}
+	}
 }
 
 func writeChain(path string, chain *tls.Certificate, key ed25519.PrivateKey) error {

@@ -112,6 +112,13 @@ func TestCertificateRenewal(t *testing.T) {
 	})
 }
 
+func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.check(os.Truncate(must(config.Load(f.nodes[0].ConfigFile)).TLSCertFile, 0))
+	f.waitForStatus(1, "the failure is reported", func(status *api.NodeStatus) bool { return slices.Contains(status.FailingTasks, "certificate") })
+	f.runCommand(2, "certificate task", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", f.Description().CAFile)
+}
+
 func TestDeployFilesNameExistingMetrics(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.payMany(shardCount)
