@@ -1,13 +1,16 @@
-# A fresh JSON policy was taken for stale
+# A JSON policy that corrected the latest tier was refused
 
 **Found by** a model that tested the business tools' fixes.
 
-**How it showed.** A fresh file that corrected the latest edit's approval tier, or replaced its key or payee, exited with 6.
+**How it showed.** After an edit that added an approval tier, a fresh file that changed its amount exited with 6.
 
-**Cause.** For a file without `# base_hash`, `apply` guessed the base from the content.
+**Cause.** The check for stale files counted an edited list item as one removed and one added.
 
-**Fix.** The guess is gone, because [no rule on content is right](bug-incremented-policy-version.md). A first fix exempted only tiers.
+**Fix.** Replacing an object that the latest edit added no longer counts as undoing it.
 
-**Cost.** As in earlier releases, such a file's `version` is believed.
+**Cost.** A stale file with an incremented version and its own new tier passes. Replacing the latest edit's payee or key still needs `--base-version` or YAML:
+that file equals a stale one that adds another.
 
-**Test.** `cli.TestScripts/stale-policy`.
+**Failed attempt.** Removing the check of the content accepted every fresh file, but let a stale one restore a removed agent again. That was undone.
+
+**Tests.** `policyfile.TestReplacementOfTheLatestKeyIsAmbiguous`, `policyfile.TestCorrectionOfTheLatestTierIsNotStale`.

@@ -10,7 +10,7 @@ stop the command in any language. So do an unnamed column other than row numbers
 The list of words remains for text without a separator, and sees normalized words.
 
 **Still open.** `Cloud gesperrt` has the form of `Cloud Systems`, and a title above the whole table is free text. Such files differ from valid
-ones only in the meaning of a word, so a rule without a word list gives both the same result. The only one that covers them refuses every name and title. Every table would then need `accept_all`, which also turns off the checks that work.
+ones only in the meaning of a word. The only rule that covers them refuses every name and title. Every table would then need `accept_all`, which also turns off the checks that work.
 
 **Cost.** `Acme (EU)`, or comments between rows, need `accept_all`. Names need a header.
 

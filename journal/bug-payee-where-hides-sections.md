@@ -8,6 +8,6 @@ of a second table, and an address that an excluded row repeated with a remark.
 **Fix.** Such a row is an error if it quotes a selected address, or precedes a selected row and has the form of a title or header.
 A value that misses a condition only in punctuation, such as `active.`, is an error too; it used to drop the row.
 
-**Cost.** An excluded payee without an address stops the command if it follows a blank row or, with [one exception](bug-payee-with-only-a-name.md), has no value in the selected columns.
+**Cost.** An excluded payee without an address stops the command if it follows a blank row or has no value in the selected columns.
 
 **Test.** `policyfile.TestWhereHidesNoSectionOrExclusion`.

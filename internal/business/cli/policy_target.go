@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -24,6 +25,7 @@ type policyTarget[P policyfile.Policy] struct {
 	*session
 	name       string
 	get        func() (*P, error)
+	getVersion func(version uint64) (*P, error)
 	put        func(P) (*P, error)
 	sendFreeze func() (*P, error)
 	hash       func(*P) api.Hash
@@ -36,6 +38,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 		return &policyTarget[api.BusinessPolicy]{
 			session: s, name: "business " + s.business, hash: policy.HashBusiness,
 			get: func() (*api.BusinessPolicy, error) { return s.client.GetBusiness(s.ctx, s.business) },
+			getVersion: func(version uint64) (*api.BusinessPolicy, error) {
+				return review.FindBusinessPolicy(s.ctx, s.client, s.business, version)
+			},
 			put: func(p api.BusinessPolicy) (*api.BusinessPolicy, error) {
 				return s.client.PutBusiness(s.ctx, s.business, p)
 			},
@@ -51,6 +56,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 				return nil, err
 			}
 			return &current.Policy, nil
+		},
+		getVersion: func(version uint64) (*api.WalletPolicy, error) {
+			return review.FindWalletPolicy(s.ctx, s.client, s.business, wallet, version)
 		},
 		put: func(p api.WalletPolicy) (*api.WalletPolicy, error) {
 			return s.client.PutWalletPolicy(s.ctx, s.business, wallet, p)
@@ -134,25 +142,37 @@ func (t *policyTarget[P]) apply(path string, baseVersion uint64) error {
 		return &exitError{exitConflict, fmt.Errorf("%s is frozen, and %s would lift the freeze, so nothing was changed: "+
 			"set `frozen: true` in the file, or run `cuvane unfreeze` first", t.name, path)}
 	}
-	if cause := t.explainStaleFile(current, result, baseVersion); cause != "" {
+	cause, err := t.explainStaleFile(current, edited, result, baseVersion)
+	if err != nil {
+		return err
+	} else if cause != "" {
 		return &exitError{exitConflict, fmt.Errorf("%s %s and version %d is in force, so nothing was changed: start again from `cuvane policy show`, "+
 			"or pass --base-version %[3]d if the diff above undoes no other edit", path, cause, result.CurrentVersion)}
 	}
 	return t.putNextVersion(edited)
 }
 
-// explainStaleFile returns "" if the file may replace current. A version that was incremented by hand matches after
-// exactly one other edit. Only the base hash shows that, because any content can be an edit of current.
-func (t *policyTarget[P]) explainStaleFile(current *P, result comparison, baseVersion uint64) string {
+// explainStaleFile returns "" if edited may replace current. The file's version alone does not show that,
+// because a version that was incremented by hand matches after exactly one other edit.
+func (t *policyTarget[P]) explainStaleFile(current, edited *P, result comparison, baseVersion uint64) (string, error) {
 	switch version := cmp.Or(baseVersion, result.FileVersion); {
 	case version == 0:
-		return "has no version"
+		return "has no version", nil
 	case version != result.CurrentVersion:
-		return fmt.Sprintf("is based on version %d", version)
-	case baseVersion == 0 && version > 1 && result.baseHash != "" && result.baseHash != t.hash(current).String():
-		return "has the base_hash of another policy or version"
+		return fmt.Sprintf("is based on version %d", version), nil
+	case baseVersion != 0 || version == 1 || result.baseHash == t.hash(current).String():
+		return "", nil
+	case result.baseHash != "":
+		return "has the base_hash of another policy or version", nil
 	}
-	return ""
+	previous, err := t.getVersion(result.CurrentVersion - 1)
+	if err != nil {
+		return "", err
+	}
+	if isStale, err := policyfile.IsBasedOnPrevious(previous, current, edited); err != nil || !isStale {
+		return "", err
+	}
+	return "undoes the latest edit", nil
 }
 
 // getCurrentVersion returns the version in force.

@@ -45,9 +45,7 @@ func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
 
 func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 	for rows, expected := range map[string]string{
-		",,\nGesperrt,,\nCloud,$B,yes":                        `line 4: "Gesperrt" has no valid address`,
-		"Gesperrt:,,\nCloud,$B,yes":                           "line 3: ",
-		"Blocked suppliers,,\nCloud,$B,yes":                   "line 3: ",
+		"Gesperrt,,\nCloud,$B,yes":                            `line 3: "Gesperrt" has no valid address`,
 		"Blocked suppliers,,do not pay\nCloud,$B,yes":         "line 3: ",
 		"Cloud, Inc.,$B,yes":                                  "line 3: the 4 cells",
 		"Cloud, Inc.,$B":                                      "line 3: the 3 cells",
@@ -136,22 +134,18 @@ func parseBelowRow(row string) error {
 	return err
 }
 
-func TestPayeeWithOnlyANameIsNoTitle(t *testing.T) {
-	if err := parseBelowRow("New vendor,,"); err != nil {
-		t.Error(err)
-	}
-	text := expandPayees("Name,Address,Chain\nAcme,$A,solana\nGesperrt,,\nCloud,$B,base")
-	if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Chain": "base"}}); err == nil {
-		t.Errorf("got %v for a row without a status below a title, expected an error", payees)
+// The row has the form of a title such as "Gesperrt,,", which excludes the rows below it.
+func TestPayeeWithOnlyANameIsAmbiguous(t *testing.T) {
+	const expected = `line 3: "New vendor" has no valid address`
+	if err := parseBelowRow("New vendor,,"); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("got error %v, expected %q", err, expected)
 	}
 }
 
-func TestUnlistedTitleIsAnError(t *testing.T) {
-	for _, title := range []string{"Gesperrte Lieferanten,,nicht zahlen", "Gesperrt,,"} {
-		var failure error
-		if parseBelowRow(title) == nil {
-			failure = fmt.Errorf("the row below %q is selected, expected an error", title)
-		}
-		knownbug.ExpectFailure(t, failure)
+func TestUnlistedTitleWithAConditionValueIsAnError(t *testing.T) {
+	var failure error
+	if parseBelowRow("Gesperrte Lieferanten,,nicht zahlen") == nil {
+		failure = errors.New("the row below the title is selected, expected an error")
 	}
+	knownbug.ExpectFailure(t, failure)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/cuvane/cuvane/api"
 )
 
@@ -173,25 +171,7 @@ func (p *payeeRows) mayStartSection(r row, conditions map[int]string) bool {
 		}
 		hasConditionValue = hasConditionValue || hasCondition && cell != ""
 	}
-	hasPayeeForm := hasConditionValue && len(r.listValues()) > 1 || p.isNameWithoutStatus(r, conditions)
-	return !hasPayeeForm || r.followsBlankRow || isKnownHeader(r.cells[0]) || isKnownHeader(r.getCell(p.addressColumn))
-}
-
-// isNameWithoutStatus reports whether r holds only valid labels, and a condition tests another kind of column. A title
-// can have that form too, but each selected row below it then states its own status. A chain or a name states none.
-func (p *payeeRows) isNameWithoutStatus(r row, conditions map[int]string) bool {
-	for column, cell := range r.cells {
-		name := p.header.getCell(column)
-		if cell != "" && (column == p.addressColumn || !labelHeader.MatchString(name) || explainUnexpectedLabel(name, norm.NFKC.String(cell), "") != "") {
-			return false
-		}
-	}
-	for column := range conditions {
-		if name := p.header.getCell(column); !labelHeader.MatchString(name) && !chainHeader.MatchString(name) {
-			return true
-		}
-	}
-	return false
+	return !hasConditionValue || r.followsBlankRow || len(r.listValues()) == 1 || isKnownHeader(r.cells[0]) || isKnownHeader(r.getCell(p.addressColumn))
 }
 
 func newSelectionConflictError(line, otherLine int, address string) error {
