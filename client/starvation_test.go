@@ -252,3 +252,25 @@ func TestEventAndAuditPagesStartSmall(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestListSizesEachPageByThePreviousDuration(t *testing.T) {
+	f := newFixture(t)
+	var secondLimit atomic.Int64
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		query := request.URL.Query()
+		if !query.Has("limit") {
+			return forward()
+		}
+		if query.Get("cursor") == "" {
+			time.Sleep(time.Second)
+			return reply{status: http.StatusOK, body: `{"items":[],"next_cursor":"second"}`}
+		}
+		secondLimit.Store(must(strconv.ParseInt(query.Get("limit"), 10, 64)))
+		return reply{status: http.StatusOK, body: `{"items":[]}`}
+	})
+	collect(f.admin.ListWallets("acme", "").All(t.Context()))
+	// A loaded machine only lowers the limit.
+	if limit := secondLimit.Load(); limit < api.DefaultPageSize || limit > 5*api.DefaultPageSize {
+		t.Errorf("limit is %d after a page of at least 1 s, expected %d to %d", limit, api.DefaultPageSize, 5*api.DefaultPageSize)
+	}
+}

@@ -5,9 +5,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 )
@@ -41,4 +45,32 @@ func TestPayExitCodeStatesItsEffect(t *testing.T) {
 	const pay = "pay travel order --key agent --amount 2 --to " + solanaPayee
 	remainingRPCCount.Store(1)
 	runCommand(4, pay+" --wait 1s")
+}
+
+// `change sign` reads the withdrawal's payment after it has sent its vote.
+func TestFailedReadAfterAVoteIsAnUnknownOutcome(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin agent")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
+	runCommand(0, "business create acme --admin admin")
+	runCommand(0, "wallet create travel --agent agent --per-payment-limit 5 --daily-cap 10")
+	runCommand(0, "withdraw travel exit --amount 1 --yes --sign-only --to", solanaPayee)
+	changeID := regexp.MustCompile(`"id":"(\w+)"`).FindStringSubmatch(runCommand(0, "policy history --json"))[1]
+
+	// The problem's code has exit code 9. Its status is final, so that the test need not wait for a timeout.
+	forge.Store(new(forgery(func(response *http.Response, body string) string {
+		if !strings.HasSuffix(response.Request.URL.Path, "/payments/exit") {
+			return body
+		}
+		response.StatusCode = http.StatusBadRequest
+		return string(must(api.Encode(api.Problem{Status: response.StatusCode, Code: api.ProblemUnavailable, Detail: "injected"})))
+	})))
+	runCommand(9, "show travel exit")
+	runCommand(5, "change sign --yes", changeID)
 }

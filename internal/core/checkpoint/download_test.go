@@ -32,9 +32,9 @@ func TestOversizedRecordIsTransferredWithFewReads(t *testing.T) {
 	x.fetcher.installation = acceptingInstallation{}
 	served := x.sources[x.nodes[0]].snapshots[0]
 	counter := &scanCounter{Snapshot: served.state}
-	served.state = counter
-	if result := x.run(); result != Verified || counter.count > 4 {
-		t.Errorf("state is %d with failure %v after %d scans, expected Verified after at most 4", result, x.fetcher.GetFailure(), counter.count)
+	served.content.state = counter
+	if result := x.run(); result != Verified || counter.count == 0 || counter.count > 4 {
+		t.Errorf("state is %d with failure %v after %d scans, expected Verified after 1 to 4", result, x.fetcher.GetFailure(), counter.count)
 	}
 }
 

@@ -124,3 +124,18 @@ func TestVotesForALostWithdrawalEndWithTheFreeze(t *testing.T) {
 	f.expect(f.call(admin2, "PUT", "", unfreeze), "ok")
 	f.expect(f.call(admin2, "PUT", withdrawalPath, testWithdrawal), "pending")
 }
+
+// The manual's reconciliation relies on this order.
+func TestAgentThatIsRestoredDuringTheFreezeMarksItsLostPayment(t *testing.T) {
+	f, restored := newFixture(t), newActor("restored")
+	f.recoverAfter(time.Hour)
+	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "ok")
+	f.expect(f.submitAsLeader(f.signPayment(restored, "lost", "first", 1)), "forbidden")
+	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = append([]api.Key{restored.key}, p.Agents...) }), "ok")
+	f.advance(time.Minute)
+	f.expectUnknownOutcome(f.submitAsLeader(f.signPayment(restored, "lost", "first", 1)))
+
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+	f.expectUnknownOutcome(f.submitAsLeader(f.signPayment(restored, "lost", "first", 1)))
+	f.expect(f.submitAsLeader(f.signPayment(restored, "lost", "fresh", 1)), "request_id_conflict")
+}

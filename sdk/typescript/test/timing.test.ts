@@ -1,0 +1,62 @@
+// Decisions that depend on elapsed time or on the clock's error.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { createAuthorizationBuilder } from "../src/authorization.js";
+import { NodeDiscovery } from "../src/discovery.js";
+import { executeCall, type Session } from "../src/execution.js";
+import { List } from "../src/list.js";
+import { Router } from "../src/router.js";
+import { decodeResponse, Transport } from "../src/transport.js";
+import type { WalletPolicy } from "../src/types.js";
+
+/** Returns a session whose only node appends each request's target to `targets` and never answers. */
+function createHungSession(targets: string[] = []): Session {
+  const send: Transport["send"] = (_url, { target }) => new Promise(() => targets.push(target));
+  return {
+    transport: Object.assign(new Transport(undefined), { send }),
+    router: new Router(["https://node.invalid"]),
+    hedgeDelayMs: 3_600_000,
+    timeoutMs: 1,
+  };
+}
+
+test("a node that holds a call at its timeout is avoided", async () => {
+  const session = createHungSession();
+  const call = { method: "GET", target: "/", body: "", holdMs: 0, isMutation: false } as const;
+  await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: "TimeoutError" });
+  assert(session.router.chooseNode(undefined, new Set())?.avoidUntil);
+});
+
+test("a list of nodes is read again once it is a minute old", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const targets: string[] = [];
+  const discovery = new NodeDiscovery(createHungSession(targets), "");
+  for (now of [59_000, 61_000, 62_000]) {
+    discovery.refreshNodes();
+    assert.deepEqual(targets, now < 60_000 ? [] : ["/v1/cluster"]);
+  }
+  discovery.close();
+});
+
+test("a list sizes each page by the previous one's duration", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const list = new List((options) => {
+    now += 2000;
+    return Promise.resolve({ items: [options?.limit], next_cursor: options?.cursor ? "" : "second" });
+  });
+  const limits = [];
+  for await (const limit of list) {
+    limits.push(limit);
+  }
+  assert.deepEqual(limits, [undefined, 250]);
+});
+
+test("an authorization skips the dry run only if no allowed clock error matters", () => {
+  const policy = { max_authorization_seconds: 3600 } as WalletPolicy;
+  const results = [300, 301, 3300, 3301].map((seconds) => createAuthorizationBuilder(seconds).isAlwaysValid?.(policy));
+  assert.deepEqual(results, [false, true, true, false]);
+});
