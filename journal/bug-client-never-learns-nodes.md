@@ -15,3 +15,4 @@ every node that the client knows or learns meanwhile. Asking only those known at
 
 **Tests.** `client.TestLearnsNodesThatTheFirstAnswerOmits`, `client.TestAttestationAsksEveryKnownNode`, and TypeScript's
 `transport.test.ts`.
+`client.TestCallRefreshesAnOldListOfNodes` and TypeScript's `timing.test.ts` cover an old list.

@@ -18,3 +18,4 @@ call's other attempts.
 **Tests.** `client.TestRejectionAfterLostAnswerIsUnknownOutcome`, `client.TestBuilderErrorAfterEffectIsUnknownOutcome`,
 `cli.TestPayExitCodeStatesItsEffect`, `cli.TestNoExitCodeDeniesAnEarlierEffect`, and TypeScript's `purchase-errors.test.ts`, `retry.test.ts`
 and `withdrawal.test.ts`.
+`cli.TestFailedReadAfterAVoteIsAnUnknownOutcome` runs a command whose exit code 9 becomes 5.

@@ -20,3 +20,4 @@ had 63 changes of leader before and 53 after, the balancer's included. The longe
 **Cost.** In such an overload, a real failure takes up to five times as long to detect.
 
 **Tests.** `sim.TestLeaderStaysWhileAllMessagesArriveInBursts`, `peers.TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts`.
+The former also passes with fixed timeouts, and `sim.TestLeaderStaysWhileBurstsAreUpToASecondLate` does not.

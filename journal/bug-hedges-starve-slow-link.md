@@ -17,3 +17,4 @@ apply.
 **Tests.** `client.TestSlowResponseIsNotCutOff`, `client.TestTransferIsHedgedOnlyWithoutProgress`, `client.TestPageLimitFollowsTheLink`,
 `client.TestEventAndAuditPagesStartSmall`, and
 TypeScript's `execution.test.ts` and `transport.test.ts`.
+`client.TestListSizesEachPageByThePreviousDuration` and TypeScript's `timing.test.ts` cover the iteration over a list.

@@ -21,3 +21,4 @@ refused for a cap. Forgetting it would turn a payment that a client has seen int
 **Tests.** `client.TestOutageDoesNotResendExpiredBytes`, `ledger.TestExpiredBytesLeaveAPaymentApproved`,
 `ledger.TestOutageWhileSigningKeepsTheApprovals`, `ledger.TestBytesThatExpireInTransitKeepANewRequestID`, and TypeScript's `retry.test.ts`.
 `ledger.TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds` covers a reserved payment, and `ledger.TestOutageBeyondTheSigningTimeoutRefusesNoPayment` shows the open case.
+`client.TestDryRunIsSkippedOnlyIfNoAllowedClockErrorMatters` and TypeScript's `timing.test.ts` cover the dry run's margin.

@@ -14,3 +14,4 @@ from large responses would not do: they return the whole policy.
 **Cost.** None beyond that fix's.
 
 **Tests.** `client.TestEndlessResponsesAreHedged`, and TypeScript's `execution.test.ts`.
+`client.TestNodeThatHoldsACallAtItsTimeoutIsAvoided` and TypeScript's `timing.test.ts` cover the timeout.

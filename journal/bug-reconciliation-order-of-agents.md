@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in the project, because only the manual changed. The new order passed on real processes.
+**Test.** None fails without the fix, because only the manual changed. `ledger.TestAgentThatIsRestoredDuringTheFreezeMarksItsLostPayment` covers the behavior that the manual relies on. The new order passed on real processes.

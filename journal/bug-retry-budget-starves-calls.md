@@ -16,3 +16,4 @@ turn; serving only the newest would let one failing call take every unit. A poll
 
 **Tests.** `client.TestBudgetServesBothEndsOfItsQueue`, `client.TestFailoverPassesOtherWaitingCalls`,
 `client.TestQuotaEndsCallWithoutRetry`, and TypeScript's `execution.test.ts`.
+Its `retry.test.ts` covers the quota.
