@@ -69,6 +69,7 @@ type session struct {
 	transport              *transport
 	router                 *router
 	hedgeDelay, timeout    time.Duration
+	blockhashLifetime      time.Duration
 	mayHaveChangedState    atomic.Bool
 	eventPages, auditPages pageSizer
 	// background is the context of the reads that no caller waits for. refreshedAt is the start of the latest periodic one.
@@ -107,11 +108,12 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{session: &session{
-		clusterID:  config.ClusterID,
-		transport:  newTransport(config.RootCAs),
-		router:     nodes,
-		hedgeDelay: cmp.Or(config.HedgeDelay, defaultHedgeDelay),
-		timeout:    cmp.Or(config.Timeout, defaultTimeout),
+		clusterID:         config.ClusterID,
+		transport:         newTransport(config.RootCAs),
+		router:            nodes,
+		hedgeDelay:        cmp.Or(config.HedgeDelay, defaultHedgeDelay),
+		timeout:           cmp.Or(config.Timeout, defaultTimeout),
+		blockhashLifetime: defaultBlockhashLifetime,
 	}}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))

@@ -20,6 +20,10 @@ const maxSubmissionCount = 3
 // expiryMargin is how long before its expiry a transaction is last sent: the time that a node may take.
 const expiryMargin = 2 * time.Second
 
+// defaultBlockhashLifetime leaves time to send a signed Solana transaction. Its blockhash is valid for about a
+// minute, of which finalization has taken 13 s.
+const defaultBlockhashLifetime = 35 * time.Second
+
 // errTransactionExpiring ends the attempts of bytes that would soon be refused as expired.
 var errTransactionExpiring = errors.New("the transaction was about to expire")
 
@@ -55,28 +59,36 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 		if request.Transaction, err = w.buildTransaction(ctx, requestID, intent, builder); err != nil {
 			return nil, err
 		}
-		if lifetime := w.getLifetime(request.Transaction) - expiryMargin; lifetime > expiryMargin && lifetime < 2*w.client.timeout {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeoutCause(ctx, lifetime, errTransactionExpiring)
-			defer cancel()
-		}
-		if !isAlwaysValid(builder, w.limits) {
-			err = w.checkTransaction(ctx, requestID, request)
-		}
-		if err == nil {
-			payment, err = w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
-		}
-		if errors.Is(err, ErrOutcomeUnknown) && errors.Is(context.Cause(ctx), errTransactionExpiring) {
-			err = fmt.Errorf("%w: %w", err, errTransactionExpiring)
-		}
-		return payment, err
+		return w.runUntilExpiry(ctx, request.Transaction, func(ctx context.Context) (*api.Payment, error) {
+			if !isAlwaysValid(builder, w.limits) {
+				if err := w.checkTransaction(ctx, requestID, request); err != nil {
+					return nil, err
+				}
+			}
+			return w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
+		})
 	})
 }
 
-// getLifetime returns the time until transaction expires by the local clock, or zero if its bytes name no time.
+// runUntilExpiry ends submit, which is a dry run and a submission, shortly before transaction expires.
+func (w *Wallet) runUntilExpiry(ctx context.Context, transaction []byte, submit func(context.Context) (*api.Payment, error)) (*api.Payment, error) {
+	if lifetime := w.getLifetime(transaction) - expiryMargin; lifetime > expiryMargin && lifetime < 2*w.client.timeout {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, lifetime, errTransactionExpiring)
+		defer cancel()
+	}
+	payment, err := submit(ctx)
+	isUnanswered := errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded)
+	if isUnanswered && errors.Is(context.Cause(ctx), errTransactionExpiring) {
+		err = fmt.Errorf("%w: %w", err, errTransactionExpiring)
+	}
+	return payment, err
+}
+
+// getLifetime returns the time until a transaction that was just built expires by the local clock, or zero if it never does.
 func (w *Wallet) getLifetime(transaction []byte) time.Duration {
-	if w.address.Chain != api.ChainBase {
-		return 0
+	if w.address.Chain == api.ChainSolana {
+		return w.client.blockhashLifetime
 	}
 	terms, err := evm.DecodeReplayTerms(transaction)
 	if err != nil || terms.Authorization == nil {

@@ -49,7 +49,7 @@ func (w *Wallet) Address() api.Address { return w.address }
 
 // Pay builds a transaction and returns the signed payment, with that transaction and its signature.
 // If the payment needs approval, Pay waits for the decision until ctx ends, and then has fresh
-// bytes signed.
+// bytes signed. An outage that outlasts the client's timeout ends that wait with [ErrOutcomeUnknown].
 //
 // requestID identifies the purchase. Calling Pay again with the same requestID and intent, even
 // from another process, resumes that payment or returns its stored transaction and signature.

@@ -75,17 +75,24 @@ func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawa
 	if getProblemCode(err) != api.ProblemNotFound {
 		return payment, err
 	}
-	if s.Transaction, err = w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, s.Intent, builder); err != nil {
-		return nil, err
-	}
-	reason, err := w.checkWithdrawalTransaction(ctx, requestID, withdrawal, s.Transaction)
+	return w.repeatSubmission(ctx, func(ctx context.Context, _ int64) (_ *api.Payment, err error) {
+		built := *s // The attempts of an earlier submission may still read theirs.
+		if built.Transaction, err = w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, s.Intent, builder); err != nil {
+			return nil, err
+		}
+		return w.runUntilExpiry(ctx, built.Transaction, func(ctx context.Context) (*api.Payment, error) { return w.submitWithdrawal(ctx, &built) })
+	})
+}
+
+func (w *Wallet) submitWithdrawal(ctx context.Context, s *submission) (*api.Payment, error) {
+	reason, err := w.checkWithdrawalTransaction(ctx, s.requestID, s.withdrawal, s.Transaction)
 	if err != nil {
 		return nil, err
 	}
 	if reason != nil {
-		return nil, &InvalidTransactionError{Reason: *reason, RequestID: requestID}
+		return nil, &InvalidTransactionError{Reason: *reason, RequestID: s.requestID}
 	}
-	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, requestID).
+	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, s.requestID).
 		withBody(api.WithdrawalTransaction{Transaction: s.Transaction}, api.MaxPaymentBodySize)
 	return w.submitOrResume(ctx, s)
 }

@@ -45,6 +45,8 @@ import { checkId, checkPayeeChain, isSameIntent, normalizeIntent } from "./valid
 
 /** Paces the submissions of a payment that stays approved. */
 const RESUBMIT_DELAY_MS = 1000;
+/** Leaves time to send a signed transaction. Its blockhash is valid for about a minute, of which finalization has taken 13 s. */
+const BLOCKHASH_LIFETIME_MS = 35_000;
 const OPEN_STATUSES = ["pending_approval", "approved", "signing"];
 /** The refusals that other bytes for the same intent can avoid. */
 const TRANSACTION_REASONS: ReasonCode[] = [
@@ -109,7 +111,8 @@ export class Wallet {
 
   /**
    * Builds a transaction and returns the signed payment. If the payment needs approval, it waits for
-   * the decision until the signal aborts, and then has fresh bytes signed.
+   * the decision until the signal aborts, and then has fresh bytes signed. An outage that outlasts
+   * the client's timeout ends that wait with an OutcomeUnknownError.
    *
    * `requestId` identifies the purchase. Another call with the same ID and intent, even concurrently
    * or from another process, resumes that payment or returns its stored transaction and signature.
@@ -239,12 +242,16 @@ export class Wallet {
       }
       return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
     };
-    return runUntilExpiry(
-      checkAndSubmit,
-      this.chain === "base" ? getLifetimeMs(bytes) : 0,
-      this.#connection.timeoutMs,
-      callSignal,
-    );
+    return this.#runUntilExpiry(checkAndSubmit, bytes, callSignal);
+  }
+
+  #runUntilExpiry(
+    operation: (signal?: AbortSignal) => Promise<Payment>,
+    bytes: Uint8Array,
+    signal?: AbortSignal,
+  ): Promise<Payment> {
+    const lifetimeMs = this.chain === "base" ? getLifetimeMs(bytes) : BLOCKHASH_LIFETIME_MS;
+    return runUntilExpiry(operation, lifetimeMs, this.#connection.timeoutMs, signal);
   }
 
   /** Returns the reason for which a submission would be refused, if `transaction` is its cause. */
@@ -292,12 +299,16 @@ export class Wallet {
     }
   }
 
-  async #buildAndSubmitWithdrawal(
-    request: BuildRequest,
-    build: TransactionBuilder,
-    options?: CallOptions,
-  ): Promise<Payment> {
-    const transaction = base64.encode(await runUntilAborted(() => build(request), options?.signal));
+  #buildAndSubmitWithdrawal(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
+    const submit = async (_?: number, callSignal?: AbortSignal): Promise<Payment> => {
+      const bytes = await runUntilAborted(() => build(request), callSignal);
+      return this.#runUntilExpiry((signal) => this.#submitWithdrawal(request, bytes, { signal }), bytes, callSignal);
+    };
+    return repeatSubmission(submit, this.#connection.timeoutMs, options?.signal);
+  }
+
+  async #submitWithdrawal(request: BuildRequest, bytes: Uint8Array, options?: CallOptions): Promise<Payment> {
+    const transaction = base64.encode(bytes);
     const call = { ...options, collection: "withdrawals", body: { transaction } } as const;
     const dryRun = this.#connection.request<CheckResult>("POST", [this.business, this.id, request.requestId], {
       ...call,

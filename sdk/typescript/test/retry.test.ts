@@ -269,6 +269,24 @@ test("an outage that outlasts an authorization leads to fresh bytes", async (con
   );
 });
 
+test("an outage that outlasts a blockhash leads to fresh bytes", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  const startTimer = globalThis.setTimeout;
+  const expiryTimers: (() => void)[] = [];
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number, ...values: []) => {
+    if (delayMs === 33_000) {
+      expiryTimers.push(callback);
+    }
+    return startTimer(callback, delayMs, ...values);
+  });
+  const getBlockhash = context.mock.fn(() => PAYEES.solana as Blockhash);
+  proxies.intercept = ({ forward }) => {
+    expiryTimers[0]?.();
+    return getBlockhash.mock.callCount() === 1 ? createProblem(503, "unavailable") : forward();
+  };
+  assert.equal((await wallet.pay("order-1", INTENT, createTransferBuilder({ getBlockhash }))).status, "signed");
+});
+
 test("an address needs the signatures of three different operators", async (context) => {
   const { agent, business, wallet, proxies } = await createProxiedFixture(context);
   const selectSignatures = ({ address_proof: proof }: WalletDetails, indexes: number[]): Partial<WalletDetails> => ({
