@@ -89,7 +89,8 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (
 			return result, err
 		}
 	}
-	return result, nil
+	result.DroppedPaymentFiles, err = p.listDroppedPaymentFiles()
+	return result, err
 }
 
 // prepareShard returns the function that changes one stored shard. plan may be nil.

@@ -3,14 +3,20 @@ package recovery
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
+
+const droppedPaymentsPrefix = "dropped-payments-"
 
 // prepareForkedShard is prepareShard for a replica of a forked shard that is not the source.
 func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result) (func() error, error) {
@@ -30,30 +36,42 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 	result.SetAsideCount++
 	return func() error {
 		if plan.Fork.MayLosePayments {
-			path, err := p.writeDroppedPayments(applied, plan)
-			if err != nil {
+			if err := p.writeDroppedPayments(applied, plan); err != nil {
 				return err
 			}
-			result.DroppedPaymentFiles = append(result.DroppedPaymentFiles, path)
 		}
 		return store.SetAsideShard(plan.Shard)
 	}, nil
 }
 
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
-func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) (path string, err error) {
+func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error {
 	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads))
 	if err := cmp.Or(dropped.err, err); err != nil {
-		return "", err
+		return err
 	}
 	var lines []byte
 	for _, payment := range payments {
 		line, err := json.Marshal(payment)
 		if err != nil {
-			return "", err
+			return err
 		}
 		lines = append(append(lines, line...), '\n')
 	}
-	path = filepath.Join(p.settings.DataDir, fmt.Sprintf("dropped-payments-%d-%d.jsonl", plan.Shard, plan.Index))
-	return path, renameio.WriteFile(path, lines, 0o600)
+	name := fmt.Sprintf("%s%d-%d.jsonl", droppedPaymentsPrefix, plan.Shard, plan.Index)
+	return renameio.WriteFile(filepath.Join(p.settings.DataDir, name), lines, 0o600)
+}
+
+// listDroppedPaymentFiles includes the files of earlier runs, which may have ended before their output.
+func (p *Participant) listDroppedPaymentFiles() (paths []string, err error) {
+	entries, err := os.ReadDir(p.settings.DataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), droppedPaymentsPrefix) {
+			paths = append(paths, filepath.Join(p.settings.DataDir, entry.Name()))
+		}
+	}
+	return paths, err
 }

@@ -119,6 +119,7 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 				}
 				f.runRecoveryStep(0, "4 were set aside", "apply", index, arguments...)
 				f.runRecoveryStep(0, "0 were set aside", "apply", index, arguments...)
+				f.runRecoveryStep(0, "dropped-payments-0-", "apply", index, arguments...) // The first run may be killed before its output.
 			}
 			for _, index := range []int{4, 5, 4, 5} {
 				f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
