@@ -93,6 +93,9 @@ func newRecoverApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := recovery.CheckReportTimes(reports, *outputFile); err != nil {
+			return err
+		}
 		approval, err := participant.Approve(reports, banned)
 		if err != nil {
 			return err

@@ -116,6 +116,24 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork, so no recovery is needed: start the nodes")
 }
 
+// CheckReportTimes returns an error if only some of reports are newer than the approval in the file approvalPath.
+// The recovery has then been begun again, and an older report may describe a disk that has since been lost.
+func CheckReportTimes(reports []*Report, approvalPath string) error {
+	if !isRecoveryFile(approvalPath) {
+		return nil
+	}
+	previous, err := ReadFiles[Approval]([]string{approvalPath})
+	if err != nil || len(previous[0].Plans) == 0 {
+		return err
+	}
+	staleReports := slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r.Time > previous[0].Plans[0].Time })
+	if len(staleReports) == 0 || len(staleReports) == len(reports) {
+		return nil
+	}
+	return fmt.Errorf("the report of node %s predates the approval in %s, but others are newer: "+
+		"leave it out if that node has lost its data, and otherwise run inspect on it again or remove that approval", staleReports[0].getNodeID(), approvalPath)
+}
+
 func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
 	var source *Log
 	if isForked {

@@ -165,3 +165,22 @@ func TestRecoveryRefusesShardsWithQuorum(t *testing.T) {
 	}
 	f.runRecoveryStep(1, "no recovery is needed", "approve", 1, arguments...)
 }
+
+func TestRestartedRecoveryRejectsTheReportOfALostDisk(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(shardCount)
+	f.waitUntilApplied()
+	f.check(errors.Join(f.Kill(5), f.Kill(4)))
+	for index := 1; index <= 3; index++ {
+		f.wipeNode(index)
+	}
+	f.runRecoveryStep(0, "0 were set aside", "apply", 5, f.approveRecovery("continue from the log of node", 4, 5)...)
+	f.wipeNode(4)
+	f.runRecoveryStep(0, "with 4 logs", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.runRecoveryStep(1, "the report of node 4.1 predates", "approve", 1,
+		"--output", f.getPath("approval-1.json"), f.getPath("report-4.json"), f.getPath("report-5.json"))
+	f.runRecoveryStep(0, "4 continue their shard", "apply", 5, f.approveRecovery("continue from the log of node 5.1", 5)...)
+	f.runRecoveryStep(0, "Wrote", "approve", 1, "--output", f.getPath("approval-1.json"), f.getPath("report-5.json"))
+	f.startNodes(1, 2, 3, 4, 5)
+	f.checkPayments()
+}
