@@ -50,30 +50,89 @@ func (n *Node) archiveOldEntries(ctx context.Context) error {
 		return fmt.Errorf("read the free space of data_dir = %q: %w", n.settings.DataDir, err)
 	}
 	isDiskLow := 100*stat.Bavail <= uint64(n.settings.GetMinFreePercent())*stat.Blocks
+	archive := func(cutoff int64) error {
+		return n.visitOldEntries(ctx, cutoff, isDiskLow, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
+			return n.archiveShard(ctx, id, log, throughIndex)
+		})
+	}
+	if n.retirements.isArchiveSeparate.Load() {
+		return archive(cutoff)
+	}
+	oldestStamp := cutoff
+	if err := n.visitOldEntries(ctx, cutoff, isDiskLow, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+		stamp, err := readFirstStamp(log, throughIndex)
+		oldestStamp = min(oldestStamp, cmp.Or(stamp, cutoff))
+		return err
+	}); err != nil {
+		return err
+	}
+	return archiveInParts(oldestStamp, cutoff, func(cutoff int64) (bool, error) { return n.hasSpaceForArchives(ctx, cutoff, isDiskLow) }, archive)
+}
+
+// archiveInParts calls archive with rising times after start, and last with cutoff. Each earlier time satisfies hasSpace.
+// A part covers the same period of all shards, because only that frees their shared segments for the next part.
+func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, error), archive func(cutoff int64) error) error {
+	for period := cutoff - start; period > 0; {
+		switch fits, err := hasSpace(start + period); {
+		case err != nil:
+			return err
+		case !fits:
+			period /= 2
+		case start+period == cutoff:
+			return archive(cutoff)
+		default:
+			start += period
+			if err := archive(start); err != nil {
+				return err
+			}
+			period = min(2*period, cutoff-start)
+		}
+	}
+	return archive(cutoff)
+}
+
+// hasSpaceForArchives reports whether the archives of all shards up to cutoff leave the reserve of data_dir free.
+func (n *Node) hasSpaceForArchives(ctx context.Context, cutoff int64, isDiskLow bool) (bool, error) {
+	var totalSize uint64
+	measureErr := n.visitOldEntries(ctx, cutoff, isDiskLow, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+		size, err := n.store.MeasureArchive(log, throughIndex)
+		totalSize += size
+		return err
+	})
+	free, reserved, err := n.retirements.readLocalSpace()
+	return totalSize+reserved <= free, cmp.Or(measureErr, err)
+}
+
+// visitOldEntries calls visit with the log of each trusted replica, and its last archivable index before cutoff.
+// An error stops no other shard, and the first is returned.
+func (n *Node) visitOldEntries(ctx context.Context, cutoff int64, isDiskLow bool, visit func(cluster.Shard, disk.Log, uint64) error) (firstErr error) {
+	visitShard := func(id cluster.Shard, appliedIndex uint64) error {
+		log, err := n.store.GetLog(id)
+		if err != nil {
+			return err
+		}
+		throughIndex, err := findLastOldIndex(log, min(appliedIndex, n.set.GetArchivableIndex(id, isDiskLow)), cutoff)
+		if err != nil {
+			return err
+		}
+		return visit(id, log, throughIndex)
+	}
 	for _, id := range n.store.ListShards() {
-		if status := n.set.GetShards()[id].GetStatus(); ctx.Err() != nil || !status.IsTrusted() {
+		status := n.set.GetShards()[id].GetStatus()
+		if ctx.Err() != nil || !status.IsTrusted() {
 			continue
 		}
 		// ErrClosed means that the replica has moved or been rebuilt meanwhile.
-		if err := n.archiveShard(ctx, id, cutoff, isDiskLow); err != nil && !errors.Is(err, storage.ErrClosed) {
-			return err
+		if err := visitShard(id, status.Applied); !errors.Is(err, storage.ErrClosed) {
+			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	return nil
+	return firstErr
 }
 
-func (n *Node) archiveShard(ctx context.Context, id cluster.Shard, cutoff int64, isDiskLow bool) error {
-	log, err := n.store.GetLog(id)
-	if err != nil {
-		return err
-	}
-	loop := n.set.GetShards()[id]
-	throughIndex, err := findLastOldIndex(log, min(loop.GetStatus().Applied, n.set.GetArchivableIndex(id, isDiskLow)), cutoff)
-	if err != nil {
-		return err
-	}
+func (n *Node) archiveShard(ctx context.Context, id cluster.Shard, log disk.Log, throughIndex uint64) error {
 	released := make(chan uint64, 1)
-	loop.ReleaseLog(throughIndex, func(index uint64) { released <- index })
+	n.set.GetShards()[id].ReleaseLog(throughIndex, func(index uint64) { released <- index })
 	select {
 	case throughIndex = <-released:
 	case <-ctx.Done():
@@ -123,4 +182,13 @@ func readLatestStamp(log disk.Log, afterIndex, lastIndex uint64) (int64, error) 
 		}
 	}
 	return 0, nil
+}
+
+// readFirstStamp returns the first stamp other than 0 of the entries up to lastIndex, or 0.
+func readFirstStamp(log disk.Log, lastIndex uint64) (stamp int64, err error) {
+	stored, err := log.Load()
+	for index := stored.BaseIndex; index < lastIndex && stamp == 0 && err == nil; index++ {
+		stamp, err = readLatestStamp(log, index, index+1)
+	}
+	return stamp, err
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -22,12 +24,39 @@ func TestFindLastOldIndex(t *testing.T) {
 	memory := memorydisk.New()
 	memory.Log().Append(write, func(error) {})
 	memory.Sync()
+	for lastIndex, expected := range map[uint64]int64{0: 0, 1: 0, 2: 10, 11: 10} {
+		if stamp, err := readFirstStamp(memory.Log(), lastIndex); stamp != expected || err != nil {
+			t.Errorf("lastIndex %d: first stamp = %d, error = %v, expected %d", lastIndex, stamp, err, expected)
+		}
+	}
 	for cutoff, lastOldIndex := range map[int64]uint64{10: 1, 11: 2, 20: 2, 21: 5, 31: 8, 41: 11} {
 		for maxIndex := range uint64(len(stamps) + 2) {
 			expected := min(lastOldIndex, maxIndex)
 			if index, err := findLastOldIndex(memory.Log(), maxIndex, cutoff); index != expected || err != nil {
 				t.Errorf("cutoff %d, maxIndex %d: index = %d, error = %v, expected %d", cutoff, maxIndex, index, err, expected)
 			}
+		}
+	}
+}
+
+// The logs have one byte for each millisecond, in shared segments.
+func TestBacklogAboveTheFreeSpaceIsArchivedInParts(t *testing.T) {
+	const cutoff, segmentSize = 10_000, 100
+	for _, test := range []struct {
+		freeBytes, maxPartCount int64
+		expectedErr             error
+	}{{cutoff, 1, nil}, {cutoff - 1, 2, nil}, {1000, 20, nil}, {segmentSize, 700, nil}, {segmentSize - 1, 7, syscall.ENOSPC}, {-1, 0, syscall.ENOSPC}} {
+		var archivedTime, partCount int64
+		hasSpace := func(end int64) (bool, error) { return end <= test.freeBytes+archivedTime/segmentSize*segmentSize, nil }
+		err := archiveInParts(0, cutoff, hasSpace, func(end int64) error {
+			if fits, _ := hasSpace(end); !fits {
+				return syscall.ENOSPC
+			}
+			archivedTime, partCount = end, partCount+1
+			return nil
+		})
+		if !errors.Is(err, test.expectedErr) || (archivedTime == cutoff) != (err == nil) || partCount > test.maxPartCount {
+			t.Errorf("%+v: archived up to %d in %d parts, error = %v", test, archivedTime, partCount, err)
 		}
 	}
 }

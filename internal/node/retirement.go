@@ -60,7 +60,14 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 	if err != nil {
 		return err
 	}
-	measureArchive := sync.OnceValues(func() (uint64, error) { return r.store.MeasureArchive(log, math.MaxUint64) })
+	size, isMeasured := uint64(0), false
+	measureArchive := func() (_ uint64, err error) {
+		if !isMeasured {
+			size, err = r.store.MeasureArchive(log, math.MaxUint64)
+			isMeasured = err == nil
+		}
+		return size, err
+	}
 	for ; ; time.Sleep(retirementRetryInterval) {
 		switch err := r.archiveLog(shard, log, measureArchive); {
 		case err == nil:
@@ -129,16 +136,22 @@ func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchi
 }
 
 func (r *retirements) checkLocalSpace(measureArchive func() (uint64, error)) error {
-	var space unix.Statfs_t
-	size, err := measureArchive()
-	if err := errors.Join(err, r.statfs(r.settings.DataDir, &space)); err != nil {
+	size, measureErr := measureArchive()
+	free, reserved, err := r.readLocalSpace()
+	if err := errors.Join(measureErr, err); err != nil {
 		return err
 	}
 	// An archive that takes under 1% of the free space does not matter, however full the file system is.
-	free, reserved := space.Bavail*uint64(space.Bsize), space.Blocks*uint64(space.Bsize)/100*reservedPercent
 	if size+reserved > free && size > free/100 {
 		return fmt.Errorf("data_dir = %q has %d bytes free, expected %d and %d%% of its file system: free space, or set a working archive_dir on another file system",
 			r.settings.DataDir, free, size, reservedPercent)
 	}
 	return nil
+}
+
+// readLocalSpace returns the free bytes of data_dir's file system, and how many of them archives leave free.
+func (r *retirements) readLocalSpace() (free, reserved uint64, err error) {
+	var space unix.Statfs_t
+	err = r.statfs(r.settings.DataDir, &space)
+	return space.Bavail * uint64(space.Bsize), space.Blocks * uint64(space.Bsize) / 100 * reservedPercent, err
 }

@@ -21,6 +21,8 @@ type recordingStore struct {
 	accessArchive func() error
 	startedAt     time.Time
 	operations    []string
+	// measureErr is the result of the next MeasureArchive.
+	measureErr error
 }
 
 func (*recordingStore) GetLog(cluster.Shard) (disk.Log, error) { return memorydisk.New().Log(), nil }
@@ -37,7 +39,11 @@ func (s *recordingStore) ArchiveLog(_ disk.Log, _ uint64, directory string, _ fu
 
 func (s *recordingStore) GetArchiveStall(string) time.Duration { return time.Since(s.startedAt) }
 
-func (*recordingStore) MeasureArchive(disk.Log, uint64) (uint64, error) { return 100, nil }
+func (s *recordingStore) MeasureArchive(disk.Log, uint64) (uint64, error) {
+	err := s.measureErr
+	s.measureErr = nil
+	return 100, err
+}
 
 func (s *recordingStore) DeleteShard(cluster.Shard) error {
 	s.operations = append(s.operations, "delete")
@@ -102,4 +108,20 @@ func TestArchiveDirectoryOnTheSameFileSystemKeepsTheReserve(t *testing.T) {
 			t.Errorf("%+v: operations = %v, error = %v", c, store.operations, err)
 		}
 	}
+}
+
+// A periodic archive that moves the log's base makes a concurrent MeasureArchive fail.
+func TestLeavingReplicaRetriesAFailedMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &recordingStore{startedAt: time.Now(), measureErr: disk.ErrOutOfRange}
+		err := newTestRetirements(store, "", func() uint64 {
+			if time.Since(store.startedAt) > retirementRetryInterval {
+				t.Fatal("the first retry failed")
+			}
+			return 500
+		}).retireShard(0)
+		if expected := []string{"/data/archive", "delete"}; err != nil || !slices.Equal(store.operations, expected) {
+			t.Errorf("operations = %v, error = %v, expected %v", store.operations, err, expected)
+		}
+	})
 }
