@@ -47,6 +47,8 @@ const (
 // ErrNoStore is the result of OpenExisting if there is neither data nor an anchor.
 var ErrNoStore = errors.New("it holds no replica")
 
+var errAnchorMismatch = errors.New("the data does not match the anchor")
+
 // Options configures Open.
 type Options struct {
 	// DataDir is created if it is missing. Only one process at a time can open it.
@@ -166,7 +168,7 @@ func (s *Store) loadOrCreate() error {
 		if !errors.Is(err, ErrCorrupt) || s.closeStates() != nil || s.failure.get() != nil {
 			return err
 		}
-		if !mayCreate && found == nil {
+		if !mayCreate && !errors.Is(err, errAnchorMismatch) {
 			return fmt.Errorf("%w: restore a backup, or empty the directory; otherwise the node's next start sets it aside", err)
 		}
 		if !mayCreate {
@@ -278,10 +280,10 @@ func (s *Store) load(found *anchor) error {
 		found = &anchor{storeID: loaded.StoreID}
 	}
 	if found.storeID != loaded.StoreID {
-		return newCorruptionError("data has store ID %x, but the anchor has %x", loaded.StoreID, found.storeID)
+		return newCorruptionError("%w: it has store ID %x, but the anchor has %x", errAnchorMismatch, loaded.StoreID, found.storeID)
 	}
 	if found.sequence > loaded.EndPosition {
-		return newCorruptionError("log ends at position %d, but the anchor has %d", loaded.EndPosition, found.sequence)
+		return newCorruptionError("%w: its log ends at position %d, but the anchor has %d", errAnchorMismatch, loaded.EndPosition, found.sequence)
 	}
 	if err := s.loadStates(); err != nil {
 		return err

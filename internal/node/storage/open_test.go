@@ -239,6 +239,25 @@ func TestStoreWithoutCatalogIsEmptyOnlyWithoutSegments(t *testing.T) {
 	}
 }
 
+func TestOpenAdvisesRemovingTheAnchorOnlyForAMismatch(t *testing.T) {
+	options := testOptions
+	options.Mode = OpenExisting
+	for _, isRestored := range []bool{false, true} {
+		fileSystem := vfs.NewMem()
+		writeEntries(t, fileSystem, 1, 5)
+		restore := backUp(t, fileSystem, options.DataDir)
+		if writeEntries(t, fileSystem, 6, 6); isRestored {
+			restore()
+		} else {
+			mustSucceed(t, fileSystem.RemoveAll(testStateDirectory))
+		}
+		_, err := openStore(options, environment{fileSystem, "boot", testSizes})
+		if !errors.Is(err, ErrCorrupt) || strings.Contains(err.Error(), "remove anchor file") != isRestored {
+			t.Errorf("isRestored = %t: error = %v", isRestored, err)
+		}
+	}
+}
+
 func TestOpenRefusesBadOptions(t *testing.T) {
 	directory := t.TempDir()
 	options := Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")}
