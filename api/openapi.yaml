@@ -777,6 +777,7 @@ components:
         responsive: {type: boolean}
         round_trip_ms: {type: number}
         nonce_pool: {type: integer, description: The peer's unused nonce commitments that the node holds.}
+        draining: {type: boolean, description: The peer takes no replicas. Absent if false.}
     ReplicaStatus:
       type: object
       additionalProperties: false

@@ -72,6 +72,8 @@ type PeerStatus struct {
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
 	// NoncePoolSize is the number of the peer's unused nonce commitments that the node holds.
 	NoncePoolSize int `json:"nonce_pool"`
+	// IsDraining says that the peer takes no replicas.
+	IsDraining bool `json:"draining,omitempty"`
 }
 
 // ReplicaState says whether a replica takes part in signing.

@@ -18,7 +18,11 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const (
+	drainPollInterval = 250 * time.Millisecond
+	// drainTargetTimeout is the time that a node has to learn of a sibling's canceled drain.
+	drainTargetTimeout = 3 * time.Second
+)
 
 func init() { operatorCommand.AddCommand(newOperatorDrainCommand()) }
 
@@ -90,16 +94,9 @@ func drainNode(ctx context.Context, nodeConfig *config.Node, output io.Writer) e
 		return fmt.Errorf("the node must be running at api_url = %q: %w", nodeConfig.APIURL, err)
 	}
 	defer c.Close()
-	status, err := c.GetStatus(ctx, nodeConfig.APIURL)
+	status, err := waitForDrainTarget(ctx, c, nodeConfig.APIURL)
 	if err != nil {
 		return err
-	}
-	operator, _, _ := strings.Cut(status.Node, ".")
-	isSibling := func(peer api.PeerStatus) bool {
-		return peer.IsResponsive && peer.Node != status.Node && strings.HasPrefix(peer.Node, operator+".")
-	}
-	if !slices.ContainsFunc(status.Peers, isSibling) {
-		return fmt.Errorf("node %s is the only running node of operator %s: start another one first", status.Node, operator)
 	}
 	if err := node.StartDrain(nodeConfig); err != nil {
 		return err
@@ -111,6 +108,37 @@ func drainNode(ctx context.Context, nodeConfig *config.Node, output io.Writer) e
 	return nil
 }
 
+// listSiblings returns the other responsive nodes of the operator.
+func listSiblings(status *api.NodeStatus) []api.PeerStatus {
+	operator, _, _ := strings.Cut(status.Node, ".")
+	return slices.DeleteFunc(slices.Clone(status.Peers), func(peer api.PeerStatus) bool {
+		return !peer.IsResponsive || peer.Node == status.Node || !strings.HasPrefix(peer.Node, operator+".")
+	})
+}
+
+// lacksDrainTarget reports whether the node has replicas that no sibling takes.
+func lacksDrainTarget(status *api.NodeStatus) bool {
+	return len(status.Replicas) > 0 && !slices.ContainsFunc(listSiblings(status), func(peer api.PeerStatus) bool { return !peer.IsDraining })
+}
+
+// waitForDrainTarget returns the node's status once a sibling takes its replicas.
+func waitForDrainTarget(ctx context.Context, c *client.Client, nodeURL string) (*api.NodeStatus, error) {
+	for deadline := time.Now().Add(drainTargetTimeout); ; time.Sleep(drainPollInterval) {
+		status, err := c.GetStatus(ctx, nodeURL)
+		if err != nil {
+			return nil, err
+		}
+		switch operator, _, _ := strings.Cut(status.Node, "."); {
+		case len(listSiblings(status)) == 0:
+			return nil, fmt.Errorf("node %s is the only running node of operator %s: start another one first", status.Node, operator)
+		case !lacksDrainTarget(status):
+			return status, nil
+		case time.Now().After(deadline):
+			return nil, fmt.Errorf("every other running node of operator %s is drained or draining: run drain --cancel on one, or start another one first", operator)
+		}
+	}
+}
+
 // waitUntilDrained prints each change of progress. It keeps waiting while the node restarts.
 func waitUntilDrained(ctx context.Context, c *client.Client, nodeURL string, output io.Writer) error {
 	for previous := ""; ; {
@@ -118,7 +146,9 @@ func waitUntilDrained(ctx context.Context, c *client.Client, nodeURL string, out
 		if status, err := c.GetStatus(ctx, nodeURL); err == nil && status.IsDrained() {
 			return nil
 		} else if err == nil {
-			progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas))
+			if progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas)); lacksDrainTarget(status) {
+				progress += ". No other node takes them: start one, or run drain --cancel on one."
+			}
 		}
 		if progress != previous && ctx.Err() == nil {
 			previous = progress

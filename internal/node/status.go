@@ -115,7 +115,7 @@ func (n *Node) listPeers() []api.PeerStatus {
 	poolSizes, statuses := n.set.Pool.GetSizes(), []api.PeerStatus{}
 	for _, peer := range n.set.Peers.GetView().Peers {
 		statuses = append(statuses, api.PeerStatus{
-			Node: peer.ID.String(), IsResponsive: peer.IsResponsive,
+			Node: peer.ID.String(), IsResponsive: peer.IsResponsive, IsDraining: peer.Status.IsDraining,
 			RoundTripMilliseconds: float64(peer.RoundTrip.Microseconds()) / 1000, NoncePoolSize: poolSizes[peer.ID],
 		})
 	}

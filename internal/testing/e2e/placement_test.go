@@ -22,6 +22,7 @@ func TestAddAndDrainNodeUnderLoad(t *testing.T) {
 	f.runCommand(0, "Node 1.2 is drained", "operator", "drain", "--config", secondConfig)
 	f.startNodes(second)
 	f.waitForStatus(second, "is still drained", (*api.NodeStatus).IsDrained)
+	f.runCommand(1, "drain --cancel", "operator", "drain", "--config", firstConfig)
 	f.check(f.Stop(second))
 	f.waitForStatus(first, "has no sibling", func(status *api.NodeStatus) bool { return len(status.Peers) == len(f.nodes)-1 })
 	f.runCommand(1, "only running node of operator 1", "operator", "drain", "--config", firstConfig)
@@ -37,4 +38,12 @@ func TestAddAndDrainNodeUnderLoad(t *testing.T) {
 	f.runCommand(0, "Node 3.2 is drained", "operator", "drain", "--config", f.nodes[7].ConfigFile)
 	stopLoad()
 	f.checkWithOnly(second, 2, 3)
+}
+
+func TestDrainStartsRightAfterTheSiblingsDrainIsCanceled(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodesPerOperator: 2})
+	firstConfig, secondConfig := f.nodes[0].ConfigFile, f.nodes[5].ConfigFile
+	f.runCommand(0, "Node 1.2 is drained", "operator", "drain", "--config", secondConfig)
+	f.runCommand(0, "takes replicas again", "operator", "drain", "--cancel", "--config", secondConfig)
+	f.runCommand(0, "Node 1.1 is drained", "operator", "drain", "--config", firstConfig)
 }
