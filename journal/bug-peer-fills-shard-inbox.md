@@ -13,7 +13,7 @@ address signed for which honest operators have no share.
 
 **The same mistake.** Nonce requests, waiting and approved rounds, supply jobs, receipts to sign and the items that wait for clearing each had one bound for all peers.
 Each operator now has its own, and the workers serve the operators in turn. At most eight of an operator's base OTs are in the background queue, where complaints are checked.
-These queues can hold five times as much. A flood still uses CPU and bandwidth, and a small message still pins its 64 KiB buffer while it is queued.
+These queues can hold five times as much. A flood still uses CPU and bandwidth. A queued message pins no frame buffer, because decoding copies its fields (`wire.TestDecodedMessagesOutliveTheirBuffer`).
 
 **Tests.** `shard.TestOneOperatorsMessagesDisplaceNoComplaintOfAnother`, the three `signer.TestOneOperators…` tests, `fork.TestOneRecipientsItemsDisplaceNoneOfAnother`
 and `work.TestFairQueueServesOwnersInTurn`.

@@ -53,6 +53,5 @@ The payment's path is eight files, and each package on it has one job.
 ## Known and left
 
 - A flood that names many businesses, each with under 100 rejections a second, is admitted unauthenticated. Any flood uses CPU and connections.
-- Small peer messages share a buffer of up to 64 KiB, which the inbox's bound does not count. A dishonest peer can pin that much with each.
 - A ban applies to one node of an operator until its file is copied, so a dishonest peer gets one failed check for each node.
 - The simulation never calls `ReleaseLog`, which is why it missed the crash above.
