@@ -18,6 +18,9 @@ const replacementPeriod = 10 * time.Second
 // maxReplacementDelay bounds the delay of a small listener's Accept.
 const maxReplacementDelay = 100 * time.Millisecond
 
+// firstCallTimeout is the time in which a client completes its handshake and its first call.
+const firstCallTimeout = 3 * time.Second
+
 // displaceConnection closes c. Further clients wait in the kernel until it returns.
 func (l *boundedListener) displaceConnection(c *connection) {
 	if _ = c.Close(); c.hasCostHandshake.Load() {
@@ -30,6 +33,7 @@ func (l *boundedListener) addConnection(c *connection) (excess *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	c.element = l.unauthenticated.PushBack(c)
+	l.groups.addConnection(c, groupKey{host: getHostPrefix(c.RemoteAddr())})
 	if l.unauthenticated.Len()+l.authenticated.Len() <= l.maxConnections {
 		return nil
 	}
@@ -38,7 +42,21 @@ func (l *boundedListener) addConnection(c *connection) (excess *connection) {
 			return idle
 		}
 	}
-	return l.unauthenticated.Front().Value.(*connection)
+	if oldest := l.unauthenticated.Front().Value.(*connection); time.Since(oldest.acceptedAt) >= firstCallTimeout {
+		return oldest
+	}
+	return l.groups.getLargest().getOldest()
+}
+
+// recordHandshake separates c from its host's connections without a handshake, whose replacement has no rate limit.
+func (l *boundedListener) recordHandshake(c *connection) {
+	c.hasCostHandshake.Store(true)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if g := c.group; g != nil {
+		l.groups.removeConnection(c)
+		l.groups.addConnection(c, groupKey{host: g.key.host, hasHandshake: true})
+	}
 }
 
 // findLongestIdleLocked moves the active connections that it passes to the back, so that the next search skips them.
@@ -84,6 +102,7 @@ func MarkAuthenticated(accepted net.Conn) {
 		defer c.listener.mutex.Unlock()
 		if !c.isAuthenticated.Swap(true) && c.element != nil {
 			c.listener.unauthenticated.Remove(c.element)
+			c.listener.groups.removeConnection(c)
 			c.element = c.listener.authenticated.PushBack(c)
 		}
 	}

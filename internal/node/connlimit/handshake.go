@@ -21,7 +21,7 @@ func newHandshakeSlots() chan struct{} {
 func LimitHandshakes(config *tls.Config) {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if c, isLimited := hello.Conn.(*connection); isLimited {
-			c.hasCostHandshake.Store(true)
+			c.listener.recordHandshake(c)
 			c.listener.handshakeSlots <- struct{}{}
 			c.hasHandshakeSlot.Store(true)
 		}

@@ -24,9 +24,9 @@ const (
 // Only one goroutine may call Accept.
 //
 // At the limit, each new connection closes another. While few are unauthenticated, that is the one that has been
-// idle longest, according to [SetIdle]. Otherwise, or if none is idle, it is the oldest one that has not been passed
-// to [MarkAuthenticated], which may be the new one. So idle connections lock nobody out, and callers without a key
-// can displace only a small share of the others.
+// idle longest, according to [SetIdle]. Otherwise, or if none is idle, it is one that has not been passed to
+// [MarkAuthenticated], which may be the new one: the oldest if it has had time for a call, or else the oldest of the host
+// that has most. So idle connections lock nobody out, and callers without a key can displace only a small share of the others.
 func Listen(address string, maxConnections int, logger *slog.Logger) (net.Listener, error) {
 	config := net.ListenConfig{Control: enableLinearRetransmission}
 	config.SetMultipathTCP(false) // Its sockets lack that option.
@@ -35,10 +35,14 @@ func Listen(address string, maxConnections int, logger *slog.Logger) (net.Listen
 		return nil, err
 	}
 	logger = logger.With("address", tcp.Addr().String())
+	return newBoundedListener(rawsocket.WrapListener(RetryAccept(tcp, logger)), maxConnections, logger), nil
+}
+
+func newBoundedListener(inner net.Listener, maxConnections int, logger *slog.Logger) *boundedListener {
 	return &boundedListener{
-		Listener: rawsocket.WrapListener(RetryAccept(tcp, logger)), maxConnections: maxConnections, warnings: throttledLog{logger: logger},
-		handshakeSlots: newHandshakeSlots(),
-	}, nil
+		Listener: inner, maxConnections: maxConnections, warnings: throttledLog{logger: logger},
+		handshakeSlots: newHandshakeSlots(), groups: groupSet{byKey: make(map[groupKey]*group)},
+	}
 }
 
 // RetryAccept returns a listener whose Accept fails only after Close. Every other error concerns one
@@ -73,6 +77,7 @@ type boundedListener struct {
 	// Each open *connection is in one list. unauthenticated is in order of age, and the idle
 	// connections in authenticated are in the order in which they became idle.
 	unauthenticated, authenticated list.List
+	groups                         groupSet
 }
 
 func (l *boundedListener) Accept() (net.Conn, error) {
@@ -82,7 +87,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		accepted := &connection{Conn: inner, listener: l}
+		accepted := &connection{Conn: inner, listener: l, acceptedAt: time.Now()}
 		excess := l.addConnection(accepted)
 		if excess != nil {
 			l.warnings.warn("the listener is full and closes idle or unauthenticated connections", "max_connections", l.maxConnections)
@@ -96,8 +101,12 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 
 type connection struct {
 	net.Conn
-	listener         *boundedListener
-	element          *list.Element // The listener's mutex guards it. It is nil after Close.
+	listener   *boundedListener
+	element    *list.Element // The listener's mutex guards it. It is nil after Close.
+	acceptedAt time.Time
+	// The listener's mutex guards group and groupElement. They are nil unless the connection is open and unauthenticated.
+	group            *group
+	groupElement     *list.Element
 	isAuthenticated  atomic.Bool
 	isIdle           atomic.Bool
 	hasHandshakeSlot atomic.Bool
@@ -119,6 +128,7 @@ func (c *connection) Close() error {
 	if c.element != nil {
 		c.listener.unauthenticated.Remove(c.element) // Remove ignores an element of another list.
 		c.listener.authenticated.Remove(c.element)
+		c.listener.groups.removeConnection(c)
 		c.element = nil
 	}
 	c.listener.mutex.Unlock()

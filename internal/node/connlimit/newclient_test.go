@@ -1,24 +1,148 @@
 package connlimit
 
 import (
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-// Until its first signed call, a client's connection looks like those of callers without a key.
-func TestKeylessConnectionsDisplaceNoNewClient(t *testing.T) {
-	const maxConnections = 3
-	listener := must(Listen("127.0.0.1:0", maxConnections, slog.New(slog.DiscardHandler)))
-	defer listener.Close()
-	var accepted []net.Conn
-	for range 1 + maxConnections {
-		client := must(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { _ = client.Close() })
-		accepted = append(accepted, must(listener.Accept()))
+const (
+	mockConnectionLimit = 200
+	clientAddress       = "192.0.2.1"
+)
+
+type mockSocket struct {
+	net.Conn
+	address string
+}
+
+func (s mockSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(s.address)} }
+
+func (mockSocket) Close() error { return nil }
+
+// mockPort accepts one socket from nextAddress at each call.
+type mockPort struct {
+	net.Listener
+	bounded     *boundedListener
+	nextAddress string
+}
+
+func newMockPort() *mockPort {
+	p := new(mockPort)
+	p.bounded = newBoundedListener(p, mockConnectionLimit, slog.New(slog.DiscardHandler))
+	return p
+}
+
+func (p *mockPort) Accept() (net.Conn, error) { return mockSocket{address: p.nextAddress}, nil }
+
+func (p *mockPort) openConnection(address string, sendsHello bool) *connection {
+	p.nextAddress = address
+	c := must(p.bounded.Accept()).(*connection)
+	if sendsHello {
+		config := new(tls.Config)
+		LimitHandshakes(config)
+		must(config.GetConfigForClient(&tls.ClientHelloInfo{Conn: c}))
+		c.releaseHandshakeSlot()
 	}
-	_, err := accepted[0].Write([]byte{1})
-	knownbug.ExpectFailure(t, err)
+	return c
+}
+
+func (c *connection) isOpen() bool { return c.element != nil }
+
+func TestKeylessConnectionsDisplaceNoNewClient(t *testing.T) {
+	for name, flood := range map[string]struct {
+		getAddress func(index int) string
+		sendsHello bool
+	}{
+		"handshakes from 20 hosts":           {func(index int) string { return fmt.Sprint("198.51.100.", index%20) }, true},
+		"handshakes from one IPv6 network":   {func(index int) string { return fmt.Sprintf("2001:db8::%x", index) }, true},
+		"no bytes from the client's address": {func(int) string { return clientAddress }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newMockPort()
+			for range mockConnectionLimit * 7 / 8 {
+				MarkAuthenticated(p.openConnection(clientAddress, true))
+			}
+			for index := range mockConnectionLimit {
+				p.openConnection(flood.getAddress(index), flood.sendsHello)
+			}
+			client := p.openConnection(clientAddress, true)
+			for index := 0; index < 5*mockConnectionLimit && time.Since(client.acceptedAt) < firstCallTimeout; index++ {
+				p.openConnection(flood.getAddress(index), flood.sendsHello)
+			}
+			if !client.isOpen() {
+				t.Errorf("%s: the client's connection was closed before firstCallTimeout", name)
+			}
+		})
+	}
+}
+
+func TestNewConnectionsOfOneHostDisplaceOldOnesOfManyHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newMockPort()
+		for index := range mockConnectionLimit {
+			p.openConnection(fmt.Sprint("198.51.100.", index), false)
+		}
+		time.Sleep(firstCallTimeout)
+		first := p.openConnection(clientAddress, true)
+		for range mockConnectionLimit - 1 {
+			p.openConnection(clientAddress, true)
+		}
+		if !first.isOpen() {
+			t.Error("the client's first connection was closed while older ones were open")
+		}
+	})
+}
+
+func TestGroupsMatchTheUnauthenticatedConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, random := newMockPort(), rand.New(rand.NewPCG(1, 0))
+		var connections []*connection
+		for step := range 10 * mockConnectionLimit {
+			connections = append(connections, p.openConnection(fmt.Sprint("198.51.100.", random.IntN(1+random.IntN(40))), random.IntN(8) == 0))
+			switch c := connections[random.IntN(len(connections))]; random.IntN(4) {
+			case 0:
+				MarkAuthenticated(c)
+			case 1:
+				_ = c.Close()
+			}
+			sizes, maxSize := make(map[groupKey]int), 0
+			for _, c := range connections {
+				if key := (groupKey{getHostPrefix(c.RemoteAddr()), c.hasCostHandshake.Load()}); c.isOpen() && !IsAuthenticated(c) {
+					sizes[key]++
+					maxSize = max(maxSize, sizes[key])
+				}
+			}
+			if groups := &p.bounded.groups; len(groups.byKey) != len(sizes) || maxSize > 0 && groups.getLargest().connections.Len() != maxSize {
+				t.Fatalf("step %d: the listener has %d groups, expected %d of which the largest has %d connections", step, len(groups.byKey), len(sizes), maxSize)
+			}
+		}
+	})
+}
+
+// Until its first signed call, nothing tells a client's connection from other handshakes of its address.
+func TestKeylessHandshakesFromAClientsAddressDoNotDisplaceIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newMockPort()
+		for range mockConnectionLimit * 7 / 8 {
+			MarkAuthenticated(p.openConnection(clientAddress, true))
+		}
+		client := p.openConnection(clientAddress, true)
+		for time.Since(client.acceptedAt) < firstCallTimeout {
+			p.openConnection(clientAddress, true)
+		}
+		var violation error
+		if !client.isOpen() {
+			violation = errors.New("the client's connection was closed before firstCallTimeout")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
