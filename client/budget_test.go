@@ -72,3 +72,26 @@ func TestPageLimitFollowsTheLink(t *testing.T) {
 		}
 	}
 }
+
+func TestPaymentSetsNoTimerWhileItsHedgeWaitsForTheBudget(t *testing.T) {
+	paymentIDs := []string{"acme", "travel", "order"}
+	for name, test := range map[string]struct {
+		request      *call
+		expectsTimer bool
+	}{
+		"payment":   {&call{ids: paymentIDs}, false},
+		"long poll": {&call{ids: paymentIDs, hold: time.Second}, true},
+		"list":      {&call{ids: paymentIDs[:1]}, true},
+	} {
+		c, err := newClient(Config{URLs: []string{"https://node1.invalid", "https://node2.invalid"}, Key: GenerateKey()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		e := &execution{client: c, request: test.request, budgets: new(shardBudgets), timer: time.NewTimer(time.Hour)}
+		e.running = []*attempt{{node: c.router.nodes[0], request: test.request}}
+		e.timer.Stop()
+		if e.requestAttempt(); e.timer.Stop() != test.expectsTimer {
+			t.Errorf("%s: the timer is set: %t, expected %t", name, !test.expectsTimer, test.expectsTimer)
+		}
+	}
+}

@@ -150,7 +150,9 @@ func (e *execution) requestAttempt() bool {
 			e.budget = &e.budgets[e.class]
 			e.granted, e.withdraw = e.budget.requestAttempt()
 		}
-		if len(e.running) > 0 { // The hedge may become useless before the budget grants it.
+		// The hedge may become useless before the budget grants it. Payments must not poll, because the
+		// timers of an outage's backlog would take the CPU that drains it.
+		if len(e.running) > 0 && (e.request.mayHaveLargeResponse() || e.request.getAllowance() > 0) {
 			e.timer.Reset(e.client.getCheckInterval())
 		}
 	}

@@ -155,8 +155,9 @@ class Execution<T> {
         this.#budget?.withdrawRequest(this.#startExtraAttempt);
       }
       this.#budget = budget;
-      if (this.#running.size > 0) {
-        // The hedge may become useless before the budget grants it.
+      if (this.#running.size > 0 && (this.call.mayHaveLargeResponse === true || getAllowanceMs(this.call) > 0)) {
+        // The hedge may become useless before the budget grants it. Payments must not poll, because the
+        // timers of an outage's backlog would take the CPU that drains it.
         this.#scheduleAttempt(getCheckIntervalMs(this.session));
       }
       budget.requestAttempt(this.#startExtraAttempt);

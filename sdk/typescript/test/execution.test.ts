@@ -89,6 +89,20 @@ test("waiting calls are answered after an outage that outlasts their timeout", a
   assert.equal(calls.slice(-300).filter(({ durationMs }) => durationMs === undefined).length, 0);
 });
 
+test("payments set no timers while their hedges wait for the budget", async (context) => {
+  const callCount = 1000;
+  const { startCall, advanceClock } = createSimulation(context, () => respondAfter(4000));
+  const calls = Array.from({ length: callCount }, () => startCall());
+  await advanceClock(1000);
+  const { mock } = context.mock.method(globalThis, "setTimeout");
+  await advanceClock(2000);
+  const timerCount = mock.callCount();
+  mock.restore();
+  await advanceClock(1100);
+  assert(timerCount < callCount, `${callCount} calls set ${timerCount} timers`);
+  assert(calls.every(({ durationMs }) => durationMs !== undefined));
+});
+
 test("an upload is hedged once, and a long poll is not hedged", async (context) => {
   let attemptCount = 0;
   const { startCall, advanceClock } = createSimulation(context, async (_url, { target }) => {
