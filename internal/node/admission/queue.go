@@ -10,8 +10,9 @@
 // short, and a call that is expected to exceed it is shed on arrival. Both spare the tenants that send less
 // than their share. The overload ends once the unused capacity could have served the calls that were shed.
 //
-// The window must not depend on shedding, which would then sustain itself. It is not learned from latency either,
-// because a failover, a cold start and a distant quorum raise latency as an overload does.
+// The window must not depend on shedding, which would then sustain itself. It is not learned from latency alone either,
+// because a failover, a cold start and a distant quorum raise latency as an overload does. With [Config.GetMinWindow],
+// it shrinks only under a load that it could not serve at its full size.
 // journal/overload.md has the measurements.
 package admission
 
@@ -33,6 +34,9 @@ const (
 type Config struct {
 	// GetWindow returns the total cost of running calls at which no further call starts. It must be quick.
 	GetWindow func() int
+	// GetMinWindow, if set, returns the size to which the window may shrink while new calls alone would overload
+	// all of it. That shortens the queues of a resource that other calls use too. It must be quick.
+	GetMinWindow func() int
 	// TargetDelay is the longest wait that a new call may expect during an overload. A call that has
 	// waited twice as long is shed then too. With zero, every call may wait for MaxDelay, which also slows
 	// a client that repeats a shed call at once.
@@ -49,6 +53,8 @@ type Config struct {
 type Request struct {
 	// Tenant identifies a business, and Member a wallet or a key within it.
 	Tenant, Member uint64
+	// Hash is the same for a call and its retries. Only a queue with Config.GetMinWindow needs it.
+	Hash uint64
 	// Cost is positive, and has the unit of the window.
 	Cost int
 	// IsRetry puts the call before its member's other calls.
@@ -57,7 +63,9 @@ type Request struct {
 	IsEssential bool
 }
 
-func (r *Request) getMemberBucket() int { return int((r.Tenant ^ r.Member) % memberBucketCount) }
+func (r *Request) hashMember() uint64 { return r.Tenant ^ r.Member }
+
+func (r *Request) getMemberBucket() int { return int(r.hashMember() % memberBucketCount) }
 
 // Decision is the result of Queue.TryAdmit.
 type Decision uint8
@@ -72,11 +80,13 @@ const (
 // Queue is a fair queue in front of one resource. Its methods are safe for concurrent use.
 type Queue struct {
 	config  Config
-	retries retrySchedule
+	retries *retrySchedule
 
 	mutex sync.Mutex
-	// window is the latest result of Config.GetWindow.
-	window int
+	// fullWindow is the latest result of Config.GetWindow, and window what demand leaves of it.
+	fullWindow, window int
+	// demand is nil without Config.GetMinWindow.
+	demand *demandMeter
 	// tenants holds the tenants that have a running or a waiting call.
 	tenants map[uint64]*tenant
 	// ready holds the tenants that have a waiting call and are below their share of the window.
@@ -93,7 +103,11 @@ type Queue struct {
 
 // NewQueue returns an empty queue.
 func NewQueue(config Config) *Queue {
-	return &Queue{config: config, retries: retrySchedule{epoch: time.Now().Add(-retryBurstTime)}, tenants: make(map[uint64]*tenant)}
+	q := &Queue{config: config, retries: newRetrySchedule(), tenants: make(map[uint64]*tenant)}
+	if config.GetMinWindow != nil {
+		q.demand = newDemandMeter()
+	}
+	return q
 }
 
 // lock also accounts for the time since the last call, and applies a change of the window.
@@ -103,7 +117,9 @@ func (q *Queue) lock() {
 	if q.excess.cost > 0 {
 		q.excess.drainCost(q.getUnusedCost(), q.config.TargetDelay)
 	}
-	q.window = window
+	if q.fullWindow, q.window = window, window; q.demand != nil && q.demand.halvingCount > 0 {
+		q.window = min(max(window>>q.demand.halvingCount, q.config.GetMinWindow()), window)
+	}
 	q.startWaiters()
 }
 
@@ -112,6 +128,7 @@ func (q *Queue) lock() {
 func (q *Queue) TryAdmit(request Request) (Ticket, Decision) {
 	q.lock()
 	defer q.mutex.Unlock()
+	q.demand.recordArrival(&request)
 	t := q.tenants[request.Tenant]
 	switch {
 	case q.canStart(t, &request):
@@ -126,6 +143,7 @@ func (q *Queue) TryAdmit(request Request) (Ticket, Decision) {
 func (q *Queue) TryShed(request Request) bool {
 	q.lock()
 	defer q.mutex.Unlock()
+	q.demand.recordArrival(&request)
 	t := q.tenants[request.Tenant]
 	return t != nil && !q.canStart(t, &request) && q.shedOnArrival(t, request)
 }
@@ -232,7 +250,7 @@ func (q *Queue) issueTicket(t *tenant, memberBucket, cost int) Ticket {
 	q.runningCost += cost
 	t.runningCost += cost
 	q.memberCosts[memberBucket] += cost
-	return Ticket{queue: q, tenant: t, memberBucket: memberBucket, cost: cost}
+	return Ticket{queue: q, tenant: t, memberBucket: memberBucket, cost: cost, issuedAt: time.Now()}
 }
 
 // Ticket is an admitted call's part of the window. The zero value holds nothing.
@@ -240,6 +258,7 @@ type Ticket struct {
 	queue              *Queue
 	tenant             *tenant
 	memberBucket, cost int
+	issuedAt           time.Time
 }
 
 // Release ends the call. It has no effect on a ticket that holds nothing.
@@ -251,6 +270,11 @@ func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) {
 	q, owner, memberBucket, cost := t.queue, t.tenant, t.memberBucket, t.cost
 	if q == nil {
 		return
+	}
+	if q.demand != nil {
+		q.mutex.Lock()
+		q.demand.recordCompletion(time.Since(t.issuedAt), q.fullWindow)
+		q.mutex.Unlock()
 	}
 	*t = Ticket{}
 	if penalty < time.Millisecond { // A timer would take longer than that.

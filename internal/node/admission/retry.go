@@ -21,6 +21,8 @@ type retrySchedule struct {
 	lastRetryAt atomic.Int64
 }
 
+func newRetrySchedule() *retrySchedule { return &retrySchedule{epoch: time.Now().Add(-retryBurstTime)} }
+
 // addRetry schedules a retry at interval after the last one. It must not run concurrently with itself.
 func (s *retrySchedule) addRetry(now time.Time, interval time.Duration) {
 	elapsed := now.Sub(s.epoch)

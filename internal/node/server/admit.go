@@ -2,6 +2,7 @@ package server
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ const (
 	// batching needs for the peak rate, plus the time that a payment spends on the network.
 	pipelineDelay        = 100 * time.Millisecond
 	roundTripsPerPayment = 4
+	// minPipelineDelay replaces pipelineDelay in an overload of Base while Solana is in use. Admitted payments wait
+	// in the queues of the workers and the links, where they delay both chains.
+	minPipelineDelay = pipelineDelay / 8
 	// writesPerPayment log writes replace pipelineDelay if they take longer. That includes a margin for the followers.
 	writesPerPayment = 6
 	maxHeldPolls     = 32768
@@ -37,11 +41,17 @@ var (
 
 // queues holds a fair queue for each resource that the calls on a leader compete for.
 type queues struct {
-	// Each call starts in one of these four. calls and basePayments share the CPUs, and are separate so
-	// that one chain's overload sheds no payment of the other. lists and heldPolls count calls.
-	calls, basePayments, lists, heldPolls *admission.Queue
+	// Each call starts in one of these five. calls and basePayments share the CPUs, and are separate so
+	// that one chain's overload sheds no payment of the other. The others count calls.
+	calls, basePayments, lists, feedReads, heldPolls *admission.Queue
+	// solanaBacklog and baseBacklog hold all of the node's payments, including those of shards that it does not lead.
+	solanaBacklog, baseBacklog *admission.Limiter
+	// rolelessBacklog holds the waiting calls of rolelessTenant, so that they cannot fill those two.
+	rolelessBacklog *admission.Limiter
 	// shedding says whether tryShed is worth a call.
 	shedding *activity
+	// solanaPayments says whether the node has recently admitted one.
+	solanaPayments *activity
 	// edits counts the large bodies that are being parsed, and pages the large responses being built.
 	edits, pages *admission.Queue
 	// creations counts the key batches of running wallet creations, and rotations the cost of running agent rotations.
@@ -53,24 +63,38 @@ type queues struct {
 }
 
 func (q *queues) initialize(backend Backend, coreCount int) {
-	q.shedding = newActivity()
-	getWindow := func() int {
-		delay := max(pipelineDelay, writesPerPayment*backend.GetDiskLatency())
+	q.shedding, q.solanaPayments = newActivity(time.Second), newActivity(time.Minute)
+	computeWindow := func(workTime time.Duration) int {
+		delay := max(workTime, writesPerPayment*backend.GetDiskLatency())
 		return coreCount * int((delay + roundTripsPerPayment*backend.GetQuorumRoundTrip()).Microseconds())
 	}
 	retryInterval := time.Second / time.Duration(coreCount*retryRatePerCore)
 	q.calls = admission.NewQueue(admission.Config{RetryInterval: retryInterval, TargetDelay: pipelineDelay, LendsIdleShare: true, GetWindow: func() int {
-		return getWindow() + computeClearingCost(backend, api.ChainSolana, callCost, coreCount)
+		return computeWindow(pipelineDelay) + computeClearingCost(backend, api.ChainSolana, callCost, coreCount)
 	}})
-	q.basePayments = admission.NewQueue(admission.Config{RetryInterval: retryInterval, TargetDelay: pipelineDelay, GetWindow: func() int {
-		window := getWindow() + computeClearingCost(backend, api.ChainBase, basePaymentCost, coreCount)
+	computeBaseWindow := func(workTime time.Duration) int {
+		window := computeWindow(workTime) + computeClearingCost(backend, api.ChainBase, basePaymentCost, coreCount)
 		return basePaymentCost * min(window/basePaymentCost, backend.GetPaymentLimit(api.ChainBase))
-	}})
+	}
+	q.basePayments = admission.NewQueue(admission.Config{
+		RetryInterval: retryInterval, TargetDelay: pipelineDelay,
+		GetWindow: func() int { return computeBaseWindow(pipelineDelay) },
+		GetMinWindow: func() int {
+			if !q.solanaPayments.isRecent() {
+				return math.MaxInt
+			}
+			return computeBaseWindow(minPipelineDelay)
+		},
+	})
+	getBacklogLimit := func() int { return computeWindow(pipelineDelay) + coreCount*int(maxBacklogTime.Microseconds()) }
+	q.solanaBacklog, q.baseBacklog = admission.NewLimiter(getBacklogLimit, retryInterval), admission.NewLimiter(getBacklogLimit, retryInterval)
+	q.rolelessBacklog = admission.NewLimiter(func() int { return computeWindow(pipelineDelay) }, retryInterval)
 	q.edits = newFixedQueue(admission.TenantsPerWindow)
 	q.pages = newFixedQueue(admission.TenantsPerWindow)
 	q.creations = newFixedQueue(maxRunningKeyBatches)
 	q.rotations = newFixedQueue(admission.TenantsPerWindow * rotationShare)
 	q.lists = newFixedQueue(maxRunningLists)
+	q.feedReads = newFixedQueue(maxHeldPolls)
 	q.heldPolls = newFixedQueue(maxHeldPolls)
 }
 
@@ -90,7 +114,7 @@ func newFixedQueue(window int) *admission.Queue {
 func newAdmissionRequest(c *call, cost int) admission.Request {
 	request := admission.Request{Tenant: maphash.String(tenantSeed, c.business), Cost: cost}
 	if c.routeIndex == paymentRoute {
-		request.Member = maphash.String(tenantSeed, c.wallet)
+		request.Member, request.Hash = maphash.String(tenantSeed, c.wallet), hashPayment(c)
 	} else {
 		request.Member = maphash.Bytes(tenantSeed, c.key[:])
 	}
@@ -101,6 +125,8 @@ func (s *Server) chooseQueue(c *call) (queue *admission.Queue, cost int) {
 	switch {
 	case c.hold > 0 && c.getRoute().prepareRead != nil:
 		return s.queues.heldPolls, 1
+	case c.getRoute().isFeed:
+		return s.queues.feedReads, 1
 	case c.getRoute().isList:
 		return s.queues.lists, 1
 	case c.routeIndex == paymentRoute && hasBasePayee(c.body):
@@ -118,10 +144,8 @@ func (s *Server) chooseQueue(c *call) (queue *admission.Queue, cost int) {
 func (s *Server) admit(c *call) error {
 	queue, cost := s.chooseQueue(c)
 	request := newAdmissionRequest(c, cost)
-	var paymentHash uint64
 	if c.routeIndex == paymentRoute {
-		paymentHash = hashPayment(c)
-		request.IsRetry = s.queues.acceptedPayments.Remove(paymentHash)
+		request.IsRetry = s.queues.acceptedPayments.Remove(request.Hash)
 	}
 	// A business must be able to freeze, approve and cancel while its own payments overload it.
 	request.IsEssential = request.IsRetry || c.routeIndex != paymentRoute && c.getRoute().prepareRead == nil
@@ -134,7 +158,7 @@ func (s *Server) admit(c *call) error {
 		case hasRole:
 			ticket, isAdmitted = queue.Wait(request, c.deadline)
 		default:
-			ticket, isAdmitted = queue.Admit(admission.Request{Tenant: rolelessTenant, Member: request.Tenant, Cost: cost}, c.deadline)
+			ticket, isAdmitted = s.queues.admitRoleless(queue, request, c.deadline)
 		}
 	}
 	if !isAdmitted {
@@ -142,23 +166,22 @@ func (s *Server) admit(c *call) error {
 		return errOverloaded
 	}
 	if c.ticket = ticket; c.routeIndex == paymentRoute && !request.IsRetry {
-		s.queues.acceptedPayments.Add(paymentHash)
+		s.queues.acceptedPayments.Add(request.Hash)
+	}
+	if c.routeIndex == paymentRoute && queue == s.queues.calls {
+		s.queues.solanaPayments.recordEvent()
 	}
 	return nil
 }
 
-// tryShed sheds a payment for a shard that this node leads, if admit would do so at once. It does not block,
-// so the goroutine that reads the payment can call it.
-func (s *Server) tryShed(c *call) bool {
-	if c.routeIndex != paymentRoute || !s.queues.shedding.isRecent() || s.queues.acceptedPayments.Contains(hashPayment(c)) {
-		return false
+// admitRoleless admits a call whose key has no role in the business of request.
+func (q *queues) admitRoleless(queue *admission.Queue, request admission.Request, deadline time.Time) (_ admission.Ticket, isAdmitted bool) {
+	request = admission.Request{Tenant: rolelessTenant, Member: request.Tenant, Hash: request.Hash, Cost: request.Cost}
+	if _, isAcquired := q.rolelessBacklog.TryAcquire(request); !isAcquired {
+		return admission.Ticket{}, false
 	}
-	queue, cost := s.chooseQueue(c)
-	if !queue.TryShed(newAdmissionRequest(c, cost)) {
-		return false
-	}
-	s.queues.recordShed(c, queue)
-	return true
+	defer q.rolelessBacklog.Release(request)
+	return queue.Admit(request, deadline)
 }
 
 // recordShed postpones only the retries of payments, so that an admin's change is not kept waiting by their backlog.
@@ -168,7 +191,7 @@ func (q *queues) recordShed(c *call, queue *admission.Queue) {
 	}
 }
 
-// newShedResponse answers a call that this node has shed as its leader.
+// newShedResponse answers a call that this node has shed.
 func (s *Server) newShedResponse(retryAfter time.Duration) response {
 	answer := s.markAsOwn(overloadedResponse)
 	answer.retryAfter = retryAfter

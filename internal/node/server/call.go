@@ -19,6 +19,8 @@ type call struct {
 	body           []byte
 	// isVerified says that this node has found the signature valid.
 	isVerified bool
+	// hasAuthenticatedSender says that the call came on a client's connection that has carried an accepted call.
+	hasAuthenticatedSender bool
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool
 

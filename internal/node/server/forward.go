@@ -182,7 +182,7 @@ func (s *Server) startPeerCall(from cluster.NodeID, id uint64, c *call, mayRelay
 		go func() {
 			defer s.peerCalls.leave()
 			defer s.forwards.executionCount.Add(-1)
-			s.reply(from, id, c, s.executeAsLeader(c))
+			s.reply(from, id, c, s.runWithinBacklog(c, s.executeAsLeader))
 		}()
 	case s.forwards.relayCount.Load() >= maxPeerCalls:
 		s.reply(from, id, c, undeliveredResponse)

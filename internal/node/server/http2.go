@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 )
 
@@ -62,7 +63,10 @@ func (s *Server) rejectHTTP2(stream *http2server.Stream, body []byte) *http2serv
 	c := acquireCall()
 	defer c.release()
 	c.method, c.target, c.body = stream.Method, stream.Target, body
-	if c.resolve(s.config.Manifest) != nil || c.hasLargeBody() || s.config.Backend.LocateLeader(c.shard) != s.config.Self || !s.tryShed(c) {
+	if secure, isTLS := stream.Socket.(*tls.Conn); isTLS {
+		c.hasAuthenticatedSender = connlimit.IsAuthenticated(secure.NetConn())
+	}
+	if c.resolve(s.config.Manifest) != nil || c.hasLargeBody() || !s.tryShed(c) {
 		return nil
 	}
 	s.metrics.record(c.routeIndex, overloadedResponse.status, 0)

@@ -138,6 +138,14 @@ func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 	poll.Wait()
 }
 
+// A stream's next call must not hold the lists' window during its barrier either. Only the barrier's read gives the 403.
+func TestFirstReadOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
+	f := newFixture(t, 0)
+	defer f.entry.Server.FillLists()()
+	f.expect(403, agent, "GET", businessPath+"/events?wait=9s", nil)
+	f.expect(429, admin, "GET", businessPath+"/events?wait=9s", nil)
+}
+
 func TestRemovalOfAKeyWakesOnlyItsPollsOfPayments(t *testing.T) {
 	f := newFixture(t, 0)
 	keys := listPublicKeys(secondAdmin, approver, agent, admin)

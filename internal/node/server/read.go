@@ -133,7 +133,7 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 		return nil, l.CheckAnyRole(caller, business, r.listedWallet, now)
 	}
 	needsBarrier := !c.readsOwnReplica
-	if c.hold > 0 { // c.ticket pays only for the waiting, and each event of the business causes another read.
+	if c.getRoute().isFeed { // c.ticket pays only for the waiting, and each event of the business causes another read.
 		// The barrier comes first, or else a business's polls would complete only one share of queues.lists in each round trip.
 		if _, err := readLedger(ctx, s, c, checkRole, func(any) {}); err != nil {
 			return s.newErrorResponse(c, err)

@@ -40,6 +40,7 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 
 func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	c.method, c.target, c.requiresReceipt = request.method, request.target, request.requiresReceipt
+	c.hasAuthenticatedSender = connlimit.IsAuthenticated(request.connection)
 	idErr := c.resolve(s.config.Manifest)
 	if c.routeIndex == unknownRoute {
 		return newProblemResponse(api.NewProblem(api.ProblemNotFound, "%.16q on path %.200q is not a call of this API", c.method, c.target))
@@ -65,7 +66,7 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	case c.getRoute().prepareRead != nil:
 		return s.poll(c)
 	}
-	return s.dispatch(c)
+	return s.runWithinBacklog(c, s.dispatch)
 }
 
 func (s *Server) parseCredentials(c *call, request *httpRequest) *api.Problem {

@@ -27,6 +27,8 @@ type route struct {
 	isLocal bool
 	// isList marks a read of a snapshot.
 	isList bool
+	// isFeed marks a list that all of a business's streams read at the same moment.
+	isFeed bool
 
 	serve       func(*Server) response
 	prepareRead func(*call, *query) (reader, error)
@@ -62,7 +64,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/payments", prepareRead: prepareListPayments, isList: true},
 	{method: "GET", path: businessPath + "/changes", prepareRead: prepareListChanges, isList: true},
 	{method: "GET", path: businessPath + "/history", prepareRead: prepareListHistory, isList: true},
-	{method: "GET", path: businessPath + "/events", prepareRead: prepareListEvents, isList: true},
+	{method: "GET", path: businessPath + "/events", prepareRead: prepareListEvents, isList: true, isFeed: true},
 	{method: "GET", path: businessPath + "/audit/records", prepareRead: prepareListAuditRecords, isList: true},
 	{method: "GET", path: businessPath + "/audit/attestation", prepareRead: prepareAttestHistory, isList: true, isLocal: true},
 

@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"sync"
+	"time"
+)
+
+// heldToFreeRatio is how many times the free part of a limit one tenant may hold. The same ratio holds between
+// a member and what its tenant may still take. The heaviest senders thus stop first, and leave room for the others.
+const heldToFreeRatio = 16
+
+// Limiter bounds the total cost of the calls that a process holds, whatever they wait for. It never makes a call
+// wait, and its decisions depend only on the calls that it holds now. Its methods are safe for concurrent use.
+type Limiter struct {
+	getLimit      func() int
+	retryInterval time.Duration
+
+	mutex   sync.Mutex
+	retries *retrySchedule
+	cost    int
+	// tenantCosts and memberCosts have no zero values.
+	tenantCosts, memberCosts map[uint64]int
+}
+
+// NewLimiter returns an empty Limiter. getLimit must be quick, and retryInterval is as in Config.
+func NewLimiter(getLimit func() int, retryInterval time.Duration) *Limiter {
+	return &Limiter{
+		getLimit: getLimit, retryInterval: retryInterval, retries: newRetrySchedule(),
+		tenantCosts: make(map[uint64]int), memberCosts: make(map[uint64]int),
+	}
+}
+
+// TryShed sheds the call if TryAcquire would, and otherwise does nothing with it.
+func (l *Limiter) TryShed(request Request) (retryDelay time.Duration, isShed bool) {
+	request.Cost = 0
+	retryDelay, isAcquired := l.TryAcquire(request)
+	return retryDelay, !isAcquired
+}
+
+// TryAcquire holds request.Cost until Release, or returns how long the shed call's sender should wait.
+// It never sheds a call with request.IsEssential.
+func (l *Limiter) TryAcquire(request Request) (retryDelay time.Duration, isAcquired bool) {
+	limit := l.getLimit()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tenantAllowance := heldToFreeRatio*(limit-l.cost) - l.tenantCosts[request.Tenant]
+	if request.IsEssential || l.memberCosts[request.hashMember()] < tenantAllowance {
+		l.addCost(&request, request.Cost)
+		return 0, true
+	}
+	now := time.Now()
+	l.retries.addRetry(now, l.retryInterval)
+	return l.retries.getDelay(now), false
+}
+
+// Release ends a call that TryAcquire has accepted.
+func (l *Limiter) Release(request Request) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.addCost(&request, -request.Cost)
+}
+
+func (l *Limiter) addCost(request *Request, cost int) {
+	l.cost += cost
+	addMapCost(l.tenantCosts, request.Tenant, cost)
+	addMapCost(l.memberCosts, request.hashMember(), cost)
+}
+
+func addMapCost(costs map[uint64]int, key uint64, cost int) {
+	if sum := costs[key] + cost; sum == 0 {
+		delete(costs, key)
+	} else {
+		costs[key] = sum
+	}
+}

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/admission"
+	"github.com/cuvane/cuvane/internal/node/http2server"
+)
+
+// maxBacklogCount is the number of Solana payments that a node with one core holds.
+const maxBacklogCount = int((pipelineDelay+maxBacklogTime)/time.Microsecond) / callCost
+
+// leaderlessBackend is a node that knows no leader. Its calls wait until isolated is closed, and then get 503.
+type leaderlessBackend struct {
+	stockedBackend
+	// waiting gets an element for each call that waits.
+	waiting, isolated chan struct{}
+}
+
+func (leaderlessBackend) LocateLeader(cluster.Shard) cluster.NodeID { return 0 }
+
+func (leaderlessBackend) GetClusterTime() (int64, bool) { return 0, true }
+
+func (b leaderlessBackend) IsIsolated() bool {
+	b.waiting <- struct{}{}
+	<-b.isolated
+	return true
+}
+
+func TestNodeWithoutALeaderHoldsABoundedBacklog(t *testing.T) {
+	const target, solanaBody, baseBody = "/v1/businesses/acme/wallets/travel/payments/order", `{"intent":{"payee":"1"}}`, `{"intent":{"payee":"0x"}}`
+	backend := leaderlessBackend{waiting: make(chan struct{}), isolated: make(chan struct{})}
+	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: backend, Logger: slog.New(slog.DiscardHandler)})
+	s.queues.initialize(backend, 1)
+	s.queues.shedding = newActivity(time.Hour)
+	var calls sync.WaitGroup
+	isHeld := func(method, target, body string) bool {
+		statuses := make(chan int, 1)
+		calls.Go(func() {
+			statuses <- s.handle(new(call), &httpRequest{
+				method: method, target: target, contentLength: len(body), body: strings.NewReader(body),
+				key: []byte(strings.Repeat("0", 64)), signature: []byte(strings.Repeat("0", 128)), timestamp: []byte("0"),
+			}).status
+		})
+		select {
+		case <-backend.waiting:
+			return true
+		case status := <-statuses:
+			if status != http.StatusTooManyRequests {
+				t.Errorf("%s %s got %d at once, expected 429", method, target, status)
+			}
+			return false
+		}
+	}
+	var heldCount int
+	for heldCount <= maxBacklogCount && isHeld("PUT", target, solanaBody) {
+		heldCount++
+	}
+	if heldCount > maxBacklogCount || heldCount < maxBacklogCount*8/10 {
+		t.Errorf("the node holds %d payments, expected most of %d", heldCount, maxBacklogCount)
+	}
+	stream := &http2server.Stream{Method: "PUT", Target: target}
+	if s.rejectHTTP2(stream, []byte(solanaBody)) == nil {
+		t.Error("the reader of a connection did not shed a further payment")
+	}
+	for name, isAccepted := range map[string]bool{
+		"a Base payment":             isHeld("PUT", target, baseBody),
+		"another business's payment": isHeld("PUT", strings.Replace(target, "acme", "other", 1), solanaBody),
+		"a freeze":                   isHeld("POST", "/v1/businesses/acme/wallets/travel/freeze", ""),
+		"an authenticated payment":   !s.tryShed(&call{business: "acme", wallet: "travel", target: target, hasAuthenticatedSender: true}),
+	} {
+		if !isAccepted {
+			t.Errorf("%s was shed", name)
+		}
+	}
+	close(backend.isolated)
+	if calls.Wait(); !isHeld("PUT", target, solanaBody) {
+		t.Error("a payment was shed after the backlog had ended")
+	}
+	calls.Wait()
+}
+
+func TestRolelessCallsHaveASmallBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOneCoreServer()
+		defer s.FillWindow()()
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for tenant := range uint64(maxBacklogCount) {
+			calls.Go(func() {
+				s.queues.admitRoleless(s.queues.calls, admission.Request{Tenant: tenant, Cost: callCost}, time.Now().Add(callTimeout))
+			})
+		}
+		synctest.Wait()
+		if count, limit := s.CountWaitingCalls(), s.GetCallWindow()/callCost; count == 0 || count > limit {
+			t.Errorf("%d calls wait, expected 1 to %d", count, limit)
+		}
+	})
+}
