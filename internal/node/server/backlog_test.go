@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -9,7 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 )
@@ -103,4 +107,27 @@ func TestRolelessCallsHaveASmallBacklog(t *testing.T) {
 			t.Errorf("%d calls wait, expected 1 to %d", count, limit)
 		}
 	})
+}
+
+type receiptBackend struct {
+	stockedBackend
+	handleCollection func()
+}
+
+func (b receiptBackend) CollectReceipt(context.Context, cluster.Shard, receipt.VerdictLeaf) (*api.Receipt, error) {
+	b.handleCollection()
+	return new(api.Receipt), nil
+}
+
+func TestPaymentLeavesTheWindowBeforeItWaitsForAReceipt(t *testing.T) {
+	s, runningCost := newOneCoreServer(), -1
+	s.config.Backend = receiptBackend{handleCollection: func() { runningCost = s.queues.calls.GetStatus().RunningCost }}
+	c := &call{deadline: time.Now().Add(callTimeout)}
+	if err := s.admit(c); err != nil {
+		t.Fatal(err)
+	}
+	s.attachReceipt(c, &ledger.Outcome{Payment: &api.Payment{Status: api.StatusRefused, Reason: new(api.Reason)}}, response{})
+	if runningCost != 0 {
+		t.Errorf("the running cost during CollectReceipt is %d, expected 0", runningCost)
+	}
 }

@@ -25,6 +25,9 @@ func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response
 	default:
 		return answer
 	}
+	if c.routeIndex == paymentRoute { // The wait can last for fork.Timeout without any work, and runWithinBacklog bounds these calls.
+		c.ticket.Release()
+	}
 	collected, err := s.config.Backend.CollectReceipt(s.deadlines.getContext(c.deadline), c.shard, verdict)
 	if err == nil {
 		answer.receipt, err = api.Encode(collected)
