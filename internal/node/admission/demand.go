@@ -2,22 +2,30 @@ package admission
 
 import "time"
 
-// maxHalvingCount bounds the periods that a window needs to regain its size.
-const maxHalvingCount = 3
-
-// excessDemandRatio is a ratio of demand to window that the random variation of a load within the window does not reach.
-const excessDemandRatio = 1.5
+const (
+	// maxHalvingCount bounds the periods that a window needs to regain its size.
+	maxHalvingCount = 3
+	// excessDemandRatio is a ratio of demand to window that the random variation of a load within the window does not reach.
+	excessDemandRatio = 1.5
+	// minExcessTime is the work of the smallest burst that halves a window. It exceeds halvingHoldTime, so periodic bursts
+	// that the whole window can serve are too far apart to keep it halved.
+	minExcessTime   = time.Second
+	halvingHoldTime = minExcessTime / 2
+)
 
 // demandMeter decides how often a window is halved. The demand is the cost that would run if every new call were
-// admitted: their rate times the latency of the admitted ones. Each period in which it reaches excessDemandRatio adds a
-// halving. One in which it fits in the whole window removes one, once the latency can show the previous change.
+// admitted: their rate times the latency of the admitted ones. Once even the whole window would have a backlog of
+// minExcessTime, each period in which the demand reaches excessDemandRatio adds a halving. One in which it fits in the
+// whole window removes one, after halvingHoldTime and once the latency can show the previous change.
 //
 // A smaller window cannot raise the demand, so it cannot sustain itself: it lengthens no admitted call, and the
 // retries of the calls that it sheds do not count.
 type demandMeter struct {
-	halvingCount int
-	changedAt    time.Time
-	seenCalls    RecentSet
+	halvingCount        int
+	halvedAt, changedAt time.Time
+	// excessTime is how long the whole window would need for its backlog of new calls, up to minExcessTime.
+	excessTime time.Duration
+	seenCalls  RecentSet
 
 	// The other fields describe the current period. newCosts is indexed by tenant.
 	periodStart    time.Time
@@ -55,9 +63,10 @@ func (m *demandMeter) recordCompletion(latency time.Duration, fullWindow int) {
 	}
 	// A tenant that exceeds only its own share must not shrink those of others.
 	fillsWindow := shareCount >= TenantsPerWindow
-	if fillsWindow && demandRatio >= excessDemandRatio {
-		m.halvingCount, m.changedAt = min(m.halvingCount+1, maxHalvingCount), time.Now()
-	} else if !fillsWindow && m.halvingCount > 0 && time.Since(m.changedAt) >= 2*meanLatency {
+	m.excessTime = min(max(m.excessTime+time.Duration((demandRatio-1)*float64(period)), 0), minExcessTime)
+	if fillsWindow && demandRatio >= excessDemandRatio && m.excessTime == minExcessTime {
+		m.halvingCount, m.halvedAt, m.changedAt = min(m.halvingCount+1, maxHalvingCount), time.Now(), time.Now()
+	} else if !fillsWindow && m.halvingCount > 0 && time.Since(m.halvedAt) >= halvingHoldTime && time.Since(m.changedAt) >= 2*meanLatency {
 		m.halvingCount, m.changedAt = m.halvingCount-1, time.Now()
 	}
 	clear(m.newCosts)

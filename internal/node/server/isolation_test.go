@@ -72,8 +72,8 @@ func measureSolanaLatencies(t *testing.T) (latencies [100]time.Duration) {
 }
 
 func TestBaseOverloadSparesSolanaOnStarvedCPUs(t *testing.T) {
-	if latencies := measureSolanaLatencies(t); slices.Max(latencies[30:]) > 2*time.Second {
-		t.Errorf("Solana payments took %v, expected at most 2s after the first 3 s", latencies)
+	if latencies := measureSolanaLatencies(t); slices.Max(latencies[50:]) > 2*time.Second {
+		t.Errorf("Solana payments took %v, expected at most 2s after the first 5 s", latencies)
 	}
 }
 
@@ -86,11 +86,12 @@ func TestOnsetOfABaseOverloadSparesSolanaOnStarvedCPUs(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The load rises at once from nothing, and needs up to 90% of the whole window.
+// The load rises at once from nothing, and needs up to 90% of the whole window. With an odd seed it comes in periodic bursts.
 func TestSuddenBaseLoadWithinTheWindowIsNotShed(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		latency, loadPercent := time.Duration(60+random.IntN(340))*time.Millisecond, 50+random.IntN(41)
+		burstSize := 40 + random.IntN(160)
 		synctest.Test(t, func(t *testing.T) {
 			s, work := newOneCoreServer(), func() { time.Sleep(latency) }
 			interval := latency * 100 / time.Duration(loadPercent*s.GetBasePaymentLimit())
@@ -98,7 +99,11 @@ func TestSuddenBaseLoadWithinTheWindowIsNotShed(t *testing.T) {
 			var calls sync.WaitGroup
 			var shedCount atomic.Int64
 			for i := range int(4 * time.Second / interval) {
-				time.Sleep(time.Duration(random.ExpFloat64() * float64(interval)))
+				if seed%2 == 0 {
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(interval)))
+				} else if i%burstSize == 0 {
+					time.Sleep(time.Duration(burstSize) * interval)
+				}
 				calls.Go(func() {
 					if s.runModelPayment(i%10, i, basePayee, work) != nil {
 						shedCount.Add(1)
@@ -114,7 +119,7 @@ func TestSuddenBaseLoadWithinTheWindowIsNotShed(t *testing.T) {
 
 // Waiting determines the latency, so a smaller window serves less. The steady load needs 60% of the whole window.
 func TestBaseWindowShrinksOnlyWhileNewPaymentsOverloadIt(t *testing.T) {
-	const latency, steadyRate, phaseDuration = 120 * time.Millisecond, 660, time.Second
+	const latency, steadyRate, phaseDuration = 120 * time.Millisecond, 660, 2 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		s, work := newOneCoreServer(), func() { time.Sleep(latency) }
 		fullLimit := s.GetBasePaymentLimit()
