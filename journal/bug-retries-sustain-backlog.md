@@ -20,7 +20,7 @@ longest wait after the outage, in seconds.
 The ratio overshot in the first seconds, in which little is signed. Without the burst, a short backlog waited beside spare capacity.
 
 **What remains.** A backlog drains only with spare capacity: 30,000 calls at 17,000 a second take 1.8 s, after an election and before any
-`Retry-After`. At 11,000/s, these nodes also often signed little for the first 3 to 4 s, with saturated CPUs. That was not traced.
+`Retry-After`. At 11,000/s, these nodes also often signed little for the first 3 to 4 s, with saturated CPUs. That had [another cause](bug-backlog-starves-consensus.md).
 
 **Cost.** In a heavy overload, a shed payment waits up to 8 s for its retry, even if the overload ends sooner.
 

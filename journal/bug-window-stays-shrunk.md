@@ -9,8 +9,7 @@ the rate, a smaller window sheds more, and a tenth of the window is a stable sta
 **Fix.** The window no longer depends on shedding. Shrinking only on saturated CPUs was rejected unbuilt: a backlog's 429s saturate them too.
 That load still nearly filled the window, and exceeded it in one run on a busy disk. So the window now also covers six log writes.
 
-**Cost.** This undoes half of [chain isolation](chain-isolation.md). By those measurements, Solana's p99 beside a Base overload is about
-200 ms instead of 110, and Base signs a quarter more. Each chain keeps its own queue.
+**Cost.** This undid half of [chain isolation](chain-isolation.md). Base's window now [follows the new payments](bug-base-overload-delays-solana.md) instead.
 
 **Tests.** `server.TestSteadyLoadOnBothChainsIsServedAfterAnOutage`, `server.TestWindowCoversSlowWrites`,
 `shard.TestDiskLatencyFollowsOnlyASlowDisk`.

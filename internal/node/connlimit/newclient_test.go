@@ -146,3 +146,18 @@ func TestKeylessHandshakesFromAClientsAddressDoNotDisplaceIt(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// An HTTP/1.1 client opens a connection for each waiting call, and the kernel's queue is first in, first out.
+func TestHandshakesAtAFullPortDelayNoNewClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start := newMockPort(), time.Now()
+		for range 2 * mockConnectionLimit {
+			p.openConnection("198.51.100.1", true)
+		}
+		var violation error
+		if delay := p.openConnection(clientAddress, true).acceptedAt.Sub(start); delay > 2*time.Second {
+			violation = fmt.Errorf("the client was accepted after %v, expected at most 2s", delay)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}

@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // maxBacklogCount is the number of Solana payments that a node with one core holds.
@@ -130,4 +133,26 @@ func TestPaymentLeavesTheWindowBeforeItWaitsForAReceipt(t *testing.T) {
 	if runningCost != 0 {
 		t.Errorf("the running cost during CollectReceipt is %d, expected 0", runningCost)
 	}
+}
+
+// Admission does not know how long a payment will run, so it admits some that then time out with 503.
+func TestOverloadOfSlowCPUsAdmitsNoPaymentThatTimesOut(t *testing.T) {
+	const latency = 700 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		s, deadline := newOneCoreServer(), time.Now().Add(callTimeout)
+		var calls sync.WaitGroup
+		var timeoutCount atomic.Int64
+		for i := range 4 * s.GetBasePaymentLimit() {
+			calls.Go(func() {
+				if s.runModelPayment(i%10, i, basePayee, func() { time.Sleep(latency) }) == nil && time.Now().After(deadline) {
+					timeoutCount.Add(1)
+				}
+			})
+		}
+		var violation error
+		if calls.Wait(); timeoutCount.Load() > 0 {
+			violation = fmt.Errorf("%d admitted payments outlasted callTimeout", timeoutCount.Load())
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }

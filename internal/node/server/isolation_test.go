@@ -119,7 +119,7 @@ func TestSuddenBaseLoadWithinTheWindowIsNotShed(t *testing.T) {
 
 // Waiting determines the latency, so a smaller window serves less. The steady load needs 60% of the whole window.
 func TestBaseWindowShrinksOnlyWhileNewPaymentsOverloadIt(t *testing.T) {
-	const latency, steadyRate, phaseDuration = 120 * time.Millisecond, 660, 2 * time.Second
+	const latency, steadyRate, phaseSeconds = 120 * time.Millisecond, 660, 2
 	synctest.Test(t, func(t *testing.T) {
 		s, work := newOneCoreServer(), func() { time.Sleep(latency) }
 		fullLimit := s.GetBasePaymentLimit()
@@ -138,8 +138,8 @@ func TestBaseWindowShrinksOnlyWhileNewPaymentsOverloadIt(t *testing.T) {
 			{"the steady load and retries", steadyRate, 10, true, false},
 			{"one business's overload", 4 * steadyRate, 1, true, false},
 		} {
-			for i := range phase.rate {
-				time.Sleep(phaseDuration / time.Duration(phase.rate))
+			for i := range phaseSeconds * phase.rate {
+				time.Sleep(time.Second / time.Duration(phase.rate))
 				requestID++
 				id := requestID
 				if phase.usesSolana && i%100 == 0 {
