@@ -35,10 +35,11 @@ func (l *Ledger) classifyUrgency(b *business, request *wire.Request) urgency {
 	}
 	switch {
 	case l.version < wire.EntryVersion3:
-	case isRemoval:
-		return urgencyRemoval
+	// This comes first, because one admin can void such a proposal with a freeze and send it again without end.
 	case isFrozen && !isFrozenPolicy(request):
 		return urgencyUnfreeze
+	case isRemoval:
+		return urgencyRemoval
 	}
 	return urgencyNone
 }

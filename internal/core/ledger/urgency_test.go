@@ -62,3 +62,18 @@ func TestPendingChangesLeaveRoomForARemoval(t *testing.T) {
 	f.apply(commands)
 	f.sendByQuorum("POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}})
 }
+
+// A repeated freeze voids such a proposal, so the limit on pending changes does not bound its events.
+func TestRemovalThatLiftsAFreezeHasAQuota(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.mirror = nil // The test charges the primary instead of sending that many bytes.
+	b := f.loadBusiness("acme")
+	f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
+	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyRemoval), UrgentChangeBytes)
+	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyUnfreeze), UrgentChangeBytes-2*recordOverhead)
+	for _, expected := range []string{"pending", "quota_exceeded"} {
+		f.expect(f.call(admin1, "POST", "/wallets/w/freeze", nil), "ok")
+		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents, p.Frozen = listKeys(agent2), false }), expected)
+	}
+	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "pending")
+}
