@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -76,7 +77,9 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	invalid := newInvalidRequest(policy.ValidateBusiness(document))
 	isAdmin, isPlatform := b.hasRole(caller, roleAdmin), l.isPlatformKey(caller)
 	isCreation := isPlatform && (b == nil || document.Version == 1)
+	// The lengths are compared first, so that a small request does not hash a large policy.
 	isCurrent := b != nil && invalid == nil && document.Version == b.policy.Version &&
+		maps.EqualFunc(document.PayeeLists, b.policy.PayeeLists, func(sent, stored []api.Address) bool { return len(sent) == len(stored) }) &&
 		policy.HashBusiness(document) == policy.HashBusiness(b.policy.BusinessPolicy)
 	switch {
 	case isCurrent && (isAdmin || isCreation || slices.Contains(b.senders, caller)):
@@ -109,7 +112,8 @@ func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
 	if problem != nil {
 		return changeCheck{problem: problem}
 	}
-	if document.Version == w.policy.Version && policy.HashWallet(document) == policy.HashWallet(&w.policy.WalletPolicy) {
+	if document.Version == w.policy.Version && len(document.Payees) == len(w.policy.Payees) &&
+		policy.HashWallet(document) == policy.HashWallet(&w.policy.WalletPolicy) {
 		return changeCheck{business: b, isInEffect: true}
 	}
 	//guard:reject I5 TestClosedWalletOnlyWithdraws
