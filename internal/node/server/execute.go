@@ -57,7 +57,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 			return wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 		}
 		c.ticket.Release()
-		ticket, isAdmitted := s.queues.edits.Admit(newAdmissionRequest(c, 1), c.deadline.Add(-minChangeTime))
+		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), c.deadline.Add(-minChangeTime))
 		if !isAdmitted {
 			return nil, api.NewProblem(api.ProblemOverloaded,
 				"business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)

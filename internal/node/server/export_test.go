@@ -60,6 +60,8 @@ func (s *Server) CountWaitingCalls() int { return s.queues.calls.GetStatus().Wai
 
 func (s *Server) FillPages() (release func()) { return fillQueue(s.queues.pages) }
 
+func (s *Server) FillEdits() (release func()) { return fillQueue(s.queues.edits) }
+
 func (s *Server) CountWaitingPages() int { return s.queues.pages.GetStatus().WaitingCost }
 
 func (s *Server) FillLists() (release func()) { return fillQueue(s.queues.lists) }

@@ -101,9 +101,11 @@ type Server struct {
 	// http2Overloads holds the answers to shed calls, by their Retry-After in seconds.
 	http2Overloads [admission.MaxRetryDelay/time.Second + 1]http2server.Rejection
 
-	queues   queues
-	verifier batchVerifier
-	memory   memoryBudgets
+	queues queues
+	// editOrder is in front of queues.edits.
+	editOrder admission.ShedOrder
+	verifier  batchVerifier
+	memory    memoryBudgets
 
 	deadlines deadlineContexts
 	forwards  forwardTable

@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// positionTimeout is how long a shed member keeps its position. It exceeds the interval of the SDKs' retries.
+const positionTimeout = 5 * time.Second
+
+// ShedOrder admits the members of a tenant in the order in which they were first shed. A [Queue] forgets a shed
+// call, so one member could take every turn if its penalty outlasts the others' wait. The zero value is ready for use.
+type ShedOrder struct {
+	mutex   sync.Mutex
+	tenants map[uint64]*memberOrder
+}
+
+type memberOrder struct {
+	positions []position
+	// lastMember was admitted last, and takes no position until another member is.
+	lastMember *uint64
+}
+
+type position struct {
+	member    uint64
+	expiresAt time.Time
+}
+
+// Admit is [Queue.Admit], but sheds the call if another member of its tenant was shed before it. It keeps a few
+// bytes for each tenant, so the call must be authorized.
+func (o *ShedOrder) Admit(queue *Queue, request Request, deadline time.Time) (ticket Ticket, isAdmitted bool) {
+	order, isFirst := o.findOrder(request)
+	if isFirst {
+		ticket, isAdmitted = queue.Admit(request, deadline)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	renewed, isOwn := position{request.Member, time.Now().Add(positionTimeout)}, func(p position) bool { return p.member == request.Member }
+	switch index := slices.IndexFunc(order.positions, isOwn); {
+	case isAdmitted:
+		order.positions, order.lastMember = slices.DeleteFunc(order.positions, isOwn), new(request.Member)
+	case index >= 0:
+		order.positions[index] = renewed
+	case order.lastMember == nil || *order.lastMember != request.Member:
+		order.positions = append(order.positions, renewed)
+	}
+	return ticket, isAdmitted
+}
+
+func (o *ShedOrder) findOrder(request Request) (order *memberOrder, isFirst bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.tenants == nil {
+		o.tenants = make(map[uint64]*memberOrder)
+	}
+	if order = o.tenants[request.Tenant]; order == nil {
+		order = new(memberOrder)
+		o.tenants[request.Tenant] = order
+	}
+	order.positions = slices.DeleteFunc(order.positions, func(p position) bool { return time.Now().After(p.expiresAt) })
+	return order, len(order.positions) == 0 || order.positions[0].member == request.Member
+}
