@@ -14,7 +14,8 @@ satisfy `agreeing` on all others.
 condition that the race depended on, and also covers [a step of all clocks](bug-small-clock-step-stops-log-time.md).
 
 **Follow-up.** Small steps of all clocks now add up. Beyond 5 minutes in total, a clock that was 2 minutes slow counted as having the old time, and calls
-got 503. A clock contradicts a step only if it is more than 5 minutes from the new time: `peers.TestClockNearBothTimesContradictsNoStep`.
+got 503. A clock contradicts a step only if it is nearer to the old time: `peers.TestClockNearBothTimesContradictsNoStep`.
+A first rule, more than 5 minutes from the new time, ignored clocks that were 20 s fast: `peers.TestFastClocksNearTheOldTimeContradictAStep`.
 
 **Cost.** As there: a real correction of all clocks reaches log time with the first command that has the new time, or after 5 minutes.
 

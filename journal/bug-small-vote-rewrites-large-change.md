@@ -7,6 +7,9 @@ Another business's payments waited 4.2 s. With 7,500 pending changes, new ones d
 
 **Fix.** From entry version 3, a repeated vote stores nothing. Admission charges a change for the size and number of the pending ones, in the queue of rotations.
 
+**Failed attempt.** The first fix charged for the largest pending change of the same target. A model that tested it let one admin block its own removal that way.
+It also used an older flaw: a call that went ahead of its key's others was charged at their cost (`admission.TestRetryIsNotChargedAsTheCallThatItPrecedes`).
+
 **Cost.** One read of the replica for each admin change. With thousands of pending changes, a business runs only a few changes at a time.
 
 **Tests.** `ledger.TestRepeatedVoteDoesNotStoreItsChangeAgain`, `ledger.TestVoteCostGrowsWithThePendingChanges`, `server.TestSmallVoteIsChargedForItsLargePendingChange`.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -25,10 +27,15 @@ func (l *Ledger) EstimateVoteCost(request *wire.Request) int {
 	if problem != nil {
 		return 0
 	}
-	maxSize := 0
+	maxSize, computeID := 0, sync.OnceValue(func() api.Hash { return newChange(request).ID })
+	isOwn := func(p *proposal) bool {
+		if request.Kind == wire.PutWithdrawal { // selectChange may choose another ID, but requires a valid request.
+			return p.kind == api.ChangeWithdrawal
+		}
+		return p.id == computeID()
+	}
 	for i := range b.proposals {
-		// This avoids hashing the request to find its change. No other kind of change delays a revocation.
-		if p := &b.proposals[i]; p.wallet == request.Wallet && (request.Rotation == nil || p.kind == api.ChangeRotateAgent) {
+		if p := &b.proposals[i]; p.size >= proposalBytesPerCostUnit && p.wallet == request.Wallet && isOwn(p) {
 			maxSize = max(maxSize, p.size)
 		}
 	}

@@ -116,9 +116,9 @@ func (c clusterClock) hasStepped() bool {
 	return !IsClockNear(c.offset, c.steadyOffset) || c.offset > c.steadyOffset+MaxClockJitter
 }
 
-// findContradictingOperators returns the operators that have a node whose own clock is near steadyOffset, and far from offset.
+// findContradictingOperators returns the operators that have a node whose own clock supports steadyOffset against offset.
 func (c clusterClock) findContradictingOperators(peers []Peer) cluster.OperatorSet {
-	return findOperators(peers, func(offset int64) bool { return IsClockNear(offset, c.steadyOffset) && !IsClockNear(offset, c.offset) })
+	return findOperators(peers, func(offset int64) bool { return SupportsTime(offset, c.steadyOffset, c.offset) })
 }
 
 // isCorrection reports whether the median moved to majority because one or two clocks joined others that never had

@@ -134,6 +134,15 @@ func TestClockNearBothTimesContradictsNoStep(t *testing.T) {
 	}
 }
 
+func TestFastClocksNearTheOldTimeContradictAStep(t *testing.T) {
+	const step, clockError = api.MaxClockSkew + 10*time.Second, 20 * time.Second
+	f := newClockFixture(t)
+	f.setClockErrors(step, step, step, clockError, clockError)
+	if _, hasQuorum := f.table.GetClusterTime(); hasQuorum {
+		t.Fatal("hasQuorum = true, expected false")
+	}
+}
+
 func TestContradictedStepNamesItsOperators(t *testing.T) {
 	f := newClockFixture(t)
 	f.setClockErrors(time.Hour, time.Hour, 0, time.Hour, time.Hour)

@@ -5,7 +5,9 @@ import "container/heap"
 // flow is a competitor in a schedule: a tenant, or a member of one.
 type flow struct {
 	// finishTime is the virtual time at which the flow is served next.
-	finishTime  int64
+	finishTime int64
+	// nextCost is the cost that finishTime includes.
+	nextCost    int
 	heapIndex   int
 	isScheduled bool
 	waitingCost int
@@ -25,8 +27,18 @@ type schedule[T hasFlow] struct {
 // add schedules a flow whose next call has the given cost. A flow earns no credit while it is absent.
 func (s *schedule[T]) add(item T, cost int) {
 	f := item.getFlow()
-	f.finishTime, f.isScheduled = s.virtualTime+int64(cost), true
+	f.finishTime, f.nextCost, f.isScheduled = s.virtualTime+int64(cost), cost, true
 	heap.Push(&s.flows, item)
+}
+
+// update schedules a flow whose next call has changed. One that is scheduled keeps the credit for its wait.
+func (s *schedule[T]) update(item T, cost int) {
+	if f := item.getFlow(); !f.isScheduled {
+		s.add(item, cost)
+	} else if cost != f.nextCost {
+		f.finishTime, f.nextCost = max(f.finishTime+int64(cost-f.nextCost), s.virtualTime), cost
+		heap.Fix(&s.flows, f.heapIndex)
+	}
 }
 
 func (s *schedule[T]) remove(item T) {

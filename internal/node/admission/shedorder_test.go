@@ -66,3 +66,24 @@ func TestPositionOfAnAbsentMemberExpires(t *testing.T) {
 		}
 	})
 }
+
+func TestRetryIsNotChargedAsTheCallThatItPrecedes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const share = 100
+		q := newTestQueue(TenantsPerWindow * share)
+		running, _ := q.TryAdmit(Request{Cost: share})
+		requests := []Request{{Member: 1, Cost: 1}, {Member: 1, Cost: 2 * share, IsRetry: true}, {Member: 2, Cost: share}}
+		started := make(chan Request, len(requests))
+		for _, request := range requests {
+			go func() {
+				ticket, _ := q.Admit(request, time.Now().Add(MaxDelay))
+				started <- request
+				ticket.Release()
+			}()
+			synctest.Wait()
+		}
+		if running.Release(); (<-started).Member != 2 {
+			t.Error("the retry started before another member's cheaper call")
+		}
+	})
+}

@@ -79,13 +79,13 @@ func (q *Queue) addWaiter(w *waiter, request Request) {
 	if m == nil {
 		m = &member{id: request.Member, tenant: t}
 		t.members[m.id] = m
-		t.ready.add(m, w.cost)
 	}
 	if w.member = m; request.IsRetry {
 		w.element = m.waiters.PushFront(w)
 	} else {
 		w.element = m.waiters.PushBack(w)
 	}
+	t.ready.update(m, m.getFirstWaiter().cost)
 	q.addWaitingCost(m, w.cost)
 	q.updateTenant(t)
 }
@@ -98,8 +98,8 @@ func (q *Queue) removeWaiter(w *waiter) {
 	if m.waitingCost == 0 {
 		t.ready.remove(m)
 		delete(t.members, m.id)
-	} else if !m.isScheduled {
-		t.ready.add(m, m.getFirstWaiter().cost)
+	} else {
+		t.ready.update(m, m.getFirstWaiter().cost)
 	}
 }
 

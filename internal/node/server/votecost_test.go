@@ -18,6 +18,9 @@ func TestSmallVoteIsChargedForItsLargePendingChange(t *testing.T) {
 	release := f.entry.Server.FillRotations()
 	f.expect(429, admin, "PUT", businessPath, policy, "votes in progress")
 	f.expect(202, admin, "PUT", walletPath+"/policy", newWalletPolicy(2))
+	otherPolicy := policy
+	otherPolicy.Frozen = true
+	f.expect(202, secondAdmin, "PUT", businessPath, otherPolicy)
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
 	release()
 	f.expect(200, secondAdmin, "PUT", businessPath, policy)
