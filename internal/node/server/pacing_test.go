@@ -130,7 +130,7 @@ func TestHeldPollOfEventsPassesTheBarrierBeforeAdmission(t *testing.T) {
 	readCount := f.entry.ReplicaReadCount.Load()
 	var poll sync.WaitGroup
 	poll.Go(func() { f.expect(403, approver, "GET", businessPath+"/events?after=99&wait=9s", nil) })
-	waitUntil(t, "the held poll's first read is admitted", func() bool { return f.entry.ReplicaReadCount.Load() > readCount })
+	waitUntil(t, "the held poll's first read is admitted", func() bool { return f.entry.ReplicaReadCount.Load() >= readCount+2 }) // One read precedes the hold.
 	defer f.entry.Server.FillLists()()
 	policy := newBusinessPolicy(2)
 	policy.Approvers = listPublicKeys(roleless)
