@@ -16,17 +16,19 @@ to that. A generator on two other cores sent calls that it had signed ahead, ove
 
 | Case | Before | After |
 | --- | --- | --- |
-| 45,000/s for 6 s, no retry of a 429 | 6.1, over 11 | 3.4 |
-| The same: answers with 503; median time to a 429 | 41,000, 530,000; 275, 1,224 ms | 983; 29 ms |
+| 45,000/s for 6 s, no retry of a 429 | 6.1, over 11 | 3.4, 1.8 |
+| The same: answers with 503; median time to a 429 | 41,000, 530,000; 275, 1,224 ms | 983, 0; 29, 17 ms |
 | 3,000/s, three nodes paused for 10 s | Over 12 | 5.7 |
 | 3,000/s, all killed and three started after 9 s | 8.6 | 3.8 |
 | 8,000/s, three paused for 5 s | Over 14, 15.7 | 13.6 |
 | The same: signed in the first 3 s | 221, 38 | 18,063 |
 | 11,000/s, two nodes killed | 3.2 | 2.2 |
 | 3,000/s over HTTP/1.1 from the generator of 3908c69, three paused for 5 s, four cores: longest call, with the outage | 7.4 | 8.2 |
-| Base without IFMA at 1,500/s, about its capacity | 0.2, 1.9, 3.2 | 3.0, 3.6, 4.0 |
+| Base without IFMA at 1,500/s, about its capacity | 0.2, 0.4, 0.5, 1.9, 3.2 | 0.8, 3.0, 3.1, 3.6, 4.0 |
+| The same at 1,200/s, six runs each | 0.2 to 0.3 | 0.1 to 1.9 |
 
 With two nodes killed, one call of each run took over 2 s; that was not traced. The HTTP/1.1 clients caught up in both runs. Nothing ran on separate machines.
+Without IFMA, the later builds were slower in most runs, also in those that shed nothing. They contain other changes too, and the cause was not found.
 
 A limit of 900 ms for each core gave 3.6 s in the first case, and 300 ms gave 1.3 s. The latter would shed a burst of 1,000 Base payments on two cores, which are signed within a second. So it is 600 ms.
 

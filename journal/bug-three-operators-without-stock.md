@@ -14,7 +14,7 @@ At 3,000 a second, calls waited 15.5 s, until the others returned.
 **What the argument leaves.** It is no proof of impossibility. Two parties can make correlations alone, and the limit is the CPU time and the 308 KB of oblivious transfer for each signature.
 A cheaper two-party protocol, such as a pseudorandom correlation generator, could remove it. That is new cryptography.
 
-**Retries.** Three restarted nodes on five shared cores got 3,000 payments a second for 8 s, over HTTP/2 and an unlimited loopback interface. They signed 1,830 and 1,850 a second
-if a 429 was final, and 1,870 and 1,480 if it was retried. In the second case, calls waited for the whole 8 s.
+**Retries.** Three restarted nodes on five shared cores got 3,000 payments a second for 8 s, over HTTP/2 and an unlimited loopback interface. They signed 1,810 to 1,850 a second
+if a 429 was final (three runs), and 1,480, 1,860, 1,870 and 2,000 if it was retried. In the second case, calls waited for the whole 8 s.
 
 **Test.** `sim.TestThreeOperatorsKeepTheBaseRateAfterARestart` is expected to fail. The simulation has no CPU time, so it shows the lost stock and the leader's admission limit, and not the waits.
