@@ -8,8 +8,13 @@
 
 **Fix.** `inspect` reads each log, without failing the store. If the state has applied the damaged entries, it keeps a set-aside copy and makes the log start after them. The others then import the state.
 
-**Cost.** `inspect` takes as long as reading the logs, and can change one.
+A model that tested repeated recoveries found that damage in the newest segment still failed the whole store, because opening replays that segment.
+Closing a store now saves its catalog, so nothing is replayed. A starting node still checks that segment.
+
+**Cost.** `inspect` takes as long as reading the logs, and can change one. `audit replay` needs the discarded start from another node or an archive.
 
 **Still open.** If the last applied entry or a later one is damaged, `inspect` fails and changes nothing, so none of that node's shards can be a source.
+The same holds for any entry in the newest segment after a crash: nothing then says which shard the damaged record changed.
 
-**Tests.** `storage.TestDamagedAppliedEntriesAreDiscarded`. `storage.TestDamageInTheLastAppliedEntryLeavesTheStateUsable` is expected to fail.
+**Tests.** `storage.TestDamagedAppliedEntriesAreDiscarded`, `storage.TestDamageInTheNewestSegmentOfAClosedStoreIsDiscarded`.
+`storage.TestDamageInTheLastAppliedEntryLeavesTheStateUsable` and `storage.TestDamageInTheNewestSegmentAfterACrashLeavesTheStateUsable` are expected to fail.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,5 +50,42 @@ func TestDamageInTheLastAppliedEntryLeavesTheStateUsable(t *testing.T) {
 	store := openDamagedLog(t, vfs.NewMem(), 60, 60)
 	err := store.DiscardDamagedEntries(0)
 	mustSucceed(t, store.Close())
+	knownbug.ExpectFailure(t, err)
+}
+
+// openDamagedNewestSegment opens a store of five entries for a recovery, with a flipped bit in the first.
+func openDamagedNewestSegment(t *testing.T, fileSystem vfs.FS) (*Store, error) {
+	logs := logStore{directory: filepath.Join(testOptions.DataDir, storeDirectoryName, logDirectoryName)}
+	editFile(t, fileSystem, logs.formatPath(0, segmentSuffix), func(data []byte) []byte {
+		data[decodeRecordSize(data)+recordHeaderSize] ^= 1 // The first record creates the shard.
+		return data
+	})
+	options := testOptions
+	options.Mode, options.ReadAppliedIndex = OpenExisting, func(disk.Reader) (uint64, error) { return 5, nil }
+	return openStore(options, environment{fileSystem, "boot", testSizes})
+}
+
+func TestDamageInTheNewestSegmentOfAClosedStoreIsDiscarded(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	writeEntries(t, fileSystem, 1, 5)
+	store, err := openDamagedNewestSegment(t, fileSystem)
+	mustSucceed(t, err)
+	mustSucceed(t, store.DiscardDamagedEntries(0))
+	if state, err := store.shards[0].log.Load(); err != nil || state.BaseIndex != 2 || state.LastIndex != 5 {
+		t.Errorf("log = %+v, error = %v, expected entries 3 to 5", state, err)
+	}
+	mustSucceed(t, store.Close())
+}
+
+func TestDamageInTheNewestSegmentAfterACrashLeavesTheStateUsable(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	mustSucceed(t, mustOpen(t, fileSystem, "boot").Close())
+	// A crash leaves the catalog from the segment's start.
+	catalogPath := filepath.Join(testOptions.DataDir, storeDirectoryName, logDirectoryName, catalogFileName)
+	earlierCatalog, err := readFile(fileSystem, catalogPath)
+	mustSucceed(t, err)
+	writeEntries(t, fileSystem, 1, 5)
+	editFile(t, fileSystem, catalogPath, func([]byte) []byte { return earlierCatalog })
+	_, err = openDamagedNewestSegment(t, fileSystem)
 	knownbug.ExpectFailure(t, err)
 }

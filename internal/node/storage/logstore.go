@@ -154,6 +154,24 @@ func (l *logStore) replaySegment(start uint64) error {
 	}
 }
 
+// checkNewestSegment returns an error if that segment has an invalid record before the catalog's end.
+func (l *logStore) checkNewestSegment() error {
+	if len(l.segmentStarts) == 0 {
+		return nil
+	}
+	start := l.segmentStarts[len(l.segmentStarts)-1]
+	path := l.formatPath(start, segmentSuffix)
+	data, err := readFile(l.fileSystem, path)
+	for position := start; position < l.catalog.EndPosition && err == nil; {
+		_, size := decodeRecord(data[position-start:], position)
+		if size == 0 {
+			return newCorruptionError("record at position %d of %s is invalid", position, path)
+		}
+		position += uint64(size)
+	}
+	return err
+}
+
 // syncTail makes the replayed records after syncedPosition durable. It writes them again, because
 // after a failed sync Linux keeps them in the page cache but no longer tries to write them.
 func (l *logStore) syncTail(syncedPosition uint64) error {

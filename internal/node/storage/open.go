@@ -256,6 +256,9 @@ func (s *Store) upgradeFormat(states map[cluster.Shard]*shardState) error {
 // load opens the existing data and compares it with found, which may be nil.
 func (s *Store) load(found *anchor) error {
 	loadErr := s.logs.load()
+	if loadErr == nil && s.options.Mode == OpenOrReplace {
+		loadErr = s.logs.checkNewestSegment()
+	}
 	if err := s.checkClusterID(); err != nil {
 		return err
 	}

@@ -203,7 +203,8 @@ func (s *Store) Close() error {
 		for _, opened := range s.shards {
 			opened.state.close()
 		}
-		err := errors.Join(s.committer.close(), s.states.close())
+		// With a complete catalog, damage in the newest segment does not end the log for DiscardDamagedEntries.
+		err := errors.Join(s.committer.close(), s.states.close(), s.logs.saveCatalog())
 		if failure := s.failure.get(); failure != nil {
 			return failure
 		}
