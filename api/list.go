@@ -26,7 +26,7 @@ type PaymentFilter struct {
 // approved, an admin change that took effect, or a vote for one that still waits. Exactly one of Payment,
 // Change and PendingChange is set.
 type Event struct {
-	// Sequence counts the business's events from 1, and jumps forward after a recovery.
+	// Sequence counts the business's events from 1. A recovery gives all events higher numbers.
 	// A list skips those that the caller may not see or did not ask for.
 	Sequence uint64    `json:"sequence"`
 	Time     time.Time `json:"time"`

@@ -207,9 +207,8 @@ paths:
       summary: Follow a business's events, oldest first
       description: >
         Admins get all events, and approvers those of payments. `wait` holds the call until there is
-        an event. `next_cursor` is always set, and is the `after` of the next call. A cursor that a
-        recovery has invalidated gets 409 `version_conflict`, whose `detail` names the `after` to continue
-        with. Events that the caller already has can then return under new sequence numbers.
+        an event. `next_cursor` is always set, and is the `after` of the next call. A cursor from before
+        a recovery gets 409 `version_conflict`. Continue with `after=0`, which returns all events under new sequence numbers.
       parameters:
         - {name: after, in: query, description: The last sequence number seen., schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: include, in: query, description: Adds the votes for changes that wait for a quorum. Without it their sequence numbers are skipped., schema: {type: string, enum: [pending_changes]}}
@@ -880,6 +879,9 @@ components:
         cause:
           $ref: "#/components/schemas/Hash"
           description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` is then empty.
+        lost_since:
+          $ref: "#/components/schemas/Time"
+          description: On a recovery's freeze. Payments and changes from then on may be missing. It is in 1970 if the start of the loss is unknown.
         obsolete: {type: boolean, description: "In the list of pending changes, a rotation that takes no vote under its wallets' current policies."}
         sent_by: {$ref: "#/components/schemas/Keys"}
         required: {type: integer}
@@ -892,7 +894,7 @@ components:
         Has `payment` when one became final, `pending_approval` or `approved`, `change` when one took effect,
         or `pending_change`, without its content, when an admin sent one that still waits.
       properties:
-        sequence: {type: integer, format: int64, minimum: 1, description: "Counts from 1, and jumps forward after a recovery. It stays below 2^53."}
+        sequence: {type: integer, format: int64, minimum: 1, description: "Counts from 1. A recovery gives all events higher numbers. It stays below 2^53."}
         time: {$ref: "#/components/schemas/Time"}
         payment: {$ref: "#/components/schemas/Payment"}
         change: {$ref: "#/components/schemas/Change"}

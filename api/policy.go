@@ -105,6 +105,9 @@ type Change struct {
 	Cause Hash `json:"cause,omitzero"`
 	// IsObsolete marks, in the list of pending changes, a rotation that takes no vote under its wallets' current policies.
 	IsObsolete bool `json:"obsolete,omitzero"`
+	// LostSince is set on a recovery's freeze. Payments and changes from then on may be missing. It is in 1970 if the
+	// start of the loss is unknown.
+	LostSince time.Time `json:"lost_since,omitzero"`
 	// Time is when the change was first sent, if it is pending, or else when it took effect.
 	Time time.Time `json:"time"`
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing told the reports of two attempts apart.
 
-**Fix.** `approve` refuses if only some reports are newer than the approval that it would replace, and the procedure now deletes the old reports.
-A limit on the reports' age was not built, because operators may take days to collect them.
+**Fix.** `approve` refuses a report that is older than the approval that it would replace, and the procedure now deletes the old reports.
+Only the newest report's age is limited, because operators may take days to collect them.
 
 **Cost.** Adding a late report to an approved set takes removing the approval first. An operator without the earlier approval at `--output` gets no refusal:
 the reports alone cannot show that a disk was lost afterwards.

@@ -16,6 +16,12 @@ The returning certificate is of an earlier epoch and only raises `head_conflict`
 - Deriving the Raft term from the time. One message raises a term by at most `maxTermStep`, so empty nodes could not follow.
 
 **Cost.** New versions of the membership and of the stored heads, written only after a recovery. `approve` refuses a report from over 5 minutes ahead of its clock.
-If the second recovery has no report with the first one's log, their order depends on clocks.
 
-**Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`.
+**A missed case,** found by a model that tested repeated recoveries: a slow clock or a reused report gave the second plan no later time. `approve` now refuses every report
+that is older than the approval it replaces, and needs one from the last hour. So the three operators must approve within that hour.
+
+**Still open.** Two recoveries within about an hour can be misordered, if no report has the first one's log and no approver has its approval.
+Letting each approver sign its own time was rejected: a dishonest source could then give one plan two epochs.
+
+**Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`, `recovery.TestApproveRejectsOldAndReusedReports`.
+`recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` is expected to fail.

@@ -13,6 +13,9 @@ import (
 // each such refusal is superseded by a second final event, with an unknown outcome. A stored request key never
 // changes, so it still leads to the refusal, and a key with prefixSuperseded leads on from there.
 
+// A dataLoss holds the LossTime of the recovery whose freezes have sequenceOffset.
+type dataLoss struct{ startTime, sequenceOffset uint64 }
+
 func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
 	statement, signerCount := divergence.AppendStatement(nil, l.clusterID, l.shard), 0
 	for operator := range cluster.AllOperators.All() {
@@ -24,10 +27,10 @@ func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
 	if divergence.Index != l.head.Index || signerCount < cluster.Threshold {
 		return
 	}
-	if divergence.EventTime == 0 || l.sequenceOffset == 0 {
+	if divergence.LossTime == 0 || l.sequenceOffset == 0 {
 		return
 	}
-	l.renumbered = append(l.renumbered, renumberedPeriod{divergence.EventTime, l.sequenceOffset})
+	l.losses = append(l.losses, dataLoss{divergence.LossTime, l.sequenceOffset})
 	for number := uint32(1); number <= l.businessCount && divergence.RefusalTime != 0; number++ {
 		if b := l.loadBusinessByNumber(number); b != nil && l.mayHaveLostPayments(b) {
 			l.supersedeRefusals(b, divergence.RefusalTime)
@@ -38,17 +41,20 @@ func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
 // visitLastUnsigned visits, oldest first, the longest run of b's latest refused or failed payments that satisfy isSelected.
 func (l *Ledger) visitLastUnsigned(b *business, isSelected func(*Event) bool, visit func(p *Payment, sequence uint64, event *Event)) {
 	var sequences []uint64
-	var events []*Event
 	for sequence := b.lastUnsigned; sequence != 0; {
 		event, _ := l.loadEvent(b, sequence)
 		if event == nil || !isSelected(event) {
 			break
 		}
-		sequences, events, sequence = append(sequences, sequence), append(events, event), event.links.inBusiness
+		sequences, sequence = append(sequences, sequence), event.links.inBusiness
 	}
-	for i, event := range slices.Backward(events) {
+	for _, sequence := range slices.Backward(sequences) {
+		event, _ := l.loadEvent(b, sequence)
+		if event == nil {
+			return
+		}
 		if w := l.loadWallet(b, event.Payment.Wallet); w != nil {
-			visit(l.restorePayment(b, w, event.Payment), sequences[i], event)
+			visit(l.restorePayment(b, w, event.Payment), sequence, event)
 		}
 	}
 }
@@ -83,7 +89,7 @@ func (l *Ledger) chargeSupersededRefusals() {
 			if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), w.policy.GetChainLimits(event.Time)); reason == nil {
 				p.fee = accepted.Fee
 			}
-			l.chargeUnknownOutcome(p)
+			l.chargeUnknownOutcome(p, false)
 		})
 	}
 	l.unchargedIndex = 0
@@ -99,5 +105,21 @@ func (s *store) findSupersedingEvent(b *business, sequence uint64, event *Event)
 
 // isSuperseded reads no key in a shard that has applied no wire.Divergence.
 func (r *Lister) isSuperseded(b *business, sequence uint64, event *Event) bool {
-	return len(r.renumbered) > 0 && r.findSupersedingEvent(b, sequence, event) != 0
+	return len(r.losses) > 0 && r.findSupersedingEvent(b, sequence, event) != 0
+}
+
+// describeChangeEvent is describeChange for a change that took effect. It adds LostSince to a recovery's freeze.
+func (r *Lister) describeChangeEvent(event *Event) *api.Change {
+	change := r.describeChange(event.Change, event.Time)
+	if change == nil || event.Change.FreezeAll == nil {
+		return change
+	}
+	startTime := uint64(event.Time)
+	for _, loss := range r.losses {
+		if loss.sequenceOffset == event.SequenceOffset {
+			startTime = min(startTime, loss.startTime)
+			change.LostSince = convertTime(int64(startTime))
+		}
+	}
+	return change
 }

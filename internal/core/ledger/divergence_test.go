@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"archive/zip"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -24,15 +25,15 @@ func (f *fixture) applyRecovery(divergence wire.Divergence, signers ...cluster.O
 
 // recoverWithUncommitted applies a recovery whose source had not committed the entries from startTime on.
 func (f *fixture) recoverWithUncommitted(startTime int64) {
-	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, EventTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
+	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
 }
 
-func (f *fixture) expectCursorConflict(cursor, replacement uint64) {
+func (f *fixture) expectCursorConflict(cursor uint64) {
 	f.t.Helper()
 	_, err := f.openLister(admin1.key).ListEvents(cursor, 1)
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	if !isProblem || problem.Code != api.ProblemVersionConflict || !strings.Contains(problem.Detail, fmt.Sprintf("after=%d,", replacement)) {
-		f.t.Errorf("ListEvents(%d) = %v, expected a conflict that names after=%d", cursor, err, replacement)
+	if !isProblem || problem.Code != api.ProblemVersionConflict || !strings.Contains(problem.Detail, "after=0,") {
+		f.t.Errorf("ListEvents(%d) = %v, expected a conflict that names after=0", cursor, err)
 	}
 }
 
@@ -80,36 +81,76 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 func TestDivergenceNeedsThreeSignaturesAndItsIndex(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("refused", 1_000_000)
-	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, EventTime: 1, RefusalTime: 1}, 1, 2)
-	f.applyRecovery(wire.Divergence{Index: f.head.Index, EventTime: 1, RefusalTime: 1}, 1, 2, 3)
+	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
+	f.applyRecovery(wire.Divergence{Index: f.head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
 	f.expect(f.getPayment("refused"), "per_payment_limit_exceeded")
 }
 
-// Two recoveries renumber any two suffixes of four events.
-func TestCursorIsAConflictExactlyIfItsEventWasRenumbered(t *testing.T) {
-	const eventCount = 4
-	for combination := range eventCount * eventCount {
-		f := newFixture(t)
-		var times []int64
-		for i := range eventCount {
-			f.advance(time.Second)
-			f.reserve(fmt.Sprint("refused-", i), 1_000_000)
-			times = append(times, f.now)
+func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
+	f := newFixture(t)
+	var earlier []api.Event
+	for i := range 3 {
+		f.reserve(fmt.Sprint("refused-", i), 1_000_000)
+		events, _ := f.readEventsAfter(0)
+		for position, event := range events {
+			later, _ := f.readEventsAfter(event.Sequence)
+			expectEqual(t, "later events", len(later), len(events)-position-1)
 		}
-		for _, startTime := range []int64{times[combination/eventCount], times[combination%eventCount]} {
-			before, _ := f.readEventsAfter(0)
-			f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, EventTime: uint64(startTime)}, 3, 4, 5)
-			var lastValid uint64
-			for i, event := range before {
-				if event.Time.UnixMilli() >= startTime {
-					f.expectCursorConflict(event.Sequence, lastValid)
-					f.expectCursorConflict(event.Sequence+100, lastValid)
-					continue
+		earlier = append(earlier, events...)
+		f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
+		for _, event := range earlier {
+			f.expectCursorConflict(event.Sequence)
+			f.expectCursorConflict(event.Sequence + 100)
+		}
+		// This cursor is from a recovery that the log does not have.
+		f.expectCursorConflict(f.sequenceOffset - 1000)
+	}
+}
+
+func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
+	f := newFixture(t)
+	for _, lossTime := range []uint64{2000, 1000, 3000} {
+		f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: lossTime}, 3, 4, 5)
+	}
+	var lossTimes []int64
+	events, _ := f.readEventsAfter(0)
+	for _, event := range events {
+		if event.Change != nil && !event.Change.LostSince.IsZero() {
+			lossTimes = append(lossTimes, event.Change.LostSince.UnixMilli())
+		}
+	}
+	expectEqual(t, "lost_since", fmt.Sprint(lossTimes), "[2000 1000 3000]")
+}
+
+func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
+	archive := must(zip.OpenReader("testdata/version-2-logs.zip"))
+	defer archive.Close()
+	supersededCount := 0
+	for _, file := range archive.File {
+		f, _ := replayVersion2Log(t, archive, file.Name)
+		f.recoverWithUncommitted(1)
+		f.advance(time.Second)
+		for number := range f.businessCount {
+			b := f.loadBusinessByNumber(number + 1)
+			for position := uint64(1); position <= b.eventCount; position++ {
+				if event, _ := f.loadEvent(b, position); event.Payment != nil && event.Payment.Status == api.StatusRefused {
+					supersededCount++
+					expectEqual(t, "the refusal is superseded", f.findSupersedingEvent(b, position, event) != 0, true)
 				}
-				lastValid = event.Sequence
-				later, _ := f.readEventsAfter(event.Sequence)
-				expectEqual(t, "later events with the freeze", len(later), len(before)-i)
 			}
 		}
 	}
+	expectEqual(t, "the logs have refusals", supersededCount > 0, true)
+}
+
+func TestSupersededRefusalsExceedNoWalletsDailyCap(t *testing.T) {
+	f := newFixture(t)
+	dailyCap := *f.getWallet("w").Budget.DailyCap
+	for i := range dailyCap/300 + 2 {
+		f.reserve(fmt.Sprint("rejected-", int(i)), 300)
+		f.decide(approver1, fmt.Sprint("rejected-", int(i)), api.DecisionReject)
+	}
+	f.recoverWithUncommitted(1)
+	f.advance(time.Second)
+	f.expectBudget(dailyCap, 0)
 }

@@ -238,7 +238,7 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 	if l.mayHaveLostPayments(p.business) {
 		l.markOutcomeUnknown(p)
-		l.chargeUnknownOutcome(p)
+		l.chargeUnknownOutcome(p, p.ID != 0)
 	}
 	l.finishPayment(p)
 }

@@ -104,15 +104,21 @@ func TestVersion2LogsGiveTheirStates(t *testing.T) {
 	defer archive.Close()
 	for _, file := range archive.File {
 		t.Run(file.Name, func(t *testing.T) {
-			f, lines := newEmptyFixture(t, 1), strings.Split(strings.TrimSpace(string(must(fs.ReadFile(archive, file.Name)))), "\n")
-			f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(testManifest.Base)}
-			for _, line := range lines[:len(lines)-1] {
-				f.applyEntry(must(hex.DecodeString(line)))
-			}
+			f, expectedHash := replayVersion2Log(t, archive, file.Name)
 			stateHash := sha256.Sum256([]byte(strings.Join(dumpState(f.Ledger), "\n")))
-			expectEqual(t, "state hash", hex.EncodeToString(stateHash[:]), lines[len(lines)-1])
+			expectEqual(t, "state hash", hex.EncodeToString(stateHash[:]), expectedHash)
 		})
 	}
+}
+
+func replayVersion2Log(t *testing.T, archive fs.FS, name string) (_ *fixture, stateHash string) {
+	t.Helper()
+	f, lines := newEmptyFixture(t, 1), strings.Split(strings.TrimSpace(string(must(fs.ReadFile(archive, name)))), "\n")
+	f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(testManifest.Base)}
+	for _, line := range lines[:len(lines)-1] {
+		f.applyEntry(must(hex.DecodeString(line)))
+	}
+	return f, lines[len(lines)-1]
 }
 
 func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {

@@ -60,7 +60,8 @@ type metadata struct {
 	walletCount uint64
 	// sequenceOffset is the SequenceOffset of the next event.
 	sequenceOffset uint64
-	renumbered     renumberedPeriods
+	// losses is only appended to, so a Lister can share it.
+	losses []dataLoss
 	// unchargedIndex is that of the entry whose superseded refusals are not charged yet, or zero.
 	unchargedIndex uint64
 }
@@ -239,11 +240,11 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 	} else if l.walletCount > 0 {
 		data = appendUvarints(data, l.walletCount)
 	}
-	if len(l.renumbered) > 0 {
+	if len(l.losses) > 0 {
 		data = appendUvarints(data, l.unchargedIndex)
 	}
-	for _, period := range l.renumbered {
-		data = appendUvarints(data, period.startTime, period.sequenceOffset)
+	for _, loss := range l.losses {
+		data = appendUvarints(data, loss.startTime, loss.sequenceOffset)
 	}
 	return data
 }
@@ -266,7 +267,7 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 		l.unchargedIndex = d.ReadUvarint()
 	}
 	for d.Len() > 0 && d.Err() == nil {
-		l.renumbered = append(l.renumbered, renumberedPeriod{d.ReadUvarint(), d.ReadUvarint()})
+		l.losses = append(l.losses, dataLoss{d.ReadUvarint(), d.ReadUvarint()})
 	}
 }
 

@@ -38,7 +38,7 @@ type Lister struct {
 	now        int64
 	// sequenceOffset is the SequenceOffset of the shard's next event.
 	sequenceOffset uint64
-	renumbered     renumberedPeriods
+	losses         []dataLoss
 	version        wire.EntryVersion
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
@@ -64,7 +64,7 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	snapshot := l.state.NewSnapshot()
 	return &Lister{
 		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		version: l.version, caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), renumbered: l.renumbered,
+		version: l.version, caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), losses: l.losses,
 	}, nil
 }
 
@@ -229,13 +229,13 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 	if err != nil {
 		return page, err
 	}
-	count := r.countEventsThrough(b, after)
-	if err := r.checkRead(r.checkEventCursor(b, after, count)); err != nil {
+	count, problem := r.countEventsThrough(b, after)
+	if err := r.checkRead(problem); err != nil {
 		return page, err
 	}
 	if count < b.eventCount {
 		r.scanEvents(b, count+1, false, func(position uint64, event *Event) bool {
-			sequence := r.renumbered.getSequence(event, position)
+			sequence := r.sequenceOffset + position
 			item := api.Event{Sequence: sequence, Time: convertTime(event.Time)}
 			switch {
 			case r.isSuperseded(b, position, event):
@@ -245,7 +245,7 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 			case event.Pending != nil:
 				item.PendingChange = event.Pending
 			default:
-				item.Change = r.describeChange(event.Change, event.Time)
+				item.Change = r.describeChangeEvent(event)
 				r.spend(0, len(event.Change.content))
 			}
 			if after = sequence; item.Payment != nil || item.Change != nil || item.PendingChange != nil {

@@ -92,10 +92,11 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	}
 }
 
-// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps.
-func (l *Ledger) chargeUnknownOutcome(p *Payment) {
+// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps. Unless wasReserved, nothing
+// bounds the sum of such payments, so it counts only up to its wallet's daily cap.
+func (l *Ledger) chargeUnknownOutcome(p *Payment, wasReserved bool) {
 	w, charged := p.wallet, p.record.Intent
-	if p.ID == 0 { // No evaluation has allowed its amount.
+	if !wasReserved {
 		used := w.spending.GetDayTotal(l.head.Time) + w.reservations.Total
 		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
 		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(used, w.policy.DailyCap))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"sort"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -10,7 +9,7 @@ import (
 )
 
 // A recovery can lose events whose sequence numbers consumers hold as cursors. So the nonce of its freeze is its
-// time in Unix microseconds, and is added to the sequence numbers of all later events in the shard. Those exceed
+// time in Unix microseconds, and is added to the sequence numbers of all events in the shard, earlier ones included. Those exceed
 // every lost one, even after two recoveries from one backup, because no business has an event in each microsecond.
 const (
 	// minSequenceOffset excludes the nonces from before wire.EntryVersion3, which were log indexes.
@@ -55,66 +54,17 @@ func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uin
 	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
 }
 
-// A renumberedPeriod holds the events from the log time startTime up to a recovery. Another log may have given their
-// numbers to other events, so they take that recovery's sequenceOffset. A cursor then shows which log it is from.
-type renumberedPeriod struct{ startTime, sequenceOffset uint64 }
-
-// renumberedPeriods is only appended to, so a Lister can share it.
-type renumberedPeriods []renumberedPeriod
-
-// getSequence returns the sequence number in the API of the event at position.
-func (periods renumberedPeriods) getSequence(event *Event, position uint64) uint64 {
-	offset := event.SequenceOffset
-	for _, period := range periods {
-		if uint64(event.Time) >= period.startTime {
-			offset = max(offset, period.sequenceOffset)
-		}
+// countEventsThrough returns the number of b's events up to the sequence number after. A number from before the latest
+// recovery is a problem, because a log that this one knows nothing of may have given it to another event.
+func (r *Lister) countEventsThrough(b *business, after uint64) (uint64, *api.Problem) {
+	switch offset := r.sequenceOffset; {
+	case after == 0 || offset == 0 || after >= sequenceLimit:
+		return min(after, b.eventCount), nil
+	case after >= offset && after <= offset+b.eventCount:
+		return after - offset, nil
+	default:
+		return 0, api.NewProblem(api.ProblemVersionConflict,
+			"after is %d, but a recovery has renumbered the events as %d to %d: "+
+				"continue with after=0, and expect events that you already have", after, offset+1, offset+b.eventCount)
 	}
-	return offset + position
-}
-
-// checkEventCursor returns a problem if the consumer that holds after may have followed another log than this one, and
-// would miss or repeat events. count is the result of countEventsThrough.
-func (r *Lister) checkEventCursor(b *business, after, count uint64) *api.Problem {
-	if last := r.sequenceOffset + b.eventCount; r.sequenceOffset > 0 && after > last && after < sequenceLimit {
-		return api.NewProblem(api.ProblemVersionConflict,
-			"after is %d, but the last sequence number is %d, so it is from a history that a recovery has dropped: "+
-				"continue with after=0, and expect events that you already have", after, last)
-	}
-	if len(r.renumbered) == 0 || count == b.eventCount {
-		return nil
-	}
-	// The next event's original number is at most after only if that event was renumbered.
-	if next, _ := r.loadEvent(b, count+1); next == nil || after <= next.SequenceOffset+count {
-		return nil
-	}
-	var previousSequence uint64
-	if count > 0 {
-		if previous, _ := r.loadEvent(b, count); previous != nil {
-			previousSequence = r.renumbered.getSequence(previous, count)
-		}
-	}
-	if after == previousSequence {
-		return nil
-	}
-	return api.NewProblem(api.ProblemVersionConflict,
-		"after is %d, but a recovery may have replaced the events that follow %d: "+
-			"continue with after=%[2]d, and expect events that you already have under new sequence numbers", after, previousSequence)
-}
-
-// countEventsThrough returns the number of b's events whose sequence number in the API is at most sequence.
-func (r *Lister) countEventsThrough(b *business, sequence uint64) uint64 {
-	isAfter := func(position uint64) bool {
-		event, _ := r.loadEvent(b, position)
-		return event == nil || r.renumbered.getSequence(event, position) > sequence
-	}
-	offset := r.sequenceOffset
-	if offset == 0 {
-		return min(sequence, b.eventCount)
-	}
-	// A cursor from after the latest recovery needs no search.
-	if count := min(sequence-offset, b.eventCount); sequence > offset && (count == b.eventCount || isAfter(count+1)) {
-		return count
-	}
-	return uint64(sort.Search(int(b.eventCount), func(index int) bool { return isAfter(uint64(index) + 1) }))
 }

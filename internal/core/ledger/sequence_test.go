@@ -39,12 +39,14 @@ func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64
 			requestID := fmt.Sprint("above-limit-", i)
 			f.call(agent1, "PUT", "/wallets/w/payments/"+requestID, f.newPayment("w", requestID, 0, 1_000_000))
 		}
+		expectedCount := paymentCount
+		if recoveryCount > 0 {
+			f.expectCursorConflict(cursor)
+			cursor, expectedCount = 0, int(survivingCount)+1+paymentCount
+		}
 		var events []api.Event
 		events, cursor = f.readEventsAfter(cursor)
-		expectEqual(t, "events after the cursor", len(events), min(recoveryCount, 1)+paymentCount)
-		all, last := f.readEventsAfter(0)
-		expectEqual(t, "all events", len(all), int(survivingCount)+len(events))
-		expectEqual(t, "last cursor", last, cursor)
+		expectEqual(t, "events after the cursor", len(events), expectedCount)
 		expectEqual(t, "last sequence of the first page", must(f.openLister(admin1.key).ListEvents(0, 1)).LastSequence, cursor)
 	}
 	return cursor
@@ -68,7 +70,8 @@ func TestCursorOfLostEventsSkipsNoEventAfterRecovery(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.apply(f.signFreezeAll(1, 1, f.ChooseFreezeNonce(1, time.UnixMilli(f.now).Add(time.Minute))))
 	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
-	events, _ := f.readEventsAfter(cursor)
+	f.expectCursorConflict(cursor)
+	events, _ := f.readEventsAfter(0)
 	expectEqual(t, "events of the new business", len(events), 1)
 }
 
@@ -90,8 +93,8 @@ func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 		renumbering.Signature = [64]byte(ed25519.Sign(newOperator(2).private, statement))
 		f.apply(wire.AppendRenumbering(nil, renumbering))
 		f.expect(f.finish(f.reserve(fmt.Sprint("payment-", i), 1)), "signed")
-		events, _ := f.readEventsAfter(1000)
-		expectEqual(t, "events after a dropped log's cursor", len(events), i)
+		_, err := f.openLister(admin1.key).ListEvents(1000, 1)
+		expectEqual(t, "a dropped log's cursor is a conflict", err != nil, i == 1)
 	}
 }
 
@@ -100,5 +103,5 @@ func TestCursorAfterALostLargeNonceIsAConflict(t *testing.T) {
 	lost.apply(lost.signFreezeAll(1, 1, math.MaxUint64))
 	_, cursor := lost.readEventsAfter(0)
 	recovered.apply(recovered.signFreezeAll(2, 2, recovered.ChooseFreezeNonce(2, time.UnixMilli(recovered.now))))
-	recovered.expectCursorConflict(cursor, 0)
+	recovered.expectCursorConflict(cursor)
 }

@@ -33,6 +33,9 @@ type Survivor struct {
 	Epoch, EpochTime uint64
 	// IsMember says that the replica's own membership counts it as a voter.
 	IsMember bool
+	// IsRecoveryUnfinished says that the replica has the term of a recovery, but not the entry after that recovery's. Its commit
+	// index may then cover entries that only that recovery has committed.
+	IsRecoveryUnfinished bool
 	// HostState is the stored argument of SaveHostState.
 	HostState string
 }
@@ -44,8 +47,15 @@ func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.Las
 // zero if this log has another recovery from the same backup.
 func (s Survivor) LacksRecoveryOf(other Survivor) bool {
 	return s.Epoch > 0 && s.EpochTime < other.EpochTime ||
-		other.Epoch > 0 && s.LastTerm+recoveryTermStep/2 < other.LastTerm && s.Epoch != other.Epoch
+		other.Epoch > 0 && isRecoveryBetween(s.LastTerm, other.LastTerm) && s.Epoch != other.Epoch
 }
+
+func isRecoveryBetween(earlierTerm, laterTerm uint64) bool {
+	return earlierTerm+recoveryTermStep/2 < laterTerm
+}
+
+// LacksTermOf reports whether other has the term of a recovery of which this log has no entry.
+func (s Survivor) LacksTermOf(other Survivor) bool { return isRecoveryBetween(s.LastTerm, other.Term) }
 
 // GetIDOnNode returns the ID under which the log can be a recovery's source on node. A log that was copied
 // from another node, or has been prepared to rejoin, has no stored ID there, and derives one.
@@ -106,10 +116,15 @@ func InspectLog(log disk.Log) (Survivor, error) {
 	if err != nil {
 		return Survivor{}, err
 	}
+	previousTerm, err := store.Term(max(store.lastIndex, store.baseIndex+1) - 1)
+	if err != nil {
+		return Survivor{}, err
+	}
 	return Survivor{
 		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
 		Epoch: stored.membership.recoveryIndex, EpochTime: stored.membership.recoveryTime,
 		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id), HostState: stored.hostState,
+		IsRecoveryUnfinished: isRecoveryBetween(previousTerm, store.hardState.Term) || stored.membership.recoveryIndex >= max(store.lastIndex, 1),
 	}, nil
 }
 

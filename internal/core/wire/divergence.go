@@ -11,10 +11,10 @@ import (
 type Divergence struct {
 	// Index is that of the only entry in which the command is valid.
 	Index uint64
-	// EventTime is at most the time of the first event that the other log may lack.
-	EventTime uint64
-	// RefusalTime is the time of the first entry that only the recovery is known to have committed. The other
-	// log may have signed the payments that were refused since.
+	// LossTime is at most the time of the first entry that only the other log has.
+	LossTime uint64
+	// RefusalTime is at most the time of the first entry that the other log may lack. That log may have signed the
+	// payments that were refused since.
 	RefusalTime uint64
 	// Signatures holds operator i's signature at index i-1, or zeros. At least cluster.Threshold must be valid.
 	Signatures [cluster.OperatorCount][64]byte
@@ -27,7 +27,7 @@ func (v *Divergence) AppendStatement(statement []byte, clusterID cluster.ID, sha
 }
 
 func (v *Divergence) appendSignedFields(data []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(data, v.Index), v.EventTime), v.RefusalTime)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(data, v.Index), v.LossTime), v.RefusalTime)
 }
 
 // AppendDivergence appends the command for divergence.
@@ -40,7 +40,7 @@ func AppendDivergence(commands []byte, divergence *Divergence) []byte {
 }
 
 func (d *Decoder) readDivergence() *Divergence {
-	divergence := &Divergence{Index: d.ReadUvarint(), EventTime: d.ReadUvarint(), RefusalTime: d.ReadUvarint()}
+	divergence := &Divergence{Index: d.ReadUvarint(), LossTime: d.ReadUvarint(), RefusalTime: d.ReadUvarint()}
 	for i := range divergence.Signatures {
 		d.ReadFixed(divergence.Signatures[i][:])
 	}

@@ -81,9 +81,10 @@ func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogSta
 	switch owner := stored.ID.Node().String(); {
 	case err != nil || appliedIndex < plan.BaseIndex:
 		return base, false, err
-	case plan.Fork != nil && !slices.Contains(plan.Fork.Kept, owner):
+	// An earlier Apply has cleared the ID of a replica that will rejoin. plan.CopyHeads alone then decides.
+	case plan.Fork != nil && stored.ID != 0 && !slices.Contains(plan.Fork.Kept, owner):
 		return base, false, nil
-	case appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
+	case plan.Fork == nil && appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
 		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
 	}
 	if isPlanned, err := p.isCopyOfPlannedLog(copied, plan, stored, appliedIndex); err != nil {

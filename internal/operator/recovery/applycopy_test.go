@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
 // newImportPlan returns a plan that continues from the log with the description of newMemoryStore.
@@ -44,5 +45,22 @@ func TestImportReportsDroppedShardOfCopyAsMissing(t *testing.T) {
 	}
 	if err := runImport(); err != nil || !slices.Equal(result.MissingShards, []cluster.Shard{0}) {
 		t.Errorf("copy of node 4.1: MissingShards = %v, error = %v, expected shard 0", result.MissingShards, err)
+	}
+}
+
+func TestImportTakesACopyThatWasPreparedToRejoin(t *testing.T) {
+	p, plan := newImportPlan(t, "ax")
+	plan.Fork = &ForkPlan{Kept: []string{"2.1"}}
+	for description, expected := range map[string]bool{"ax": true, "ay": false} {
+		copied := newMemoryStore(2, description)
+		write, err := replica.BuildRejoinWrite(copied.stored.Log())
+		if err != nil {
+			t.Fatal(err)
+		}
+		copied.stored.Log().Append(write, func(error) {})
+		copied.stored.Sync()
+		if _, isAvailable, err := p.buildImportBase(copied, plan); err != nil || isAvailable != expected {
+			t.Errorf("copy of log %q: isAvailable = %t, error = %v, expected %t", description, isAvailable, err, expected)
+		}
 	}
 }

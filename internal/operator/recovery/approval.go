@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
+
+// maxNewestReportAge bounds how far a plan's time, which orders recoveries, is behind the clock of each approver.
+const maxNewestReportAge = time.Hour
 
 // Approval is one operator's signature on the plan of each shard that needs recovery.
 type Approval struct {
@@ -44,8 +48,8 @@ type Plan struct {
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
 	Time   uint64        `json:"time"`
-	// EventTime and RefusalTime are those of a wire.Divergence.
-	EventTime   uint64 `json:"event_time,omitempty"`
+	// LossTime and RefusalTime are those of a wire.Divergence.
+	LossTime    uint64 `json:"loss_time,omitempty"`
 	RefusalTime uint64 `json:"refusal_time,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
@@ -65,7 +69,7 @@ func (p Plan) convert() replica.RecoveryPlan {
 
 // buildDivergence returns the command without its signatures.
 func (p Plan) buildDivergence() *wire.Divergence {
-	return &wire.Divergence{Index: p.Index + 1, EventTime: p.EventTime, RefusalTime: p.RefusalTime}
+	return &wire.Divergence{Index: p.Index + 1, LossTime: p.LossTime, RefusalTime: p.RefusalTime}
 }
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
@@ -107,7 +111,10 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 			ed25519.Sign(p.keys.Identity, plan.buildDivergence().AppendStatement(nil, p.clusterID, shard)))
 	}
 	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
-	switch {
+	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
+	case len(approval.Plans) > 0 && age > maxNewestReportAge:
+		return nil, fmt.Errorf("the newest report is %s old by this machine's clock, expected at most %s: check the clocks, "+
+			"run inspect again on any one node, with or without data, and have all operators approve with that report", age.Round(time.Second), maxNewestReportAge)
 	case len(approval.Plans) > 0:
 		return approval, nil
 	case len(approval.LostShards) > 0:
@@ -116,8 +123,8 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork, so no recovery is needed: start the nodes")
 }
 
-// CheckReportTimes returns an error if only some of reports are newer than the approval in the file approvalPath.
-// The recovery has then been begun again, and an older report may describe a disk that has since been lost.
+// CheckReportTimes returns an error unless all reports are newer than the approval in the file approvalPath. An older
+// report may describe a disk that has since been lost, or give two recoveries the same time.
 func CheckReportTimes(reports []*Report, approvalPath string) error {
 	if !isRecoveryFile(approvalPath) {
 		return nil
@@ -126,12 +133,12 @@ func CheckReportTimes(reports []*Report, approvalPath string) error {
 	if err != nil || len(previous[0].Plans) == 0 {
 		return err
 	}
-	staleReports := slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r.Time > previous[0].Plans[0].Time })
-	if len(staleReports) == 0 || len(staleReports) == len(reports) {
+	index := slices.IndexFunc(reports, func(r *Report) bool { return r.Time <= previous[0].Plans[0].Time })
+	if index < 0 {
 		return nil
 	}
-	return fmt.Errorf("the report of node %s predates the approval in %s, but others are newer: "+
-		"leave it out if that node has lost its data, and otherwise run inspect on it again or remove that approval", staleReports[0].getNodeID(), approvalPath)
+	return fmt.Errorf("the report of node %s predates the approval in %s: if no node has applied that approval, use it or remove it; "+
+		"otherwise run inspect on the node again, or leave the report out if the node has lost its data", reports[index].getNodeID(), approvalPath)
 }
 
 func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
@@ -154,16 +161,32 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime
 	}
 	plan.Shard, plan.Source, plan.Index, plan.Term = logs[0].Shard, uint64(chosen.Source), chosen.Index, chosen.Term
 	source = findSourceLog(logs, plan)
-	plan.Time, plan.BaseIndex, plan.RefusalTime = chosen.Time, source.BaseIndex, source.UncommittedTime
-	if plan.EventTime = source.UncommittedTime; isForked {
-		plan.EventTime = selectEarlierTime(plan.EventTime, plan.Fork.Time)
-	}
+	plan.Time, plan.BaseIndex = chosen.Time, source.BaseIndex
+	divergenceTime := findDivergenceTime(source, survivors, plan.Fork, banned)
+	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), divergenceTime)
+	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, divergenceTime)
 	for _, log := range logs {
 		if plan.BaseIndex > 0 && log.CommitIndex >= plan.BaseIndex && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
 		}
 	}
 	return plan, nil
+}
+
+// findDivergenceTime returns a lower bound on the log time of source's first committed entry that a log with
+// signatures may lack, or zero if there is none. forkPlan may be nil.
+func findDivergenceTime(source *Log, survivors []replica.Survivor, forkPlan *ForkPlan, banned cluster.OperatorSet) uint64 {
+	switch {
+	// Only the lost freeze of an earlier recovery had that recovery's times.
+	case source.IsRecoveryUnfinished || forkPlan == nil && slices.ContainsFunc(survivors, source.convert().LacksTermOf):
+		return earliestLogTime
+	// A ban shows a fork that no report describes.
+	case forkPlan == nil && banned != 0:
+		return earliestLogTime
+	case forkPlan != nil && forkPlan.MayLosePayments:
+		return forkPlan.Time
+	}
+	return 0
 }
 
 func findSourceLog(logs []Log, plan Plan) *Log {

@@ -21,7 +21,7 @@ type ForkPlan struct {
 	DroppedHeads []Head `json:"dropped_heads,omitempty"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
-	// Time is a lower bound on the log time at which the fork began. It is zero if an earlier recovery has dropped the other sides.
+	// Time is a lower bound on the log time at which the fork began.
 	Time uint64 `json:"time,omitempty"`
 }
 

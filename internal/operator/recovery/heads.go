@@ -205,7 +205,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
-	described.CommitIndex, described.UncommittedTime = last, applied.findUncommittedTime()
+	described.CommitIndex, described.CommitTime, described.UncommittedTime = last, uint64(applied.GetHead().Time), applied.findUncommittedTime()
 	for distance := uint64(0); distance < last; distance = max(1, 2*distance) {
 		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)
@@ -217,8 +217,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 				described.Compared = append(described.Compared, applied.compareHead(head))
 			}
 		}
-		// The log's latest recovery has already accounted for the cursors of a log that lacks it.
-		if !described.findComparison(other.getHead()).IsOnLog && other.EpochTime >= described.EpochTime {
+		if !described.findComparison(other.getHead()).IsOnLog {
 			described.ForkTime = selectEarlierTime(described.ForkTime, applied.findForkTime(other))
 		}
 	}

@@ -75,13 +75,30 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 }
 
 // An entry's stamp is its character.
-func TestForkPlanRenumbersEventsFromTheLastCommonHead(t *testing.T) {
+func TestForkPlanDivergesAtTheLastCommonHead(t *testing.T) {
 	p, reports := newParticipants(), []*Report(nil)
 	for range 2 {
 		reports = inspectLogs(t, p, "abcdeh abcdeh abcdeh abcfg abcdg", reports)
 	}
-	if plan := approve(t, p[0], reports...).Plans[0]; plan.EventTime != 'c' || plan.RefusalTime != 0 {
-		t.Errorf("EventTime = %d and RefusalTime = %d, expected %d and 0", plan.EventTime, plan.RefusalTime, 'c')
+	if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'c' || plan.RefusalTime != 'c' {
+		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, 'c')
+	}
+}
+
+func TestLossTimeIsThatOfTheLastCommittedEntryUnlessAnOperatorIsBanned(t *testing.T) {
+	p, store := newParticipants()[0], newMemoryStore(1, "ab")
+	stored, loadErr := store.stored.Log().Load()
+	store.stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: stored.LastIndex + 1, Term: 1, Data: wire.EncodeEntry('z', nil)}}}, func(error) {})
+	store.stored.Sync()
+	report, err := p.InspectStore(store, nil)
+	if err := cmp.Or(loadErr, err); err != nil {
+		t.Fatal(err)
+	}
+	for banned, expected := range map[cluster.OperatorSet][2]uint64{0: {'b', 'z'}, cluster.NewOperatorSet(5): {earliestLogTime, earliestLogTime}} {
+		approval, err := p.Approve([]*Report{report}, banned)
+		if err != nil || [2]uint64{approval.Plans[0].LossTime, approval.Plans[0].RefusalTime} != expected {
+			t.Errorf("approval = %+v, error = %v, expected LossTime and RefusalTime %v", approval, err, expected)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package recovery
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"reflect"
@@ -15,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func newParticipants() (participants []*Participant) {
@@ -32,7 +34,7 @@ func newParticipants() (participants []*Participant) {
 
 // newReport describes voters whose logs end at lastIndexes, by shard. Zero stands for no log.
 func newReport(p *Participant, lastIndexes ...uint64) *Report {
-	report := &Report{header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: 1}
+	report := &Report{header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: 1, Time: uint64(p.now().UnixMilli())}
 	for shard, lastIndex := range lastIndexes {
 		if lastIndex > 0 {
 			replicaID := uint64(p.node)<<48 | 1
@@ -88,6 +90,37 @@ func TestPlanTimeFollowsReportsAndEarlierRecoveries(t *testing.T) {
 	if _, err := p.Approve([]*Report{newTimedReport(now+hour, 0)}, 0); err == nil || !strings.Contains(err.Error(), "correct the clocks") {
 		t.Errorf("Approve = %v, expected an error about the report's time", err)
 	}
+}
+
+func TestApproveRejectsOldAndReusedReports(t *testing.T) {
+	p, path := newParticipants(), filepath.Join(t.TempDir(), "approval.json")
+	reports := []*Report{newReport(p[0], 9)}
+	if err := WriteFile(path, approve(t, p[1], reports...)); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckReportTimes(reports, path); err == nil || !strings.Contains(err.Error(), "predates the approval") {
+		t.Errorf("CheckReportTimes = %v, expected an error about the earlier approval", err)
+	}
+	p[1].now = func() time.Time { return time.Now().Add(2 * maxNewestReportAge) }
+	if _, err := p[1].Approve(reports, 0); err == nil || !strings.Contains(err.Error(), "the newest report is") {
+		t.Errorf("Approve = %v, expected an error about the report's age", err)
+	}
+	emptyReport := newReport(p[1])
+	if actual := approve(t, p[1], reports[0], emptyReport).Plans[0].Time; actual != emptyReport.Time {
+		t.Errorf("the plan has time %d, expected %d", actual, emptyReport.Time)
+	}
+}
+
+// The approver no longer has the first approval.
+func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
+	p := newParticipants()
+	first := approve(t, p[1], newReport(p[0], 9)).Plans[0]
+	p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
+	var violation error
+	if second := approve(t, p[1], newReport(p[0], 9)).Plans[0]; second.Time <= first.Time {
+		violation = fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // FuzzFiles requires that no file but a signed one changes a plan.

@@ -39,8 +39,12 @@ type Log struct {
 	LastTerm  uint64        `json:"last_term"`
 	Epoch     uint64        `json:"epoch"`
 	EpochTime uint64        `json:"epoch_time,omitempty"`
+	// IsRecoveryUnfinished is that of replica.Survivor.
+	IsRecoveryUnfinished bool `json:"recovery_unfinished,omitempty"`
 	// CommitIndex is the last index that the replica knows to be committed.
 	CommitIndex uint64 `json:"commit_index"`
+	// CommitTime is the log time at CommitIndex.
+	CommitTime uint64 `json:"commit_time,omitempty"`
 	// UncommittedTime is the log time of the first entry with a stamp after CommitIndex, or zero.
 	UncommittedTime uint64 `json:"uncommitted_time,omitempty"`
 	// Voters is the result of replica.ListStableVoters.
@@ -123,6 +127,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	described := Log{
 		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
 		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch, EpochTime: stored.EpochTime,
+		IsRecoveryUnfinished: stored.IsRecoveryUnfinished,
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {

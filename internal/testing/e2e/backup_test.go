@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,12 +12,16 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 )
 
-// expectEventsAfterLostCursor requires the events since a recovery to follow any cursor from before it.
+// expectEventsAfterLostCursor requires a cursor from before a recovery to get an error that leads to all events.
 func (f *fixture) expectEventsAfterLostCursor() {
 	f.Helper()
 	const lostCursor = 1_000_000
-	if events, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], lostCursor, 0); err != nil || len(events) == 0 {
-		f.Fatalf("the events after %d are %v with error %v, expected those since the recovery", lostCursor, events, err)
+	if _, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], lostCursor, 0); !strings.Contains(fmt.Sprint(err), "continue with after=0,") {
+		f.Fatalf("the events after %d have error %v, expected one that names after=0", lostCursor, err)
+	}
+	events, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], 0, 0)
+	if !slices.ContainsFunc(events, func(event api.Event) bool { return event.Change != nil && !event.Change.LostSince.IsZero() }) {
+		f.Fatalf("the events are %v with error %v, expected the recovery's freeze among them", events, err)
 	}
 }
 

@@ -180,7 +180,7 @@ func TestRestartedRecoveryRejectsTheReportOfALostDisk(t *testing.T) {
 	f.runRecoveryStep(1, "the report of node 4.1 predates", "approve", 1,
 		"--output", f.getPath("approval-1.json"), f.getPath("report-4.json"), f.getPath("report-5.json"))
 	f.runRecoveryStep(0, "4 continue their shard", "apply", 5, f.approveRecovery("continue from the log of node 5.1", 5)...)
-	f.runRecoveryStep(0, "Wrote", "approve", 1, "--output", f.getPath("approval-1.json"), f.getPath("report-5.json"))
+	f.runRecoveryStep(1, "the report of node 5.1 predates", "approve", 1, "--output", f.getPath("approval-1.json"), f.getPath("report-5.json"))
 	f.startNodes(1, 2, 3, 4, 5)
 	f.checkPayments()
 }

@@ -226,6 +226,8 @@ export interface Change {
   cause?: string;
   /** In the list of pending changes, a rotation that takes no vote under its wallets' current policies. */
   obsolete?: boolean;
+  /** On a recovery's freeze, the time from which payments and changes may be missing. */
+  lost_since?: Timestamp;
   sent_by: PublicKey[];
   required: number;
   time: Timestamp;

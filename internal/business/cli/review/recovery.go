@@ -3,6 +3,7 @@ package review
 import (
 	"context"
 	"fmt"
+	"iter"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -17,21 +18,41 @@ See "Recovery after three lost voters" in docs/operations.md.
 
 `
 
-// FindRecoveryFreeze returns the freeze of a recovery, which is the only change without a sender, if
-// the business has been frozen ever since. Otherwise it returns nil.
+// FindRecoveryFreeze returns the latest freeze of a recovery, which is the only change without a sender, if the business
+// has been frozen ever since. Otherwise it returns nil. Its LostSince is the earliest since the business was last unfrozen.
 func FindRecoveryFreeze(ctx context.Context, c *client.Client, business string) (*api.Change, error) {
-	for change, err := range c.ListHistoryOfKind(business, api.ChangeBusinessPolicy).All(ctx) {
-		if err != nil || change.BusinessPolicy == nil || !change.BusinessPolicy.Frozen {
-			return nil, err
-		}
-		if len(change.SentBy) == 0 {
-			return &change, nil
-		}
-	}
-	return nil, nil
+	return MergeRecoveryFreezes(c.ListHistoryOfKind(business, api.ChangeBusinessPolicy).All(ctx))
 }
 
-// FormatRecoveryWarning describes what may have been lost before freeze.
+// MergeRecoveryFreezes is FindRecoveryFreeze for the changes of a business's policy, newest first.
+func MergeRecoveryFreezes(history iter.Seq2[api.Change, error]) (latest *api.Change, _ error) {
+	for change, err := range history {
+		if err != nil {
+			return nil, err
+		}
+		if change.BusinessPolicy == nil || !change.BusinessPolicy.Frozen {
+			break
+		}
+		if len(change.SentBy) > 0 {
+			continue
+		}
+		if change.LostSince.IsZero() { // The recovery of an earlier release has none.
+			change.LostSince = change.Time
+		}
+		if latest == nil {
+			latest = &change
+		} else if change.LostSince.Before(latest.LostSince) {
+			latest.LostSince = change.LostSince
+		}
+	}
+	return latest, nil
+}
+
+// FormatRecoveryWarning describes what may have been lost before freeze, a result of FindRecoveryFreeze.
 func FormatRecoveryWarning(freeze *api.Change) string {
-	return fmt.Sprintf(recoveryWarning, display.FormatTime(freeze.Time))
+	start := display.FormatTime(freeze.LostSince)
+	if freeze.LostSince.Unix() == 0 {
+		start += " (the start of the loss is unknown)"
+	}
+	return fmt.Sprintf(recoveryWarning, start)
 }

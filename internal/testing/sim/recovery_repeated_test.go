@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// readList runs list as the admin of the first business.
+func readList[T any](s *scenario, list func(*ledger.Lister) (api.Page[T], error)) (page api.Page[T], err error) {
+	s.read(0, func(state *ledger.Ledger, now int64) (ledger.Outcome, error) {
+		lister := must(state.OpenLister(s.credentials.admin.key, s.businesses[0].name, now))
+		defer lister.Close()
+		page, err = list(lister)
+		return ledger.Outcome{}, nil
+	}, func(response) {})
+	s.waitForCalls(completionTimeout)
+	return page, err
+}
+
+func (s *scenario) listEvents(after uint64) (api.Page[api.Event], error) {
+	return readList(s, func(lister *ledger.Lister) (api.Page[api.Event], error) {
+		return lister.ListEvents(after, api.MaxPageSize)
+	})
+}
+
+func (s *scenario) listPolicyChanges() []api.Change {
+	return must(readList(s, func(lister *ledger.Lister) (api.Page[api.Change], error) {
+		return lister.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize)
+	})).Items
+}
+
+// repeatedRecoveryRun is one seed of TestRandomRepeatedRecoveries.
+type repeatedRecoveryRun struct {
+	*scenario
+	dataDirectory string
+	// signedTimes holds, by request ID, the log time of each payment that any log has signed since the last reconciliation.
+	signedTimes map[string]time.Time
+	// eventLists holds the result of each read of all events. Each of their sequence numbers is some consumer's cursor.
+	eventLists [][]api.Event
+}
+
+func newRepeatedRecoveryRun(s *scenario, dataDirectory string) *repeatedRecoveryRun {
+	s.wallet = s.addWallet(1000 * paymentAmount)
+	s.monitor.references = nil
+	return &repeatedRecoveryRun{scenario: s, dataDirectory: dataDirectory, signedTimes: map[string]time.Time{}}
+}
+
+func (r *repeatedRecoveryRun) recordEvents() {
+	r.runFor(time.Second)
+	r.eventLists = append(r.eventLists, must(r.listEvents(0)).Items)
+}
+
+// sendPayment bypasses the history, which allows one outcome for each request ID.
+func (r *repeatedRecoveryRun) sendPayment(p *payment, expected api.Status) {
+	r.submit(r.signPayment(p), func(answer response) {
+		if !answer.isFirst {
+			return
+		}
+		r.require(answer.Payment != nil && answer.Payment.Status == expected, "payment %s has answer %+v, expected status %s", p.requestID, answer, expected)
+		if expected == api.StatusSigned {
+			r.signedTimes[p.requestID] = answer.Payment.CreatedAt
+		}
+	})
+	r.waitForCalls(completionTimeout)
+	r.recordEvents()
+}
+
+// newPaymentPair returns two payments with one request ID, of which the second does not match its intent.
+func (r *repeatedRecoveryRun) newPaymentPair() (valid, invalid *payment) {
+	valid, invalid = r.newValidPayment(), r.newValidPayment()
+	invalid.requestID = valid.requestID
+	invalid.body.Intent.Amount--
+	return valid, invalid
+}
+
+func (r *repeatedRecoveryRun) runOnly(nodes ...*node) {
+	r.killAll()
+	r.startInOrder(nodes...)
+}
+
+func wipeNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.kill()
+		n.storage.wipe()
+	}
+}
+
+// loseSigners loses three nodes that have signed a payment. The leader may have an uncommitted refusal of it.
+func (r *repeatedRecoveryRun) loseSigners(nodes []*node) {
+	valid, invalid := r.newPaymentPair()
+	leaderIndex := slices.Index(nodes, r.findLeader(0))
+	nodes[0], nodes[leaderIndex] = nodes[leaderIndex], nodes[0]
+	if r.network.partition(nodes[:2], nodes[2:]); r.drawPercent(70) {
+		nodes[0].process.set.Submit(0, r.signPayment(invalid), func(ledger.Outcome, error) {})
+	}
+	r.runFor(2 * time.Second)
+	r.runOnly(nodes[2:]...)
+	r.network.heal()
+	r.sendPayment(valid, api.StatusSigned)
+	wipeNodes(nodes[2:]...)
+}
+
+// forkLog runs nodes[0] on two sides, each of which refuses the payment that the other signs.
+func (r *repeatedRecoveryRun) forkLog(nodes []*node) {
+	r.killAll()
+	image := nodes[0].storage.disks.clone()
+	var valid, invalid [2]*payment
+	for side := range valid {
+		valid[side], invalid[side] = r.newPaymentPair()
+	}
+	for side := range valid {
+		r.killAll()
+		nodes[0].storage.disks = image.clone()
+		r.runOnly(nodes[0], nodes[1+2*side], nodes[2+2*side])
+		r.sendPayment(invalid[1-side], api.StatusRefused)
+		r.sendPayment(valid[side], api.StatusSigned)
+	}
+}
+
+// applyPlan follows the guide for a fork up to the start of the nodes.
+func (r *repeatedRecoveryRun) applyPlan() (plan recovery.Plan, source *node) {
+	r.killAll()
+	r.runFor(time.Second)
+	approvals := r.approvePlans(r.inspectNodes(r.inspectNodes(nil)))
+	plan = approvals[0].Plans[0]
+	for _, n := range r.nodes {
+		must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, nil, approvals))
+		if n.id == plan.GetSourceNode() {
+			source = n
+		}
+	}
+	for _, n := range r.nodes {
+		if n != source && plan.BaseIndex > 0 {
+			must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, stoppedStore{source.storage}, approvals))
+		}
+	}
+	return plan, source
+}
+
+// recoverShard may lose the first source, after that has told the other logs that their entries are committed.
+func (r *repeatedRecoveryRun) recoverShard(losesSource bool) {
+	if plan, source := r.applyPlan(); losesSource {
+		wipeNodes(source)
+		for _, n := range r.nodes {
+			if stored := n.storage.disks[0]; stored != nil && plan.Fork == nil {
+				hardState := disk.HardState{Term: plan.Term, Commit: must(stored.Log().Load()).LastIndex}
+				synchronousLog{stored.Log(), stored}.Append(disk.LogWrite{HardState: hardState}, mustSucceed)
+			}
+		}
+		r.applyPlan()
+	}
+	r.startInOrder(r.nodes...)
+	r.waitForRecovery(cluster.AllOperators)
+}
+
+// checkCursors requires each earlier cursor to be a conflict, or to continue the events that precede it.
+func (r *repeatedRecoveryRun) checkCursors(current []api.Event) {
+	isSameEvent := func(a, b api.Event) bool { return a.Time.Equal(b.Time) && (a.Payment == nil) == (b.Payment == nil) }
+	for _, events := range r.eventLists {
+		for _, count := range []int{len(events), 1 + r.random.IntN(len(events))} {
+			page, err := r.listEvents(events[count-1].Sequence)
+			if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Code != api.ProblemVersionConflict {
+				r.require(slices.EqualFunc(slices.Concat(events[:count], page.Items), current, isSameEvent),
+					"cursor %d skips or repeats events, with error %v", events[count-1].Sequence, err)
+			}
+		}
+	}
+}
+
+// checkSignedPayments returns an error if a signed payment reads as refused, or was lost before the time that admins are told.
+func (r *repeatedRecoveryRun) checkSignedPayments() error {
+	freeze := must(review.MergeRecoveryFreezes(func(yield func(api.Change, error) bool) {
+		slices.Values(r.listPolicyChanges())(func(change api.Change) bool { return yield(change, nil) })
+	}))
+	statuses := map[string]api.Status{}
+	for _, listed := range must(readList(r.scenario, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
+		return lister.ListPayments(api.PaymentFilter{}, "", api.MaxPageSize)
+	})).Items {
+		statuses[listed.RequestID] = listed.Status
+	}
+	for requestID, signedTime := range r.signedTimes {
+		if statuses[requestID] == api.StatusRefused {
+			return fmt.Errorf("signed payment %s reads as refused", requestID)
+		}
+		if statuses[requestID] != api.StatusSigned && signedTime.Before(freeze.LostSince) {
+			return fmt.Errorf("payment %s of %s is lost, but lost_since is %s", requestID, signedTime, freeze.LostSince)
+		}
+	}
+	return nil
+}
+
+func (r *repeatedRecoveryRun) reconcileBusiness() {
+	policy := *r.listPolicyChanges()[0].BusinessPolicy
+	for _, policy.Frozen = range []bool{true, false} {
+		policy.Version++
+		r.submitChange(r.credentials.admin, "PUT", r.wallet.business.getPath(), &policy, func(response) {})
+		r.waitForCalls(completionTimeout)
+	}
+	clear(r.signedTimes)
+}
+
+func (r *repeatedRecoveryRun) run() {
+	isFrozen := false
+	for range 3 {
+		r.recordEvents()
+		nodes := slices.Clone(r.nodes)
+		r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		if isFrozen {
+			// This entry advances log time past the payments that are already lost.
+			r.createBusiness(0)
+			r.waitForCalls(setupTimeout)
+			r.runFor(time.Second)
+			wipeNodes(nodes[2:]...)
+		} else {
+			drawItem(r.world, r.loseSigners, r.forkLog)(nodes)
+		}
+		r.recoverShard(r.drawPercent(40))
+		r.checkCursors(must(r.listEvents(0)).Items)
+		mustSucceed(r.checkSignedPayments())
+		if isFrozen = r.drawPercent(40); !isFrozen {
+			r.reconcileBusiness()
+		}
+	}
+}
+
+// To reproduce a failure: go test ./internal/testing/sim -run TestRandomRepeatedRecoveries -first-seed N -recovery-seeds 1 -log
+func TestRandomRepeatedRecoveries(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*recoverySeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, seed, func(w *world) { newRepeatedRecoveryRun(newScenario(w), t.TempDir()).run() })
+		})
+	}
+}
+
+// Nothing in the newer backup shows that a recovery from the older one has signed a payment.
+func TestRecoveryFromANewerBackupRefusesNoSignedPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r, source := newRepeatedRecoveryRun(s, t.TempDir()), s.nodes[0].storage
+		recoverFromBackup := func(backup diskImage) {
+			wipeNodes(r.nodes...)
+			source.disks, source.trust = backup, disk.TrustRestored
+			r.recoverShard(false)
+		}
+		valid, invalid := r.newPaymentPair()
+		r.runFor(time.Second)
+		olderBackup := source.disks.clone()
+		r.sendPayment(invalid, api.StatusRefused)
+		r.sendPayment(r.newValidPayment(), api.StatusSigned)
+		newerBackup := source.disks.clone()
+		recoverFromBackup(olderBackup)
+		r.reconcileBusiness()
+		r.sendPayment(valid, api.StatusSigned)
+		recoverFromBackup(newerBackup)
+		knownbug.ExpectFailure(t, r.checkSignedPayments())
+	})
+}

@@ -1,0 +1,16 @@
+# After a fork recovery, a signed payment read `refused`
+
+**Found by** a model that tested repeated recoveries.
+
+**Symptom.** The kept side had refused a payment that the dropped side signed, and the refusal stayed.
+
+**Cause.** Only uncommitted refusals were superseded. Likewise, a recovery that was begun again trusted the commit index that its lost first source had announced.
+
+**Fix.** Refusals are superseded from the fork's start on. All of them are if that is unknown, or if a report has the term of a recovery whose freeze the source lacks.
+
+**Cost.** With an unknown start, one entry rewrites every refusal of the shard, in time and memory proportional to their number. They can use up a wallet's daily cap, but count no further.
+
+**Still open.** A recovery from a newer backup cannot know of a lost recovery from an older one. It would have to supersede every refusal in every recovery.
+
+**Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsExceedNoWalletsDailyCap`.
+`sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment` is expected to fail.
