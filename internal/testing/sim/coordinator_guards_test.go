@@ -112,6 +112,7 @@ func TestDeposedLeaderDoesNotAnswerFromItsOldState(t *testing.T) {
 		s.editWallet(s.wallet, func(policy *api.WalletPolicy) { policy.Approvals = []api.ApprovalTier{{Above: 1, Required: 1}} })
 		s.waitForCalls(history.MaxWait)
 		deposed, p := s.nodes[0], s.newValidPayment()
+		original := s.signPayment(p)
 		s.pay(p, api.StatusPendingApproval)
 		deposed.process.program = pausedTimers{deposed.process.program}
 		s.connectSides(s.nodes[1:])
@@ -119,8 +120,11 @@ func TestDeposedLeaderDoesNotAnswerFromItsOldState(t *testing.T) {
 		s.waitForCalls(history.MaxWait)
 		s.require(deposed.getStatus(0).IsLeader, "the old leader has resigned")
 
-		shown := s.submitTo(deposed, s.signPayment(p)).Payment
-		s.require(shown == nil, "the old leader shows the canceled payment as %+v", shown)
+		// The precheck answers a copy of the original request. A retry with a later timestamp needs a log entry.
+		for _, retry := range []*wire.Request{original, s.signPayment(p)} {
+			shown := s.submitTo(deposed, retry).Payment
+			s.require(shown == nil, "the old leader shows the canceled payment as %+v", shown)
+		}
 		for range 2 { // Without ticks, only the second read makes the shard look at the first again.
 			deposed.process.set.GetShards()[0].Read(func(_ *ledger.Ledger, err error) { s.require(err != nil, "the old leader served a read") })
 			s.runFor(stepDuration)
