@@ -307,13 +307,14 @@ func (s *Store) loadStates() error {
 	if err := s.inspectStates(s.checkStates); err != nil {
 		return err
 	}
+	// This precedes the first write, because an interrupted installation may have filled the disk.
+	if err := s.fileSystem.RemoveAll(filepath.Join(s.directory, incomingDirectoryName)); err != nil {
+		return err
+	}
 	if err := s.openStates(true); err != nil {
 		return err
 	}
-	if err := s.states.deleteOrphans(s.logs.catalog.Logs); err != nil {
-		return err
-	}
-	return s.fileSystem.RemoveAll(filepath.Join(s.directory, incomingDirectoryName))
+	return s.states.deleteOrphans(s.logs.catalog.Logs)
 }
 
 func (s *Store) openStates(mustExist bool) (err error) {
