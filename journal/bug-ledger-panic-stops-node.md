@@ -6,6 +6,9 @@
 
 **Fix.** A runtime error there stops that ledger before it can flush, closes the replica, and raises `replica_failed` with the stack. A disk error and any other panic still end the node.
 
+A model that tested consensus saw `/readyz` answer 503 on all five nodes, with "knows no leader". It now names the alarm. The status stays, as for a halted shard:
+200 means that every shard can sign.
+
 **What remains.** A panic outside `Apply`, such as in a signer, still ends the node.
 
 **Cost.** If the error was transient, the replica stays stopped until an operator restarts the node.

@@ -10,7 +10,7 @@ A candidate gave up before its votes arrived. A replica yielded to a rival for l
 before its successor's request arrived, appended an entry, and then refused its vote.
 
 **Fix.** Each of these waits for a first answer, so each now grows with the measured round trip: three of them by its excess over 100 ms, and the yield
-to a round trip plus 40 ms. A follower's timeout and a leader's later checks watch a steady stream, and stay at 200 ms. A peer can falsify its round trip, so
+to a round trip plus 40 ms. A follower's timeout and a leader's later checks watch a steady stream, and stayed at 200 ms, which [failed with BBR](bug-leaders-change-under-bbr.md). A peer can falsify its round trip, so
 at most 400 ms count.
 
 **Why it is safe.** No safety argument uses these timeouts. Reads use a quorum's confirmation, not a lease.

@@ -17,11 +17,15 @@ also replaces a replica that is behind the source's log.
 
 **Not used.** Replaying the log while an operator is down does not help once it is archived. Two signatures would let two operators forge a policy.
 
-**What remains.** The entries are missing if low disks have archived them, if an earlier release made the checkpoints, or if a dishonest operator has them left out.
+**What remains.** The entries are missing if they [exceed 1 MiB](bug-rebuild-fills-disk.md), if a signer [cannot read them](bug-rebuild-stops-signer.md), if the first copy fails, if an earlier release made the checkpoints, or if a dishonest operator has them left out.
 The shard then needs a fourth operator, or a recovery, which freezes its businesses although no entry was lost.
 
-**Cost.** While an operator is down, a rebuild or a move also copies the log since then, and writes it twice. If the leader has restarted since, that is all the log that is not archived.
+A model that tested consensus showed that they are also missing if a single signer's low disk has archived them. With one operator down, a rebuild has exactly three signers,
+and the entries need all three signatures, so no small fix exists. The log of the requester's sibling, which is no signer, no longer counts.
+
+**Cost.** While an operator is down, a rebuild or a move also copies the log since then, and writes it twice. If the leader has restarted since, that is all the log that is not archived, which usually exceeds the bound.
 One command in entry version 3, fields in protocol 9, and one kind of record in version 3 of the store.
 
 **Tests.** `sim.TestLaggingOperatorCatchesUpFromTwoRebuiltOnes`, `e2e.TestLaggingOperatorSignsWithTwoRebuiltOnes`, `sim.TestNodeIsRebuiltFromLogsThatDifferInRaftsOwnEntries`,
-`storage.TestInstalledEntriesAppearOnlyWithTheState`, `checkpoint.TestEntriesNeedThreeOperatorsSignatures`, `sim.TestRecoveryOfThreeVotersThatCannotCatchUp`.
+`storage.TestInstalledEntriesAppearOnlyWithTheState`, `checkpoint.TestEntriesNeedThreeOperatorsSignatures`, `sim.TestRecoveryOfThreeVotersThatCannotCatchUp`,
+`sim.TestMoveIncludesEntriesThatOnlyTheSiblingHasArchived`. `sim.TestLaggingOperatorCatchesUpAfterOneSignerHasArchived` is an expected failure.

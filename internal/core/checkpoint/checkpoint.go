@@ -14,6 +14,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -28,6 +29,7 @@ type Environment struct {
 	// ChunkSize is the number of stream bytes in one message or one hashing task.
 	ChunkSize int
 	Network   peers.Network
+	Logger    *slog.Logger
 	// StartTask schedules a call on a background worker.
 	StartTask func(func())
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.

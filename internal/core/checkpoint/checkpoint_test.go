@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -105,7 +106,7 @@ func newTransfer(chunkSize int, states ...disk.State) *transfer {
 	manifest := new(cluster.Manifest)
 	newEnvironment := func(node cluster.NodeID) Environment {
 		return Environment{
-			Manifest: manifest, ChunkSize: chunkSize, Network: endpoint{x, node},
+			Manifest: manifest, ChunkSize: chunkSize, Network: endpoint{x, node}, Logger: slog.New(slog.DiscardHandler),
 			StartTask: func(task func()) { x.background.Push(task) },
 			Post:      func(call func()) { x.background.Push(call) },
 		}

@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/wire"
@@ -17,7 +19,13 @@ const (
 	entryHeaderSize = 8 + 1
 	// entryReadSize bounds one read from the log.
 	entryReadSize = 256 << 10
+	// maxEntriesSize bounds the keys and values of those records, and so the time and the disk space that they add
+	// to a rebuild. Signers must agree on it.
+	maxEntriesSize = 1 << 20
 )
+
+// errUnreadableLog never stops a replica, because a checkpoint is useful without entries.
+var errUnreadableLog = errors.New("cannot read the log")
 
 func makeEntryKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 1, entryKeySize), index)
@@ -38,16 +46,16 @@ type content struct {
 	state                disk.Reader
 }
 
-// scanRecords visits the records from the key lower until visit returns false. It returns disk.ErrOutOfRange if an
-// entry has been archived.
+// scanRecords visits the records from the key lower until visit returns false. It returns errUnreadableLog if an
+// entry is archived or damaged.
 func (c *content) scanRecords(lower []byte, visit func(key, value []byte) bool) error {
 	var start [entryKeySize]byte
 	copy(start[:], lower)
 	var value []byte
 	for next := max(c.baseIndex+1, binary.BigEndian.Uint64(start[1:])); start[0] == 0 && next <= c.lastIndex; {
-		entries, err := c.log.Entries(next, c.lastIndex+1, entryReadSize)
+		entries, err := c.log.TryEntries(next, c.lastIndex+1, entryReadSize)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errUnreadableLog, err)
 		}
 		for _, entry := range entries {
 			value = append(append(binary.BigEndian.AppendUint64(value[:0], entry.Term), entry.Type), entry.Data...)
@@ -60,15 +68,30 @@ func (c *content) scanRecords(lower []byte, visit func(key, value []byte) bool) 
 	return c.state.Scan(lower, nil, false, visit)
 }
 
+// checkEntries returns an error unless the entries are readable and within maxEntriesSize.
+func (c *content) checkEntries() error {
+	for next, size := c.baseIndex+1, 0; next <= c.lastIndex; {
+		entries, err := c.log.TryEntries(next, c.lastIndex+1, entryReadSize)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			size += entryKeySize + entryHeaderSize + len(entry.Data)
+		}
+		if size > maxEntriesSize {
+			return fmt.Errorf("the entries after index %d exceed %d bytes", c.baseIndex, maxEntriesSize)
+		}
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
 // readBaseTerm returns the term at offer.BaseIndex, or disk.ErrOutOfRange if log starts later.
 func readBaseTerm(log disk.Log, offer *wire.CheckpointOffer) (uint64, error) {
-	if offer.BaseIndex == offer.Index {
-		return offer.Term, nil
-	}
 	if stored, err := log.Load(); err != nil || stored.BaseIndex == offer.BaseIndex {
 		return stored.BaseTerm, err
 	}
-	entries, err := log.Entries(offer.BaseIndex, offer.BaseIndex+1, 0)
+	entries, err := log.TryEntries(offer.BaseIndex, offer.BaseIndex+1, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -70,7 +71,57 @@ func TestSnapshotDelaysArchivingOnlyBriefly(t *testing.T) {
 	for _, stored := range disks {
 		stored.ArchiveLog(5)
 	}
-	if x.run() != Failed {
-		t.Error("the fetch of archived entries did not fail")
+	if x.run() != Failed || !x.fetcher.ShouldRetryWithoutLog() {
+		t.Error("the fetch of archived entries did not fail, or would ask for entries again")
+	}
+}
+
+// damagedLog fails every read of entries.
+type damagedLog struct{ disk.Log }
+
+func (damagedLog) Entries(uint64, uint64, int) ([]disk.Entry, error) {
+	panic("Entries fails the whole store")
+}
+
+func (damagedLog) TryEntries(uint64, uint64, int) ([]disk.Entry, error) {
+	return nil, errors.New("checksum mismatch")
+}
+
+func TestSourcesFallBackToTheStateAlone(t *testing.T) {
+	const maxDataSize = maxEntriesSize - entryKeySize - entryHeaderSize
+	for name, test := range map[string]struct {
+		dataSize              int
+		isDamaged, isArchived bool
+		expectedEntryCount    int
+	}{
+		"at the limit":    {dataSize: maxDataSize, expectedEntryCount: 1},
+		"above the limit": {dataSize: maxDataSize + 1},
+		"damaged":         {isDamaged: true},
+		"archived":        {isArchived: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, stored, entries := drawState(1, 6), memorydisk.New(), makeEntries(1)
+			entries[testLastIndex-1].Data = make([]byte, test.dataSize)
+			log := stored.Log()
+			log.Append(disk.LogWrite{Entries: entries}, mustSucceed)
+			if stored.Sync(); test.isDamaged {
+				log = damagedLog{log}
+			}
+			if test.isArchived {
+				stored.ArchiveLog(testLastIndex)
+			}
+			x := newTransfer(64<<10, state, state, state)
+			x.fetcher.after = checkpointIndex
+			for _, node := range x.nodes {
+				x.sources[node].Add(0, log, state, wire.CheckpointOffer{Index: testLastIndex, Term: testLastIndex, BaseIndex: testLastIndex - 1})
+			}
+			if x.run() != Verified || !slices.Equal(x.installed.records[test.expectedEntryCount:], listRecords(state)) {
+				t.Fatalf("%d records arrived, expected %d entries and the state", len(x.installed.records), test.expectedEntryCount)
+			}
+			expected := uint64(testLastIndex - test.expectedEntryCount)
+			if offer := x.fetcher.receiver.offer; offer.BaseIndex != expected || offer.BaseTerm != expected {
+				t.Errorf("the base has index %d and term %d, expected %d for both", offer.BaseIndex, offer.BaseTerm, expected)
+			}
+		})
 	}
 }

@@ -134,8 +134,11 @@ func (f *Fetcher) fail(reason error) { f.state, f.failure = Failed, reason }
 // GetFailure returns why the state is Failed.
 func (f *Fetcher) GetFailure() error { return f.failure }
 
-// HasConflictingOffers reports whether three operators have signed one checkpoint, but no three of them the same digest.
-func (f *Fetcher) HasConflictingOffers() bool { return f.hasSignedQuorum && f.receiver == nil }
+// ShouldRetryWithoutLog reports whether the fetch has failed, and log entries may be the cause of this failure or of an
+// earlier one. They cannot be before three operators have signed one checkpoint.
+func (f *Fetcher) ShouldRetryWithoutLog() bool {
+	return f.state == Failed && (f.hasSignedQuorum || f.OmitsLog)
+}
 
 // PrepareLog does a bounded part of the work of Install, and changes nothing visible. The state must be Verified.
 func (f *Fetcher) PrepareLog() (hasMore bool, err error) {

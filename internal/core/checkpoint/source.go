@@ -58,26 +58,51 @@ func NewSource(environment Environment, identity ed25519.PrivateKey) *Source {
 }
 
 // Add starts a checkpoint of state, which must reflect exactly the entries up to offer.Index. It also takes
-// Term, BaseIndex and Membership from offer, and does nothing if log starts after that base.
+// Term, BaseIndex and Membership from offer.
 func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer wire.CheckpointOffer) {
 	if len(s.snapshots) >= maxSnapshots && !s.evictSnapshot(now) {
 		return
 	}
 	added := &snapshot{offer: offer, deadline: now + leaseDuration, logDeadline: now + leaseDuration, hash: sha256.New()}
-	var err error
-	if added.offer.BaseTerm, err = readBaseTerm(log, &offer); err != nil {
-		s.handleReadError(added, err)
-		return
-	}
 	added.state = state.NewSnapshot()
 	added.content = content{log: log, baseIndex: offer.BaseIndex, lastIndex: offer.Index, state: added.state}
 	s.snapshots = append(s.snapshots, added)
-	s.continueHashing(added)
+	if offer.BaseIndex == offer.Index {
+		s.hashStateOnly(added)
+	} else {
+		s.hashWithEntries(added)
+	}
 }
 
-// handleReadError gives up a snapshot. That its entries have been archived is no failure of the disk.
+func (s *Source) hashStateOnly(hashed *snapshot) {
+	offer := &hashed.offer
+	offer.BaseIndex, offer.BaseTerm, hashed.content.baseIndex = offer.Index, offer.Term, offer.Index
+	s.continueHashing(hashed)
+}
+
+// hashWithEntries falls back to hashStateOnly if the entries are archived, damaged or too large.
+func (s *Source) hashWithEntries(hashed *snapshot) {
+	hashed.isHashing = true
+	s.environment.StartTask(func() {
+		baseTerm, err := readBaseTerm(hashed.content.log, &hashed.offer)
+		if err == nil {
+			err = hashed.content.checkEntries()
+		}
+		s.environment.Post(func() {
+			if err != nil {
+				s.environment.Logger.Warn("a checkpoint omits the log entries that another operator may lack", "shard", s.environment.Shard, "reason", err)
+				s.hashStateOnly(hashed)
+				return
+			}
+			hashed.offer.BaseTerm = baseTerm
+			s.continueHashing(hashed)
+		})
+	})
+}
+
+// handleReadError gives up a snapshot. Only an error of the state stops the replica.
 func (s *Source) handleReadError(failed *snapshot, err error) {
-	if failed.deadline = 0; !errors.Is(err, disk.ErrOutOfRange) {
+	if failed.deadline = 0; !errors.Is(err, errUnreadableLog) {
 		s.err = cmp.Or(s.err, err)
 	}
 }
@@ -156,8 +181,9 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 		return
 	}
 	served.readers = served.readers.With(from.Operator())
+	servedContent := served.content // hashStateOnly may modify the original during the task.
 	s.environment.StartTask(func() {
-		chunk, next, err := served.chunkReaders[from.Operator()-1].readChunk(&served.content, request.Cursor, s.environment.ChunkSize)
+		chunk, next, err := served.chunkReaders[from.Operator()-1].readChunk(&servedContent, request.Cursor, s.environment.ChunkSize)
 		s.environment.Post(func() {
 			if served.readers = served.readers.Without(from.Operator()); err != nil {
 				s.handleReadError(served, err)

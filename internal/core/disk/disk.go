@@ -75,6 +75,8 @@ type Log interface {
 	Load() (LogState, error)
 	// Entries returns durable entries from [low, high): at least one, then as many as fit maxBytes.
 	Entries(low, high uint64, maxBytes int) ([]Entry, error)
+	// TryEntries is Entries for a caller that can do without the result: an error does not fail the store.
+	TryEntries(low, high uint64, maxBytes int) ([]Entry, error)
 	// Append queues write for the node's next group commit and returns at once. It calls done from
 	// any goroutine, in the order of the calls, once write is synced and the anchor records it.
 	// The caller must not modify write before then.

@@ -26,6 +26,24 @@ func computeExpectedSilence(peers []Peer, self cluster.Operator) time.Duration {
 	return 0
 }
 
+// computeExpectedStall returns View.ExpectedStall. A sender whose congestion window shrinks waits a round trip for
+// the data in flight, as TCP BBR does every 10 s. Unresponsive peers count, because all links may stall at once.
+func computeExpectedStall(peers []Peer, self cluster.Operator) time.Duration {
+	nearest := newRoundTrips()
+	for _, peer := range peers {
+		if peer.RoundTrip != 0 {
+			nearest.add(peer.ID.Operator(), peer.RoundTrip)
+		}
+	}
+	if quorum := nearest.getQuorum(self); quorum < maxRoundTrip {
+		return quorum + quorum/4
+	}
+	return 0
+}
+
+// getMaxSilence returns how long a working peer may be silent for either reason.
+func (v *View) getMaxSilence() time.Duration { return max(v.ExpectedSilence, v.ExpectedStall) }
+
 // ComputeQuorumLatency returns the third-lowest of the operators' reported latencies, up to a second.
 // It is zero if fewer than three operators respond.
 func (v *View) ComputeQuorumLatency() time.Duration {

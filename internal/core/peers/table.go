@@ -113,7 +113,7 @@ func (t *Table) Broadcast(own wire.NodeStatus) {
 	t.mutex.Unlock()
 	now, quorumRoundTrip := t.clock.GetMonotonicTime(), t.GetView().getQuorumRoundTrip(t.self.Operator())
 	for _, peer := range peers {
-		if peer.isResponsiveAt(now, t.GetView().ExpectedSilence) {
+		if peer.isResponsiveAt(now, t.GetView().getMaxSilence()) {
 			own.Responsive = append(own.Responsive, peer.ID)
 		}
 	}
@@ -144,9 +144,10 @@ func (t *Table) Refresh() {
 	defer t.mutex.Unlock()
 	now := t.clock.GetMonotonicTime()
 	view := &View{Peers: slices.Clone(t.peers), ExpectedSilence: computeExpectedSilence(t.peers, t.self.Operator()), silentTicks: t.silentTicks}
+	view.ExpectedStall = computeExpectedStall(t.peers, t.self.Operator())
 	for i := range view.Peers {
 		peer := &view.Peers[i]
-		peer.IsResponsive = peer.isResponsiveAt(now, view.ExpectedSilence)
+		peer.IsResponsive = peer.isResponsiveAt(now, view.getMaxSilence())
 	}
 	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
 	view.PeakRoundTrip = computePeakRoundTrip(view.Peers, t.self.Operator())

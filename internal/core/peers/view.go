@@ -19,6 +19,8 @@ type View struct {
 	IsIsolated bool
 	// ExpectedSilence is how long a working peer may be silent, because most nodes or links are overloaded.
 	ExpectedSilence time.Duration
+	// ExpectedStall is how long congestion control may interrupt a working link to the nearest quorum.
+	ExpectedStall time.Duration
 	// PeakRoundTrip is how long the nearest quorum may take to answer, with queueing. It is zero without a quorum.
 	PeakRoundTrip time.Duration
 	// IsStockExhausted says that a shard in which this node votes has no three signers with stock.
@@ -78,8 +80,6 @@ type ShardView struct {
 	// index of any reported replica.
 	CaughtUp   cluster.OperatorSet
 	MinApplied uint64
-	// MaxBaseIndex is the index after which every caught-up replica has the log.
-	MaxBaseIndex uint64
 	// Signers holds the operators with a caught-up replica and a correct clock, and the bans of all holders.
 	Signers SignerSet
 	// HasVoters says that the leader has reported the remaining fields itself.
@@ -90,7 +90,16 @@ type ShardView struct {
 	term, leaderTerm uint64
 	// caughtUpApplied holds the highest applied index of each operator's caught-up replicas.
 	caughtUpApplied [cluster.OperatorCount]uint64
+	caughtUpBase    [cluster.OperatorCount]uint64
 	unstocked       cluster.OperatorSet
+}
+
+// GetMaxBaseIndex returns the index after which every caught-up replica of operators has the log.
+func (s *ShardView) GetMaxBaseIndex(operators cluster.OperatorSet) (index uint64) {
+	for operator := range operators.All() {
+		index = max(index, s.caughtUpBase[operator-1])
+	}
+	return index
 }
 
 // GetAppliedIndex returns the highest index that a caught-up replica of operator has applied, or zero.
@@ -184,7 +193,8 @@ func summarizeShards(peers []Peer, shardCount int) []ShardView {
 func (s *ShardView) add(from cluster.NodeID, status *wire.ShardStatus) {
 	s.MinApplied = min(s.MinApplied, status.Applied)
 	if status.IsCaughtUp {
-		s.CaughtUp, s.MaxBaseIndex = s.CaughtUp.With(from.Operator()), max(s.MaxBaseIndex, status.BaseIndex)
+		s.CaughtUp = s.CaughtUp.With(from.Operator())
+		s.caughtUpBase[from.Operator()-1] = max(s.caughtUpBase[from.Operator()-1], status.BaseIndex)
 		s.caughtUpApplied[from.Operator()-1] = max(s.caughtUpApplied[from.Operator()-1], status.Applied)
 	}
 	if status.Leader.IsValid() && status.Term > s.term {

@@ -142,7 +142,7 @@ func (r *Replica) getRoundTripTicks(voterCount int) int {
 }
 
 // getExcessRoundTripTicks returns what a candidate and a new leader add to their timeouts, which allow for a round
-// trip of half of electionTicks. Later answers arrive in a steady stream, whatever the distance.
+// trip of half of electionTicks. SetExpectedStall covers the gaps between later answers.
 func (r *Replica) getExcessRoundTripTicks() int {
 	// With marked votes, a candidate needs three other voters.
 	return max(0, r.getRoundTripTicks(cluster.Threshold)-electionTicks/2)

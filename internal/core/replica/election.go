@@ -36,6 +36,8 @@ type electionState struct {
 	voteToken uint64
 	// expectedSilence is the argument of SetExpectedSilence, and timeoutClock the remainder of advanceTimeoutClock.
 	expectedSilence, timeoutClock time.Duration
+	// expectedStall is the argument of SetExpectedStall.
+	expectedStall time.Duration
 	// peakRoundTripTicks is the argument of SetPeakRoundTrip.
 	peakRoundTripTicks int
 }
@@ -44,10 +46,17 @@ type electionState struct {
 // the timeouts of followers, candidates and leaders grow in proportion.
 func (r *Replica) SetExpectedSilence(silence time.Duration) { r.expectedSilence = silence }
 
+// SetExpectedStall is like SetExpectedSilence, for the time in which a working link may deliver nothing. It applies
+// only while the replica knows a leader, because the timeouts of an election already include a round trip.
+func (r *Replica) SetExpectedStall(stall time.Duration) { r.expectedStall = stall }
+
 // advanceTimeoutClock reports whether the current tick counts toward those timeouts.
 func (r *Replica) advanceTimeoutClock() bool {
 	const timeout = electionTicks * TickInterval
 	period := max(timeout, r.expectedSilence)
+	if r.leader != 0 {
+		period = max(period, r.expectedStall)
+	}
 	elapsed := r.timeoutClock + timeout
 	r.timeoutClock = elapsed % period
 	return elapsed >= period

@@ -40,9 +40,9 @@ func (m *member) recordReportedIndexes() {
 // chooseBaseIndex returns the index after which a checkpoint for requester includes the log. Like archiving, it keeps
 // the entries that another operator may lack, but only those that every possible signer has.
 func (m *member) chooseBaseIndex(requester cluster.Operator) uint64 {
-	index := m.status.Applied
-	for operator := range cluster.AllOperators.Without(requester).All() {
+	index, others := m.status.Applied, cluster.AllOperators.Without(requester)
+	for operator := range others.All() {
 		index = min(index, m.reportedIndexes[operator-1])
 	}
-	return max(index, m.set.Peers.GetView().GetShard(m.shard.id).MaxBaseIndex)
+	return max(index, m.set.Peers.GetView().GetShard(m.shard.id).GetMaxBaseIndex(others))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
@@ -41,7 +42,7 @@ type lifecycle struct {
 	extension                   *ledger.ExtensionCheck
 	extensionIndex              uint64
 	refetchAt, nextFetchWarning time.Duration
-	// omitsLog says that the signers of a checkpoint have disagreed. Heads cover neither terms nor Raft's own
+	// omitsLog says that the next fetch asks for the state alone. Heads cover neither terms nor Raft's own
 	// entries, so a dishonest leader can make logs differ whose states are equal.
 	omitsLog bool
 	// hasCaughtUp says that a checkpoint has replaced a replica that had caught up since the node's start.
@@ -54,6 +55,8 @@ type lifecycle struct {
 	err      error
 	// abandonedCheckpoints is set once a defect has stopped the replica, and holds its snapshots.
 	abandonedCheckpoints *checkpoint.Source
+	// isAbandoned says the same to other goroutines.
+	isAbandoned atomic.Bool
 }
 
 // checkedInstallation passes each record of a checkpoint to extension too.
@@ -69,7 +72,7 @@ func (i checkedInstallation) Set(key, value []byte) error {
 func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 	return checkpoint.Environment{
 		Manifest: s.set.config.Manifest, ClusterID: s.set.clusterID, Shard: s.id, ChunkSize: s.set.config.Tuning.ChunkSize,
-		Network: s.set.network, StartTask: s.set.throttle.addTask, Post: s.post,
+		Network: s.set.network, Logger: s.set.config.Logger, StartTask: s.set.throttle.addTask, Post: s.post,
 	}
 }
 
@@ -216,7 +219,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.ReleaseUnused(now) {
 		return err
 	}
-	s.fetcher, s.extension, s.omitsLog = nil, nil, fetcher.HasConflictingOffers()
+	s.fetcher, s.extension, s.omitsLog = nil, nil, fetcher.ShouldRetryWithoutLog()
 	s.set.fetchCount.Add(-1)
 	if state == checkpoint.Failed && now >= s.nextFetchWarning {
 		s.nextFetchWarning = now + fetchWarningInterval
@@ -290,6 +293,7 @@ func (s *Shard) stopMember() {
 func (s *Shard) abandonMember(defect error) {
 	s.set.Alarms.Raise(alarm.ReplicaFailed, s.id, defect.Error())
 	s.abandonedCheckpoints = s.member.checkpoints
+	s.isAbandoned.Store(true)
 	s.stopMember()
 }
 

@@ -196,6 +196,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 
 func (m *member) tick() {
 	m.replica.SetExpectedSilence(m.set.Peers.GetView().ExpectedSilence)
+	m.replica.SetExpectedStall(m.set.Peers.GetView().ExpectedStall)
 	m.replica.SetPeakRoundTrip(m.set.Peers.GetView().PeakRoundTrip)
 	m.replica.Tick(m.now)
 	m.sampleStalledWrite()

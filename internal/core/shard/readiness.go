@@ -136,6 +136,8 @@ func (s *Set) checkReplica(id cluster.Shard, isAcceptable func(*replicaHealth) b
 	switch {
 	case s.isStopping.Load():
 		return errors.New("the node is stopping")
+	case shard.isAbandoned.Load():
+		return fmt.Errorf("the replica of shard %d has stopped after a runtime error: see the alarm %s", id, alarm.ReplicaFailed)
 	case operatorCount < cluster.Threshold:
 		return errors.New("fewer than two other operators respond")
 	case !s.hasCorrectClock():

@@ -2,9 +2,11 @@ package storage
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -57,4 +59,37 @@ func TestInstalledEntriesAppearOnlyWithTheState(t *testing.T) {
 			mustSucceed(t, errors.Join(installState(store, 0, 10), store.Close()))
 		})
 	}
+}
+
+func TestOnlyARequiredReadOfADamagedEntryFailsTheStore(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := mustOpen(t, fileSystem, "boot")
+	defer store.Close()
+	replica := openReplica(t, store, 0)
+	replica.mustExtend(t, 1, 100)
+	editFile(t, fileSystem, listMatches(t, fileSystem, store.logs.directory, segmentSuffix)[0], func(data []byte) []byte {
+		return make([]byte, len(data))
+	})
+	if _, err := replica.log.TryEntries(1, 101, 1<<20); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("TryEntries returned %v, expected ErrCorrupt", err)
+	}
+	mustSucceed(t, replica.appendEntry(101))
+	if _, err := replica.log.Entries(1, 101, 1<<20); err == nil || store.failure.get() == nil {
+		t.Errorf("Entries returned %v, expected it to fail the store", err)
+	}
+}
+
+func TestOpenRemovesAnInterruptedInstallationBeforeItWrites(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := mustOpen(t, fileSystem, "boot")
+	installation, err := store.InstallShard(0)
+	mustSucceed(t, err)
+	mustSucceed(t, errors.Join(installation.AppendEntry(newEntry(1)), installation.flushSpool(), installation.spool.file.Close(), store.Close()))
+	fullDisk := errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if _, err := fileSystem.Stat(installation.spool.path); err == nil && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	mustSucceed(t, mustOpen(t, fullDisk, "boot").Close())
 }

@@ -41,7 +41,7 @@ func (l *shardLog) Load() (disk.LogState, error) {
 }
 
 func (l *shardLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
-	entries, err := l.readRange(low, high, maxBytes)
+	entries, err := l.TryEntries(low, high, maxBytes)
 	if err == nil {
 		return entries, nil
 	}
@@ -56,7 +56,7 @@ func (l *shardLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error)
 	return nil, l.logs.failure.setReadError(err)
 }
 
-func (l *shardLog) readRange(low, high uint64, maxBytes int) (entries []disk.Entry, err error) {
+func (l *shardLog) TryEntries(low, high uint64, maxBytes int) (entries []disk.Entry, err error) {
 	for {
 		positions, err := l.logs.findPositions(l.generation, low, high)
 		if err != nil {

@@ -43,7 +43,7 @@ func (s *Store) DiscardDamagedEntries(shard cluster.Shard) error {
 func (l *shardLog) findLastDamagedIndex() (damagedIndex uint64, err error) {
 	state, err := l.Load()
 	for index, count := state.BaseIndex+1, uint64(positionsPerRead); index <= state.LastIndex && err == nil; {
-		switch entries, readErr := l.readRange(index, min(index+count, state.LastIndex+1), archiveRecordSize); {
+		switch entries, readErr := l.TryEntries(index, min(index+count, state.LastIndex+1), archiveRecordSize); {
 		case !errors.Is(readErr, ErrCorrupt):
 			index, count, err = index+uint64(len(entries)), min(2*count, positionsPerRead), readErr
 		case count > 1:

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +49,10 @@ func TestRuntimeErrorInTheLedgerStopsOnlyItsShard(t *testing.T) {
 			}
 			s.runFor(3 * time.Second)
 			s.require(p.answer == nil && s.hasAlarm(alarm.ReplicaFailed, s.nodes...), "expected an alarm and no answer, got %+v", p.answer)
+			// A replica that never learns of the entry's commit only lacks a leader.
+			s.require(slices.ContainsFunc(s.nodes, func(n *node) bool {
+				return strings.Contains(fmt.Sprint(n.process.set.CheckReady()), string(alarm.ReplicaFailed))
+			}), "no node's CheckReady names the alarm")
 			other := s.newValidPayment()
 			s.putPayment(other, nil)
 			s.waitUntil(history.MaxWait, "the other shard signs", func() bool { return other.answer != nil && other.answer.Status == api.StatusSigned })

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // rebuildWithoutLog is rebuildNode for a node that then archives its whole log, as it may with a low disk.
@@ -79,5 +81,62 @@ func TestNodeIsRebuiltFromLogsThatDifferInRaftsOwnEntries(t *testing.T) {
 		s.startInOrder(s.nodes[:4]...)
 		s.rebuildNode(s.nodes[0])
 		s.require(s.nodes[0].getStatus(0).BaseIndex > 0, "node %v has entries that only two operators signed", s.nodes[0].id)
+	})
+}
+
+func TestNodeIsRebuiltWhileASignerCannotReadItsOldLog(t *testing.T) {
+	t.Parallel()
+	for index := 1; index <= 3; index++ {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.nodes[4].kill()
+				s.pay(s.newValidPayment(), api.StatusSigned)
+				s.nodes[index].storage.tryEntriesErr = errors.New("checksum mismatch")
+				s.rebuildNode(s.nodes[0])
+				s.require(s.coverage["checkpoint installed"] == 1 && s.nodes[index].process != nil, "expected one checkpoint and a running signer")
+				s.pay(s.newValidPayment(), api.StatusSigned)
+			})
+		})
+	}
+}
+
+func TestMoveIncludesEntriesThatOnlyTheSiblingHasArchived(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+		s.runFor(time.Second)
+		laggingIndex, drained := s.nodes[4].getStatus(0).Applied, s.nodes[1]
+		s.nodes[4].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.archiveBeyond(drained, laggingIndex)
+		drained.setDraining(true)
+		s.waitUntil(recoveryTimeout, "the replica has moved", func() bool { return !drained.getStatus(0).IsHosted })
+		baseIndex := s.nodes[5].getStatus(0).BaseIndex
+		s.require(baseIndex <= laggingIndex, "the moved log starts after index %d, expected at most %d", baseIndex, laggingIndex)
+	})
+}
+
+// archiveBeyond archives n's whole log, which must end after index, and lets the peers learn that.
+func (s *scenario) archiveBeyond(n *node, index uint64) {
+	s.runFor(time.Second)
+	n.archiveLog(0, n.getStatus(0).Applied)
+	s.runFor(time.Second)
+	s.require(n.getStatus(0).BaseIndex > index, "node %v has not archived beyond index %d", n.id, index)
+}
+
+// Only three operators can sign the checkpoints, and one of them lacks the entries.
+func TestLaggingOperatorCatchesUpAfterOneSignerHasArchived(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		laggingIndex := s.nodes[4].getStatus(0).LastIndex
+		s.nodes[4].kill()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.archiveBeyond(s.nodes[2], laggingIndex)
+		s.rebuildNode(s.nodes[0])
+		s.rebuildNode(s.nodes[1])
+		s.nodes[2].kill()
+		s.nodes[3].kill()
+		s.nodes[4].start()
+		s.runFor(10 * time.Second)
+		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
 	})
 }

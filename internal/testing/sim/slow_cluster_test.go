@@ -112,6 +112,27 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 	})
 }
 
+// Every 10 s, TCP BBR sends nothing until the data in flight is acknowledged.
+func TestLeaderStaysWhileLinksStallForARoundTrip(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1000 * paymentAmount)
+				s.slowDown(roundTrip, time.Millisecond)
+				s.runFor(20 * time.Second)
+				var termCount uint64
+				for range 4 {
+					s.network.impair(s.nodes, s.nodes, impairment{delay: roundTrip})
+					s.schedule(40*time.Millisecond, s.network.heal) // Later messages wait behind the delayed ones.
+					termCount += s.requireSigning(5*time.Second, 20*time.Second)
+				}
+				s.require(termCount == 0, "%d terms began without a fault", termCount)
+			})
+		})
+	}
+}
+
 // Round trips vary between 180 and 600 ms, and each quorum needs all three running voters.
 func TestThreeVotersElectALeaderWhileRoundTripsVary(t *testing.T) {
 	t.Parallel()

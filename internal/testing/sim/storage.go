@@ -27,6 +27,9 @@ func (image diskImage) clone() diskImage {
 
 // storage is a node's disk and anchor. It implements shard.Storage.
 type storage struct {
+	// tryEntriesErr, if set, is the result of each Log.TryEntries.
+	tryEntriesErr error
+
 	node  *node
 	disks diskImage
 	// trust is what the anchor would prove at a start now.
@@ -88,6 +91,13 @@ func (s *storage) scheduleSync() {
 type syncingLog struct {
 	disk.Log
 	storage *storage
+}
+
+func (l syncingLog) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
+	if l.storage.tryEntriesErr != nil {
+		return nil, l.storage.tryEntriesErr
+	}
+	return l.Log.TryEntries(low, high, maxBytes)
 }
 
 func (l syncingLog) Append(write disk.LogWrite, done func(error)) {

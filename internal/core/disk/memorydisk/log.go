@@ -39,6 +39,10 @@ func (l log) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
 	return entries, nil
 }
 
+func (l log) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
+	return l.Entries(low, high, maxBytes)
+}
+
 func (l log) Append(write disk.LogWrite, done func(error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
