@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,23 +52,55 @@ func (n *Node) archiveOldEntries(ctx context.Context) error {
 		return fmt.Errorf("read the free space of data_dir = %q: %w", n.settings.DataDir, err)
 	}
 	isDiskLow := 100*stat.Bavail <= uint64(n.settings.GetMinFreePercent())*stat.Blocks
+	return (&archiveRun{
+		retirements: n.retirements, baseIndexes: n.baseIndexes,
+		getArchivableIndex: func(id cluster.Shard) (uint64, bool) {
+			status := n.set.GetShards()[id].GetStatus()
+			return min(status.Applied, n.set.GetArchivableIndex(id, isDiskLow)), status.IsTrusted()
+		},
+		releaseLog: func(id cluster.Shard, index uint64, done func(uint64)) { n.set.GetShards()[id].ReleaseLog(index, done) },
+	}).archiveEntries(ctx, cutoff)
+}
+
+// An archiveRun is one run of the periodic archiving.
+type archiveRun struct {
+	retirements *retirements
+	baseIndexes []atomic.Uint64
+	// getArchivableIndex returns the highest index that a running replica may archive, and whether it is trusted.
+	getArchivableIndex func(cluster.Shard) (uint64, bool)
+	// releaseLog is shard.Shard.ReleaseLog.
+	releaseLog func(id cluster.Shard, index uint64, done func(uint64))
+	// includesLeaving says that the run holds retirements.backlogMutex, and so may archive the logs of leaving replicas.
+	includesLeaving bool
+}
+
+func (r *archiveRun) isLeaving(log disk.Log) bool {
+	_, isLeaving := r.retirements.leavingLogs.Load(log)
+	return isLeaving && r.includesLeaving
+}
+
+// archiveEntries archives the entries that were stamped before cutoff, in Unix milliseconds.
+func (r *archiveRun) archiveEntries(ctx context.Context, cutoff int64) error {
 	archive := func(cutoff int64) error {
-		return n.visitOldEntries(ctx, cutoff, isDiskLow, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
-			return n.archiveShard(ctx, id, log, throughIndex)
+		return r.visitOldEntries(ctx, cutoff, func(id cluster.Shard, log disk.Log, throughIndex uint64) error {
+			return r.archiveShard(ctx, id, log, throughIndex)
 		})
 	}
-	if n.retirements.isArchiveSeparate.Load() {
+	if r.retirements.isArchiveSeparate.Load() {
 		return archive(cutoff)
 	}
+	r.retirements.backlogMutex.Lock()
+	defer r.retirements.backlogMutex.Unlock()
+	r.includesLeaving = true
 	oldestStamp := cutoff
-	if err := n.visitOldEntries(ctx, cutoff, isDiskLow, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+	if err := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
 		stamp, err := readFirstStamp(log, throughIndex)
 		oldestStamp = min(oldestStamp, cmp.Or(stamp, cutoff))
 		return err
 	}); err != nil {
 		return err
 	}
-	return archiveInParts(oldestStamp, cutoff, func(cutoff int64) (bool, error) { return n.hasSpaceForArchives(ctx, cutoff, isDiskLow) }, archive)
+	return archiveInParts(oldestStamp, cutoff, func(cutoff int64) (bool, error) { return r.hasSpaceForArchives(ctx, cutoff) }, archive)
 }
 
 // archiveInParts calls archive with rising times after start, and last with cutoff. Each earlier time satisfies hasSpace.
@@ -92,57 +126,64 @@ func archiveInParts(start, cutoff int64, hasSpace func(cutoff int64) (bool, erro
 }
 
 // hasSpaceForArchives reports whether the archives of all shards up to cutoff leave the reserve of data_dir free.
-func (n *Node) hasSpaceForArchives(ctx context.Context, cutoff int64, isDiskLow bool) (bool, error) {
+func (r *archiveRun) hasSpaceForArchives(ctx context.Context, cutoff int64) (bool, error) {
 	var totalSize uint64
-	measureErr := n.visitOldEntries(ctx, cutoff, isDiskLow, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
-		size, err := n.store.MeasureArchive(log, throughIndex)
+	measureErr := r.visitOldEntries(ctx, cutoff, func(_ cluster.Shard, log disk.Log, throughIndex uint64) error {
+		size, err := r.retirements.store.MeasureArchive(log, throughIndex)
 		totalSize += size
 		return err
 	})
-	free, reserved, err := n.retirements.readLocalSpace()
+	free, reserved, err := r.retirements.readLocalSpace()
 	return totalSize+reserved <= free, cmp.Or(measureErr, err)
 }
 
-// visitOldEntries calls visit with the log of each trusted replica, and its last archivable index before cutoff.
+// visitOldEntries calls visit with the log of each trusted or leaving replica, and its last archivable index before cutoff.
 // An error stops no other shard, and the first is returned.
-func (n *Node) visitOldEntries(ctx context.Context, cutoff int64, isDiskLow bool, visit func(cluster.Shard, disk.Log, uint64) error) (firstErr error) {
-	visitShard := func(id cluster.Shard, appliedIndex uint64) error {
-		log, err := n.store.GetLog(id)
+func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit func(cluster.Shard, disk.Log, uint64) error) (firstErr error) {
+	visitShard := func(id cluster.Shard) error {
+		log, err := r.retirements.store.GetLog(id)
 		if err != nil {
 			return err
 		}
-		throughIndex, err := findLastOldIndex(log, min(appliedIndex, n.set.GetArchivableIndex(id, isDiskLow)), cutoff)
+		maxIndex, isTrusted := r.getArchivableIndex(id)
+		if r.isLeaving(log) {
+			maxIndex = math.MaxUint64
+		} else if !isTrusted {
+			return nil
+		}
+		throughIndex, err := findLastOldIndex(log, maxIndex, cutoff)
 		if err != nil {
 			return err
 		}
 		return visit(id, log, throughIndex)
 	}
-	for _, id := range n.store.ListShards() {
-		status := n.set.GetShards()[id].GetStatus()
-		if ctx.Err() != nil || !status.IsTrusted() {
-			continue
+	for _, id := range r.retirements.store.ListShards() {
+		if ctx.Err() != nil {
+			break
 		}
 		// ErrClosed means that the replica has moved or been rebuilt meanwhile.
-		if err := visitShard(id, status.Applied); !errors.Is(err, storage.ErrClosed) {
+		if err := visitShard(id); !errors.Is(err, storage.ErrClosed) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
 	return firstErr
 }
 
-func (n *Node) archiveShard(ctx context.Context, id cluster.Shard, log disk.Log, throughIndex uint64) error {
-	released := make(chan uint64, 1)
-	n.set.GetShards()[id].ReleaseLog(throughIndex, func(index uint64) { released <- index })
-	select {
-	case throughIndex = <-released:
-	case <-ctx.Done():
-		return nil
+func (r *archiveRun) archiveShard(ctx context.Context, id cluster.Shard, log disk.Log, throughIndex uint64) error {
+	if !r.isLeaving(log) {
+		released := make(chan uint64, 1)
+		r.releaseLog(id, throughIndex, func(index uint64) { released <- index })
+		select {
+		case throughIndex = <-released:
+		case <-ctx.Done():
+			return nil
+		}
 	}
-	baseIndex, err := n.retirements.writeToArchiveDirectory(log, throughIndex, func() (uint64, error) { return n.store.MeasureArchive(log, throughIndex) })
+	baseIndex, err := r.retirements.writeToArchiveDirectory(log, throughIndex, func() (uint64, error) { return r.retirements.store.MeasureArchive(log, throughIndex) })
 	if err != nil {
 		return err
 	}
-	n.baseIndexes[id].Store(baseIndex)
+	r.baseIndexes[id].Store(baseIndex)
 	return nil
 }
 

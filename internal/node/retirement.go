@@ -28,8 +28,9 @@ const (
 	reservedPercent = 5
 )
 
-// archivingStore is the part of storage.Store that retirements uses.
+// archivingStore is the part of storage.Store that retirements and archiveRun use.
 type archivingStore interface {
+	ListShards() []cluster.Shard
 	GetLog(cluster.Shard) (disk.Log, error)
 	ArchiveLog(log disk.Log, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error)
 	GetArchiveStall(directory string) time.Duration
@@ -48,6 +49,11 @@ type retirements struct {
 	isArchiveSeparate atomic.Bool
 	// localMutex is held from a check of data_dir's free space to the end of that archive.
 	localMutex sync.Mutex
+	// backlogMutex is held by an archiveRun on data_dir's file system, and shared by the attempts of leaving
+	// replicas, which would otherwise take the space that the run has measured for its next part.
+	backlogMutex sync.RWMutex
+	// leavingLogs has the disk.Log of each retireShard as a key. Those replicas have stopped, and read no entries.
+	leavingLogs sync.Map
 	// failures maps each shard that waits for a retry to its error.
 	failures sync.Map
 }
@@ -60,11 +66,14 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 	if err != nil {
 		return err
 	}
-	size, isMeasured := uint64(0), false
-	measureArchive := func() (_ uint64, err error) {
-		if !isMeasured {
+	r.leavingLogs.Store(log, nil)
+	defer r.leavingLogs.Delete(log)
+	size, measuredBaseIndex, isMeasured := uint64(0), uint64(0), false
+	measureArchive := func() (uint64, error) {
+		stored, err := log.Load()
+		if err == nil && (!isMeasured || stored.BaseIndex != measuredBaseIndex) {
 			size, err = r.store.MeasureArchive(log, math.MaxUint64)
-			isMeasured = err == nil
+			measuredBaseIndex, isMeasured = stored.BaseIndex, err == nil
 		}
 		return size, err
 	}
@@ -112,6 +121,8 @@ func (r *retirements) writeToArchiveDirectory(log disk.Log, throughIndex uint64,
 
 // archiveLog writes to archive_dir or, if that is not set or does not work, to data_dir.
 func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchive func() (uint64, error)) error {
+	r.backlogMutex.RLock()
+	defer r.backlogMutex.RUnlock()
 	var archiveErr error
 	if r.settings.ArchiveDir != "" {
 		if _, archiveErr = r.writeToArchiveDirectory(log, math.MaxUint64, measureArchive); archiveErr == nil {

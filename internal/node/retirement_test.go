@@ -25,6 +25,8 @@ type recordingStore struct {
 	measureErr error
 }
 
+func (*recordingStore) ListShards() []cluster.Shard { return []cluster.Shard{0} }
+
 func (*recordingStore) GetLog(cluster.Shard) (disk.Log, error) { return memorydisk.New().Log(), nil }
 
 func (s *recordingStore) ArchiveLog(_ disk.Log, _ uint64, directory string, _ func(disk.Reader) (uint64, error)) (uint64, error) {
@@ -51,7 +53,7 @@ func (s *recordingStore) DeleteShard(cluster.Shard) error {
 }
 
 // newTestRetirements has a data_dir on a file system of 1,000 bytes.
-func newTestRetirements(store *recordingStore, archiveDirectory string, getFreeBytes func() uint64) *retirements {
+func newTestRetirements(store archivingStore, archiveDirectory string, getFreeBytes func() uint64) *retirements {
 	return &retirements{
 		store: store, settings: &config.Node{DataDir: "/data", ArchiveDir: archiveDirectory}, logger: slog.New(slog.DiscardHandler),
 		statfs: func(_ string, space *unix.Statfs_t) error {
