@@ -11,4 +11,5 @@ The log stayed at 3.6 MB, in a build with segments of 256 KiB. With the fix it f
 
 **Cost.** On a shared file system, a run reads the old entries three times instead of twice, and more often while it halves the period.
 
-**Tests.** `node.TestBacklogAboveTheFreeSpaceIsArchivedInParts`.
+**Tests.** `node.TestBacklogAboveTheFreeSpaceIsArchivedInParts` covers the choice of periods.
+`node.TestBacklogOfRunningAndLeavingReplicasIsArchivedInParts` covers a whole run, and fails without the parts.
