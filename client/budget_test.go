@@ -39,10 +39,9 @@ func TestTransferIsHedgedOnlyWithoutProgress(t *testing.T) {
 		download := &attempt{node: target, startedAt: time.Now(), request: &call{}}
 		upload := &attempt{node: target, startedAt: time.Now(), request: &call{body: make([]byte, 1<<20)}}
 		c.router.recordAnswer(target)
-		if e.running = []*attempt{upload}; e.isProgressing(upload) {
-			t.Fatal("an upload to only one node is not hedged")
+		if e.running = []*attempt{upload}; !e.isProgressing(upload) {
+			t.Fatal("an upload to a live node is hedged")
 		}
-		e.running = append(e.running, new(attempt))
 		for range maxConcurrentAttempts - 1 {
 			if _ = e.downloads.recordProgress(target, progressSize, time.Now()); e.isProgressing(download) {
 				t.Fatal("a download is not hedged before it has been compared with two others")

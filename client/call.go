@@ -18,7 +18,7 @@ import (
 const (
 	// A sender cannot see how much of its body has left the buffers on the way. So an upload has the time that it
 	// needs at minUploadRate, in bytes a second, up to the node's own limit of maxUploadTime.
-	minUploadRate = 8 << 10
+	minUploadRate = 16 << 10
 	maxUploadTime = 20 * time.Second
 )
 

@@ -175,9 +175,6 @@ func (e *execution) isProgressing(running *attempt) bool {
 	probeTimeout := c.getCheckInterval() * 3 / 2
 	if running.request.hasLargeBody() {
 		probeTimeout = max(probeTimeout, stallTimeout)
-		if len(e.running) == 1 { // A probe does not show a congested node, so an upload goes to two.
-			allowance = running.request.hold
-		}
 	}
 	return allowance > 0 && time.Since(running.startedAt) < allowance+c.hedgeDelay+c.router.getLatency(running.node) &&
 		c.probeNode(running.node, probeTimeout)

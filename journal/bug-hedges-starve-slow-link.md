@@ -11,7 +11,7 @@ under 5 s.
 upload's progress behind the buffers, so an upload gets its own connection and time by its size, while a probe watches the node. Iterating
 over a list, events or audit records sizes each page by the last one's duration.
 
-**Cost.** An upload leaves a [second](bug-slow-node-holds-uploads.md) hung node after about 1.6 s instead of 0.4 s. The node's 20 s for one message and the call's timeout still
+**Cost.** An upload leaves a hung node after about 1.6 s instead of 0.4 s. The node's 20 s for one message and the call's timeout still
 apply.
 
 **Tests.** `client.TestSlowResponseIsNotCutOff`, `client.TestTransferIsHedgedOnlyWithoutProgress`, `client.TestPageLimitFollowsTheLink`,

@@ -11,6 +11,8 @@ whose link is slow.
 others end, and their connections close unless other calls use them, because a reset stream still delivers its buffered data.
 
 **Cost.** On a slow link, a large call takes about 1 s more than one copy would: 1,100 payments list in 35 s instead of 21 s at 400 kbit/s.
+An upload to a congested node is still not hedged while
+that node answers probes.
 
 **Tests.** `client.TestOnlyFastestDownloadContinues`, `client.TestTransferIsHedgedOnlyWithoutProgress`, and TypeScript's
 `execution.test.ts`.

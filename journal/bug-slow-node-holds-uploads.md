@@ -1,14 +1,19 @@
-# One congested node held every large edit
+# One congested node holds every large edit (open)
 
 **Found by** a model that tested the clients' fixes.
 
-**How it showed.** With the leader receiving at 128 kbit/s and four fast nodes, an edit with 5,000 payees took 14 s.
+**How it shows.** With the leader receiving at 128 kbit/s and four fast nodes, an edit with 5,000 payees takes 14 s.
 
-**Cause.** [The fix for slow links](bug-hedges-starve-slow-link.md) suppressed an upload's hedges while the node answered small probes.
+**Cause.** [The fix for slow links](bug-hedges-starve-slow-link.md) suppresses an upload's hedges while the node answers small probes.
 
-**Fix.** An upload is hedged once like any call. Only the third copy waits for the probes, and each copy has twice the time, up to 20 s.
+**Failed attempt.** Every upload was hedged once. A model that tested the tools found three worse bugs, so it was reverted:
 
-**Cost.** On a slow link two copies share the node's 20 s, so a body must take about 10 s alone, not 20 s. Two congested nodes can still hold
-an upload, and a creation of wallets is hedged only after the time for its keys.
+- On a slow uplink, the two copies shared the node's 20 s. A valid edit that needed over 10 s alone never completed.
+- With a congested node, the hedge was rejected while the first copy still ran, so every rejection was an unknown outcome.
+- The second copy's "was rejected before" replaced the message that named the cause.
 
-**Tests.** `client.TestTransferIsHedgedOnlyWithoutProgress`, and TypeScript's `execution.test.ts`.
+A sender cannot see an upload's progress behind the buffers, so it cannot tell its own slow link from a node's. A fix needs the node to
+report the bytes that it has received.
+
+**Tests.** `client.TestUploadLeavesACongestedNode` is expected to fail. `client.TestTransferIsHedgedOnlyWithoutProgress` and TypeScript's
+`execution.test.ts` fail with the attempt.

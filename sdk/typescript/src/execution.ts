@@ -179,8 +179,7 @@ class Execution<T> {
     if (this.#downloads.hasBegun(node)) {
       return this.#downloads.isSelected(node);
     }
-    // A probe does not show a congested node, so an upload goes to two.
-    const allowanceMs = this.#running.size === 1 ? request.holdMs : getAllowanceMs(request);
+    const allowanceMs = getAllowanceMs(request);
     const probeTimeoutMs = Math.max(
       1.5 * getCheckIntervalMs(this.session),
       hasLargeBody(request) ? STALL_TIMEOUT_MS : 0,

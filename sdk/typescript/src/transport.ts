@@ -18,7 +18,7 @@ const MAX_SMALL_BODY_SIZE = 16 << 10;
  * A sender cannot see how much of its body has left the buffers on the way. So an upload has the time that it needs
  * at this rate, up to the node's own limit.
  */
-const MIN_UPLOAD_BYTES_PER_SECOND = 8 << 10;
+const MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10;
 const MAX_UPLOAD_MS = 20_000;
 /** The least part of a response that counts as progress. */
 const PROGRESS_SIZE = 4 << 10;

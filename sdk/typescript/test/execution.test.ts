@@ -103,7 +103,7 @@ test("payments set no timers while their hedges wait for the budget", async (con
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
 });
 
-test("an upload is hedged once, and a long poll is not hedged", async (context) => {
+test("an upload and a long poll are not hedged", async (context) => {
   let attemptCount = 0;
   const { startCall, advanceClock } = createSimulation(context, async (_url, { target }) => {
     if (target !== "/healthz") {
@@ -115,7 +115,7 @@ test("an upload is hedged once, and a long poll is not hedged", async (context) 
   const calls = [{ body: " ".repeat(1 << 20) }, { holdMs: 10_000, retryTarget: "/retry" }].map(startCall);
   await advanceClock(4000);
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
-  assert.equal(attemptCount, calls.length + 1);
+  assert.equal(attemptCount, calls.length);
 });
 
 test("on a slow shared link, the first download continues and its hedges are canceled", async (context) => {
