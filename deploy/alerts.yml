@@ -138,3 +138,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The API's certificate expires within a week."
+      - alert: CuvaneIntermediateExpired
+        expr: cuvane_certificate_intermediate_expired == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "An intermediate in tls_cert_file has expired. Renew it, or remove it if it is a cross-signed root."

@@ -6,6 +6,6 @@
 
 **Fix.** The node adopts both, and keeps sending the previous intermediates that continue the new chain. Clients accept either result.
 
-**Cost.** A truncated file draws only a warning in the log, and fails clients after the next restart.
+**Cost.** `status` [reports both](bug-incomplete-renewal-is-silent.md) until the file has the intermediate or the root.
 
 **Test.** `node.TestChainIsCheckedAlongItsSignatures`.

@@ -19,7 +19,7 @@ const certificatePollInterval = time.Second
 
 // loadCertificate makes new connections use the certificate in the configured files. After an error,
 // such as a renewal that has replaced only one of the two files or that clients would reject, they keep
-// the previous one.
+// the previous one. A file that has only lost an intermediate is adopted, and is an error too.
 func (n *Node) loadCertificate() error {
 	chainText, chainErr := os.ReadFile(n.settings.TLSCertFile)
 	keyText, keyErr := os.ReadFile(n.settings.TLSKeyFile)
@@ -29,10 +29,11 @@ func (n *Node) loadCertificate() error {
 	}
 	previous := n.certificate.Load()
 	if isSameChain(previous, &loaded) {
-		return nil
+		return n.checkMissingIssuer(&loaded)
 	}
 	// A defect that is not new is only logged: a proxy in front of the node may accept such a certificate.
-	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous, nil), checkNewIntermediates(&loaded, previous))
+	defects := errors.Join(checkPEMBlocks(chainText), checkIssuerIsKept(&loaded, previous, nil),
+		checkPreviousIssuerKey(&loaded, previous), checkNewIntermediates(&loaded, previous))
 	for _, check := range []func(*tls.Certificate) error{n.checkCertificateHost, checkLeafPeriod, checkServerUsage, checkIssuerKey, checkLeafIssuer} {
 		if previous == nil || check(previous) == nil {
 			defects = errors.Join(defects, check(&loaded))
@@ -45,8 +46,11 @@ func (n *Node) loadCertificate() error {
 	}
 	completed := loaded
 	retainedSubjects := retainIntermediates(&completed, previous)
+	if len(retainedSubjects) > 0 {
+		n.missingIssuer = findPathEnd(&loaded).RawIssuer
+	}
 	if isSameChain(previous, &completed) {
-		return nil
+		return n.checkMissingIssuer(&loaded)
 	} else if len(retainedSubjects) > 0 {
 		n.logger.Warn("the file lacks intermediate certificates of the previous chain; the node sends them only until they expire or it restarts",
 			"tls_cert_file", n.settings.TLSCertFile, "subjects", retainedSubjects)
@@ -55,6 +59,19 @@ func (n *Node) loadCertificate() error {
 	if previous != nil {
 		n.logger.Info("loaded a new certificate", "not_after", findChainExpiry(&completed))
 	}
+	return n.checkMissingIssuer(&loaded)
+}
+
+// checkMissingIssuer reports a file whose chain still ends below n.missingIssuer, also after that has expired.
+func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
+	if n.missingIssuer == nil {
+		return nil
+	}
+	if last := findPathEnd(chain); bytes.Equal(last.RawIssuer, n.missingIssuer) && needsIssuer(last, nil) {
+		return fmt.Errorf("tls_cert_file = %q lacks the intermediate certificate %q of the previous chain, which the node sends only until "+
+			"it expires or the node restarts: append it to the file, or its self-signed copy if it is a root", n.settings.TLSCertFile, last.Issuer)
+	}
+	n.missingIssuer = nil
 	return nil
 }
 
@@ -103,16 +120,39 @@ func retainIntermediates(chain, previous *tls.Certificate) (subjects []string) {
 // checkIssuerIsKept detects a lone leaf in place of previous, which may be nil, if that needed an intermediate.
 // The leaf needs none if one of roots issued it. If roots is nil, the system's are used.
 func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) error {
-	if previous == nil || len(chain.Certificate) > 1 || isSelfIssued(chain.Leaf) {
+	if previous == nil || len(chain.Certificate) > 1 {
 		return nil
 	}
 	if path := findPath(previous); len(path) == 1 || isSelfIssued(path[1]) {
 		return nil
 	}
-	if _, err := chain.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	if needsIssuer(chain.Leaf, roots) {
 		return fmt.Errorf("chain lacks the intermediate certificate %q: append it to the file, even if it is a root", chain.Leaf.Issuer)
 	}
 	return nil
+}
+
+// checkPreviousIssuerKey detects a chain that ends below a rekeyed intermediate of previous, which may be nil.
+func checkPreviousIssuerKey(chain, previous *tls.Certificate) error {
+	if previous == nil {
+		return nil
+	}
+	last, issuers := findPathEnd(chain), findPath(previous)[1:]
+	hasName := slices.ContainsFunc(issuers, func(c *x509.Certificate) bool { return hasIssuerName(c, last) && !isSelfIssued(c) })
+	if hasName && !slices.ContainsFunc(issuers, last.Equal) && len(followSignatures(last, issuers)) == 1 && needsIssuer(last, nil) {
+		return fmt.Errorf("the key of the previous intermediate certificate %q did not sign %q: append the new one to the file, even if it is a root",
+			last.Issuer, last.Subject)
+	}
+	return nil
+}
+
+// needsIssuer reports whether c is neither a root nor issued by one of roots. If roots is nil, the system's are used.
+func needsIssuer(c *x509.Certificate, roots *x509.CertPool) bool {
+	if isSelfIssued(c) {
+		return false
+	}
+	_, err := c.Verify(x509.VerifyOptions{Roots: roots})
+	return err != nil
 }
 
 func parseIntermediates(chain *tls.Certificate) ([]*x509.Certificate, error) {
@@ -134,9 +174,22 @@ func findPath(chain *tls.Certificate) []*x509.Certificate {
 	return followSignatures(chain.Leaf, intermediates)
 }
 
-// findChainExpiry returns the earliest expiry on the path of chain.
+func findPathEnd(chain *tls.Certificate) *x509.Certificate {
+	path := findPath(chain)
+	return path[len(path)-1]
+}
+
+func isExpired(c *x509.Certificate) bool { return time.Now().After(c.NotAfter) }
+
+func hasExpiredIntermediate(chain *tls.Certificate) bool {
+	return slices.ContainsFunc(findPath(chain)[1:], isExpired)
+}
+
+// findChainExpiry returns the earliest expiry of the leaf and the unexpired intermediates on the path of chain.
+// An expired one may be a cross-signed root that clients ignore, so hasExpiredIntermediate reports it separately.
 func findChainExpiry(chain *tls.Certificate) time.Time {
-	return slices.MinFunc(findPath(chain), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	certificates := append(slices.DeleteFunc(findPath(chain)[1:], isExpired), chain.Leaf)
+	return slices.MinFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
 func hasIssuerName(issuer, issued *x509.Certificate) bool {

@@ -14,9 +14,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // renewCertificate writes a good certificate as changed by edit, and has n load it.
@@ -135,9 +137,12 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		chain         *tls.Certificate
 		expectedError string
 	}{
-		"without the cross-signed root": {makeChain(lower, lower, upper), ""},
+		"without the cross-signed root": {makeChain(lower, lower, upper), `lacks the intermediate certificate "CN=root" of the previous chain`},
+		"with the self-signed root":     {makeChain(lower, lower, upper, root), ""},
+		"without a rekeyed upper":       {makeChain(reissued, reissued), `"CN=upper" did not sign`},
+		"root without a rekeyed upper":  {makeChain(reissued, reissued, root), `"CN=upper" did not sign`},
 		"in another order":              {makeChain(lower, root, upper, lower), ""},
-		"truncated":                     {makeChain(lower, lower), ""},
+		"truncated":                     {makeChain(lower, lower), `lacks the intermediate certificate "CN=upper" of the previous chain`},
 		"issued by an appended root":    {makeChain(root, root), ""},
 		"lone leaf of a renamed issuer": {makeChain(issueCertificate("renamed", nil, upper)), `lacks the intermediate certificate "CN=renamed"`},
 		"lone leaf of a new key":        {makeChain(reissued), `lacks the intermediate certificate "CN=lower"`},
@@ -145,13 +150,17 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		"old key of upper":              {makeChain(reissued, reissued, upper), `"CN=upper" did not sign`},
 	} {
 		n.certificate.Store(previous)
-		err := errors.Join(writeChain(path, test.chain, keys[test.chain.Leaf]), n.loadCertificate(), n.loadCertificate())
+		err := errors.Join(writeChain(path, test.chain, keys[test.chain.Leaf]), n.loadCertificate())
+		if repeatedErr := n.loadCertificate(); (repeatedErr == nil) != (err == nil) {
+			t.Errorf("%s: the second load returns %v, expected %v", name, repeatedErr, err)
+		}
+		expectsAdoption := test.expectedError == "" || strings.HasSuffix(test.expectedError, "of the previous chain")
 		served, options := n.certificate.Load(), x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 		intermediates, parseErr := parseIntermediates(served)
 		for _, intermediate := range intermediates {
 			options.Intermediates.AddCert(intermediate)
 		}
-		if _, verifyErr := served.Leaf.Verify(options); parseErr != nil || verifyErr != nil || served.Leaf.Equal(test.chain.Leaf) != (err == nil) {
+		if _, verifyErr := served.Leaf.Verify(options); parseErr != nil || verifyErr != nil || served.Leaf.Equal(test.chain.Leaf) != expectsAdoption {
 			t.Errorf("%s: a client gets error %v, and the leaf is new: %t", name, errors.Join(parseErr, verifyErr), served.Leaf.Equal(test.chain.Leaf))
 		}
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
@@ -161,6 +170,30 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 	if err := checkIssuerIsKept(makeChain(root), previous, roots); err != nil {
 		t.Errorf("a lone leaf of a system root: error = %v, expected nil", err)
 	}
+	t.Run("without a renamed upper", func(t *testing.T) {
+		renamed := issueCertificate("lower 2", nil, issueCertificate("upper 2", nil, root))
+		chain := makeChain(renamed, renamed)
+		if err := writeChain(path, chain, keys[chain.Leaf]); err != nil {
+			t.Fatal(err)
+		}
+		var violation error
+		if n.certificate.Store(previous); n.loadCertificate() == nil {
+			violation = errors.New("a chain that clients cannot verify is adopted without an error")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		truncated := makeChain(lower, issueCertificate("lower", keys[lower], upper))
+		n.certificate.Store(makeChain(lower, lower, issueCertificate("upper", keys[upper], root)))
+		if err := writeChain(path, truncated, keys[truncated.Leaf]); err != nil {
+			t.Fatal(err)
+		}
+		for _, delay := range []time.Duration{0, 2 * lifetime, 0} {
+			if time.Sleep(delay); n.loadCertificate() == nil {
+				t.Errorf("a truncated file gives no error at %s", time.Now())
+			}
+		}
+	})
 	lifetime = time.Minute
 	expiring := issueCertificate("expiring", nil, root)
 	lifetime = time.Hour
@@ -173,6 +206,11 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 	}
 	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
 	lifetime = time.Hour
+	if chain := makeChain(lower, lower, upper, expiredRoot); findChainExpiry(chain).Before(time.Now()) {
+		t.Errorf("the next expiry is %s, expected one that the expired root does not hide", findChainExpiry(chain))
+	} else if !hasExpiredIntermediate(chain) || hasExpiredIntermediate(previous) {
+		t.Error("hasExpiredIntermediate must be true only for the chain with the expired root")
+	}
 	for chain, isValid := range map[*tls.Certificate]bool{
 		makeChain(lower, lower, upper, expiredRoot): true, makeChain(expiredIssuer, expiredIssuer, upper, expiredRoot): false,
 		makeChain(reissued, lower, upper, expiredRoot): false, makeChain(expiring, lower, upper, expiredRoot): false,

@@ -108,7 +108,8 @@ func (c collector) collectNode(s sink, status *api.NodeStatus) {
 	if offset := status.ClockOffsetMilliseconds; offset != nil {
 		s.addGauge("cuvane_clock_offset_seconds", "The node's clock minus the median of the operators' clocks.", float64(*offset)/1000)
 	}
-	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate or an intermediate expires.", float64(findChainExpiry(c.certificate.Load()).Unix()))
+	s.addGauge("cuvane_certificate_expiry_timestamp_seconds", "When the API's certificate or a still valid intermediate expires.", float64(findChainExpiry(c.certificate.Load()).Unix()))
+	s.addFlag("cuvane_certificate_intermediate_expired", "Whether an intermediate of the API's certificate has expired.", hasExpiredIntermediate(c.certificate.Load()))
 	for _, repeated := range c.tasks {
 		s.addFlag("cuvane_task_failing", "Whether the latest run of a periodic task failed.", repeated.isFailing.Load(), "task", repeated.name)
 	}

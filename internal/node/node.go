@@ -76,6 +76,8 @@ type Node struct {
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
 	retirements *retirements
+	// missingIssuer is the raw subject of an intermediate that tls_cert_file has lost. Only loadCertificate uses it.
+	missingIssuer []byte
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
