@@ -6,9 +6,12 @@
 
 **Cause.** The command does not wait for a block, and the balance and the simulation use the confirmed state.
 
-**Fix.** Both first wait until the wallet's latest withdrawal is confirmed or 30 s old by the local clock.
+**Fix.** Both first wait, once and for up to 30 s, until the wallet's latest withdrawal is confirmed or 2 minutes old by the local clock.
+Models that tested the first version found three faults. It ignored a withdrawal that was sent 31 s after its signature, and one behind 100
+payments. After an outage, it waited for the command's own unsent transaction until the blockhash expired.
 
 **Cost.** A withdrawal that was never sent delays the next by up to 30 s. `--sign-only` does not wait, or the earlier blockhashes of a
 series would expire. Agents' payments are not awaited, since any of them may be sent later or never.
 
-**Test.** `cli.TestWithdrawSignsOnlyWhatCanExecute`.
+**Tests.** `cli.TestWithdrawSignsOnlyWhatCanExecute`, `cli.TestWithdrawalWaitsOnlyForAnotherRequestID` and
+`chainrpc.TestConfirmationIsAwaitedWhileTheBlockhashMayBeValid`.

@@ -135,3 +135,13 @@ func TestWaitForTransactionCount(t *testing.T) {
 		}
 	})
 }
+
+func TestConfirmationIsAwaitedWhileTheBlockhashMayBeValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		err := newChangingClient(`{"result":{"value":[null]}}`, time.Hour).WaitForConfirmation(t.Context(), "id", start.Add(-time.Minute))
+		if elapsed := time.Since(start); err != nil || elapsed != inclusionTimeout {
+			t.Errorf("got error %v after %s, expected nil after %s", err, elapsed, inclusionTimeout)
+		}
+	})
+}

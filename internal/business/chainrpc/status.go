@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// MaxConfirmationAge is how long after its signature a Solana transaction may still be confirmed: up to 90 s
+// in which its blockhash is valid, and inclusionTimeout.
+const MaxConfirmationAge = 90*time.Second + inclusionTimeout
+
 // SignatureStatus describes a Solana transaction that is in a block. Err is nil if it succeeded.
 type SignatureStatus struct {
 	Err                any
@@ -30,10 +34,11 @@ func (c *Client) FetchSignatureStatus(ctx context.Context, transactionID string,
 	return result.Value[0], nil
 }
 
-// WaitForConfirmation returns once a Solana transaction is in a confirmed block, or inclusionTimeout after signedAt.
+// WaitForConfirmation returns once a Solana transaction is in a confirmed block, after inclusionTimeout, or
+// MaxConfirmationAge after signedAt.
 // The timeout is no error, because a server cannot tell a transaction in transit from one that was never sent.
 func (c *Client) WaitForConfirmation(ctx context.Context, transactionID string, signedAt time.Time) error {
-	timeout := inclusionTimeout - max(time.Since(signedAt), 0)
+	timeout := min(inclusionTimeout, MaxConfirmationAge-time.Since(signedAt))
 	if timeout <= 0 {
 		return nil
 	}

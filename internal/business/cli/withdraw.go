@@ -18,9 +18,11 @@ import (
 
 type withdrawOptions struct {
 	withdrawal                           api.Withdrawal
-	amount, rpcURL                       string
+	requestID, amount, rpcURL            string
 	solana                               client.SolanaTransfer
 	withdrawsAll, signsOnly, isConfirmed bool
+	// awaitedTransactionID is the earlier Solana withdrawal that this command has already waited for.
+	awaitedTransactionID string
 }
 
 func newWithdrawCommand() *cobra.Command {
@@ -74,6 +76,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	if err := options.completeWithdrawal(); err != nil {
 		return err
 	}
+	options.requestID = requestID
 	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
 	builder, send, err := s.connectToChain(walletID, options)
 	if err != nil {

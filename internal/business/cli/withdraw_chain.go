@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -87,15 +88,20 @@ func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.
 	if options.signsOnly {
 		return nil
 	}
-	for payment, err := range s.listRecentPayments(walletID) {
+	filter := api.PaymentFilter{Status: api.StatusSigned, Since: time.Now().Add(-chainrpc.MaxConfirmationAge)}
+	for payment, err := range s.listPayments(filter, []string{walletID}) {
 		if err != nil {
 			return err
 		}
+		if payment.RequestID == options.requestID { // An earlier build of this command is signed, and not sent yet.
+			return nil
+		}
 		if payment.Withdrawal != nil {
 			transfer, err := settlement.DecodeTransfer(&payment, api.Address{})
-			if err != nil || transfer.TransactionID == "" {
+			if err != nil || transfer.TransactionID == "" || transfer.TransactionID == options.awaitedTransactionID {
 				return err
 			}
+			options.awaitedTransactionID = transfer.TransactionID
 			return server.WaitForConfirmation(ctx, transfer.TransactionID, payment.DecidedAt)
 		}
 	}

@@ -125,6 +125,9 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 		},
 	})
 	runCommand(0, "withdraw solana part --yes --amount 1 --to", solanaPayee, "--rpc-url", solanaURL)
+	for i := range 100 { // Later payments must not hide the withdrawal.
+		runCommand(0, fmt.Sprintf("pay solana order-%d --key agent --amount 0.01 --to", i), solanaPayee)
+	}
 	expectMatch(t, runCommand(0, "withdraw solana rest --yes --all --json --to", solanaPayee, "--rpc-url", solanaURL), `"amount":"2.000000"`)
 
 	changeID := expectMatch(t, runCommand(0, "events --json"), `"id":"(\w+)","kind":"withdrawal"`)[1]

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/node/server/servertest"
+)
+
+func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
+	checkResult := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	nodes, ctx := servertest.Start(t), t.Context()
+	admin, err := client.Connect(ctx, client.Config{URLs: []string{nodes.Nodes[0].URL}, ClusterID: nodes.ID, RootCAs: nodes.RootCAs, Key: client.GenerateKey()})
+	checkResult(admin, err)
+	defer admin.Close()
+	checkResult(admin.WithKey(client.PrivateKey(nodes.PlatformKey)).PutBusiness(ctx, "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
+	checkResult(admin.CreateWallets(ctx, "acme", []api.NewWallet{{ID: "travel", Chain: api.ChainSolana, Policy: api.WalletPolicy{Version: 1}}}))
+	wallet, err := admin.OpenWallet(ctx, "acme", "travel")
+	checkResult(wallet, err)
+	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9}}, Units: api.NewUnits(1)}
+	checkResult(wallet.Withdraw(ctx, "first", withdrawal, client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}))
+
+	var pollCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		pollCount.Add(1)
+		_, _ = response.Write([]byte(`{"jsonrpc":"2.0","id":1,"result":{"value":[{"confirmationStatus":"confirmed"}]}}`))
+	}))
+	defer server.Close()
+	s := &session{ctx: ctx, client: admin, business: "acme"}
+	for requestID, expectedCount := range map[string]int32{"first": 0, "second": 1} {
+		options := &withdrawOptions{requestID: requestID}
+		for range 2 {
+			checkResult(nil, s.waitForSolanaWithdrawal(ctx, chainrpc.New(server.URL), "travel", options))
+		}
+		if count := pollCount.Swap(0); count != expectedCount {
+			t.Errorf("withdrawal %q made %d polls, expected %d", requestID, count, expectedCount)
+		}
+	}
+}
