@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
@@ -38,4 +42,34 @@ func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
+	f := newFixture(t)
+	f.agent.SetBlockhashLifetime(8 * time.Second)
+	var buildCount atomic.Int64
+	var abandoned atomic.Pointer[http.Header]
+	staleBuilder := client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
+	stale := must(staleBuilder.BuildTransaction(t.Context(), f.wallet.Address(), "order", newIntent(1)))
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if buildCount.Load() != 1 || request.Method != http.MethodPut {
+			return forward()
+		}
+		abandoned.Store(new(request.Header.Clone()))
+		return reply{status: http.StatusGatewayTimeout}
+	})
+	builder := client.SolanaTransfer{GetBlockhash: func(ctx context.Context) ([32]byte, error) {
+		if buildCount.Load() == 1 { // The node resumes, and reads the request that waited in its socket.
+			body := must(api.Encode(api.PaymentRequest{Intent: newIntent(1), Transaction: stale}))
+			request := must(http.NewRequestWithContext(ctx, http.MethodPut, f.nodes.Nodes[0].URL+"/v1/businesses/acme/wallets/travel/payments/order", bytes.NewReader(body)))
+			request.Header = *abandoned.Load()
+			roundTrip(&http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: f.nodes.RootCAs}}, request)
+		}
+		return [32]byte{byte(buildCount.Add(1))}, nil
+	}}
+	var violation error
+	if bytes.Equal(must(f.wallet.Pay(t.Context(), "order", newIntent(1), builder)).Transaction, stale) {
+		violation = errors.New("the abandoned transaction is signed instead of the fresh one")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -8,7 +8,7 @@
 //
 //   - [ErrOutcomeUnknown]: the call may have taken effect. Repeat it with the same arguments.
 //   - [*RefusedError]: the payment is final and has no signature.
-//   - [*InvalidTransactionError]: the bytes were not submitted. Correct them and keep the request ID.
+//   - [*InvalidTransactionError]: the cluster would refuse the bytes. Correct them and keep the request ID.
 //   - [*FailedError]: the payment is final, and an operator may hold its signature. Treat it as paid.
 //   - [*PendingChangeError]: an admin change waits for more admins.
 //   - [*QuotaError]: a quota stopped the call, and nothing was recorded. Repeat it later.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ func expectInvalidTransaction(t *testing.T, err error, code api.ReasonCode) {
 	t.Helper()
 	if invalid, ok := errors.AsType[*client.InvalidTransactionError](err); !ok || invalid.Code != code || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("error = %v, expected an InvalidTransactionError with code %s", err, code)
+	} else if text := err.Error(); strings.Contains(text, "not submitted") || !strings.Contains(text, "may still reserve") {
+		t.Errorf("error = %v, expected a message that allows for an earlier submission", err)
 	}
 }
 

@@ -63,15 +63,16 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("payment %q refused: %s: %s; the refusal is final for this ID", e.Payment.RequestID, e.Code, e.Message)
 }
 
-// InvalidTransactionError reports bytes that the cluster would refuse, and that were therefore not
-// submitted. The same request ID still takes corrected ones.
+// InvalidTransactionError reports bytes that the cluster would refuse. The same request ID still takes
+// corrected ones, and keeps any reservation of an earlier submission.
 type InvalidTransactionError struct {
 	api.Reason
 	RequestID string
 }
 
 func (e *InvalidTransactionError) Error() string {
-	return fmt.Sprintf("the transaction of payment %q was not submitted: %s: %s; correct it and retry with the same ID", e.RequestID, e.Code, e.Message)
+	return fmt.Sprintf("the cluster would refuse the transaction of payment %q: %s: %s; correct it and retry with the same ID, "+
+		"under which an earlier submission may still reserve the amount", e.RequestID, e.Code, e.Message)
 }
 
 // FailedError reports a payment for which a signer sent a bad share. The amount stays counted, and

@@ -68,11 +68,7 @@ func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.
 // signWithdrawal first looks for the stored payment, because a builder may fail once the funds are gone.
 func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawal *api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
 	s := &submission{PaymentRequest: api.PaymentRequest{Intent: withdrawal.GetIntent()}, requestID: requestID, withdrawal: withdrawal}
-	payment, err := w.GetPayment(ctx, requestID, pollWait)
-	if err == nil && !s.matchesPayment(payment) {
-		return nil, fmt.Errorf("payment %q is not this withdrawal", requestID)
-	}
-	if getProblemCode(err) != api.ProblemNotFound {
+	if payment, err := w.getStoredWithdrawal(ctx, s); getProblemCode(err) != api.ProblemNotFound {
 		return payment, err
 	}
 	return w.repeatSubmission(ctx, func(ctx context.Context, _ int64) (_ *api.Payment, err error) {
@@ -84,12 +80,24 @@ func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawa
 	})
 }
 
+func (w *Wallet) getStoredWithdrawal(ctx context.Context, s *submission) (*api.Payment, error) {
+	payment, err := w.GetPayment(ctx, s.requestID, pollWait)
+	if err == nil && !s.matchesPayment(payment) {
+		return nil, fmt.Errorf("payment %q is not this withdrawal", s.requestID)
+	}
+	return payment, err
+}
+
 func (w *Wallet) submitWithdrawal(ctx context.Context, s *submission) (*api.Payment, error) {
 	reason, err := w.checkWithdrawalTransaction(ctx, s.requestID, s.withdrawal, s.Transaction)
 	if err != nil {
 		return nil, err
 	}
 	if reason != nil {
+		// The reason may be the final refusal of an earlier submission, which no correction can change.
+		if stored, err := w.getStoredWithdrawal(ctx, s); getProblemCode(err) != api.ProblemNotFound {
+			return stored, err
+		}
 		return nil, &InvalidTransactionError{Reason: *reason, RequestID: s.requestID}
 	}
 	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, s.requestID).
