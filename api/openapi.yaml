@@ -695,6 +695,7 @@ components:
           enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
+        unsubmitted: {type: boolean, description: For `overloaded`. No copy of this HTTP request was submitted to the log.}
 
     Cluster:
       type: object

@@ -53,6 +53,9 @@ type Problem struct {
 	Detail string      `json:"detail"`
 	// LatestTimestamp accompanies the conflict of a decision with a later one. A new decision must exceed it.
 	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`
+	// IsUnsubmitted accompanies ProblemOverloaded if no copy of this HTTP request was submitted to the log.
+	// It says nothing about other attempts with the same signature.
+	IsUnsubmitted bool `json:"unsubmitted,omitzero"`
 	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -91,4 +92,35 @@ func TestBuilderErrorAfterEffectIsUnknownOutcome(t *testing.T) {
 		t.Errorf("Withdraw = %v, expected an error that names the authorization", err)
 	}
 	must(wallet.Withdraw(ctx, "exit", withdrawal, transfer))
+}
+
+func TestRejectionAfterPacingIsDefinite(t *testing.T) {
+	f := newFixture(t)
+	for _, isUnsubmitted := range []bool{true, false} {
+		var requestCount atomic.Int32
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if request.Method != http.MethodPut || requestCount.Add(1) > 1 {
+				return forward()
+			}
+			return reply{status: http.StatusTooManyRequests, body: fmt.Sprintf(`{"status":429,"code":"overloaded","unsubmitted":%t}`, isUnsubmitted)}
+		})
+		if _, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(9)); isUnsubmitted {
+			expectProblem(t, err, api.ProblemVersionConflict)
+		} else {
+			expectOnlyUnknownOutcome(t, "a rejection after a plain 429", err)
+		}
+	}
+}
+
+func TestWithdrawalReportsItsStoredVerdictInsteadOfInvalidBytes(t *testing.T) {
+	f := newFixture(t)
+	wallet := must(f.admin.OpenWallet(t.Context(), "acme", "travel"))
+	withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(1)}
+	builder := client.SolanaTransfer{ComputeUnitLimit: 1 << 20, ComputeUnitPrice: 1 << 40, GetBlockhash: func(ctx context.Context) ([32]byte, error) {
+		_, err := wallet.Withdraw(ctx, "exit", withdrawal, transfer) // An earlier submission ends during the build.
+		return [32]byte{1}, err
+	}}
+	if _, err := wallet.Withdraw(t.Context(), "exit", withdrawal, builder); err != nil {
+		t.Errorf("Withdraw = %v, expected the signed payment", err)
+	}
 }

@@ -291,7 +291,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		e.addCredit(finished)
 		return false
 	}
-	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent)
+	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent) && (problem == nil || !problem.IsUnsubmitted)
 	e.hasUnprovenVerdict = e.hasUnprovenVerdict || errors.Is(err, errInvalidReceipt)
 	e.lastErr = err
 	if e.rejection == nil && e.granted == nil {

@@ -12,7 +12,7 @@ error after signing.
 resolves, and `reconciliation_required`. So is a fault after an effective step. `pay --wait` builds nothing before the approval. The command
 line turns exit code 9 into 5 once any call may have changed state. `NoPayableOfferError` carries the payment.
 
-**Cost.** Bad input that follows a 429 or a lost answer takes a second call to be reported as such. A rejection waits up to 1 s for the
+**Cost.** Bad input that follows a 429, [unless it is for pacing](bug-paced-rejection-is-unknown.md), or a lost answer takes a second call to be reported as such. A rejection waits up to 1 s for the
 call's other attempts.
 
 **Tests.** `client.TestRejectionAfterLostAnswerIsUnknownOutcome`, `client.TestBuilderErrorAfterEffectIsUnknownOutcome`,

@@ -69,3 +69,44 @@ func TestAnswerAboveTheMessageSizeIsForwarded(t *testing.T) {
 		})
 	}
 }
+
+func newLargeWalletPolicy(version uint64) api.WalletPolicy {
+	policy := newWalletPolicy(version)
+	for i := range 400 {
+		policy.Payees = append(policy.Payees, api.Address{Chain: api.ChainSolana, Bytes: [32]byte{9, byte(i), byte(i >> 8)}})
+	}
+	return policy
+}
+
+// A follower relays a second copy while the first waits for its turn.
+func TestPacedEditIsReportedAsUnsubmitted(t *testing.T) {
+	for name, entryIndex := range map[string]int{"on the leader": 0, "on a follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, entryIndex)
+			defer f.Nodes[0].Server.FillEdits()()
+			f.expect(429, admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2), `"unsubmitted":true`)
+		})
+	}
+}
+
+func TestEditThatTookEffectIsNotReportedAsUnsubmitted(t *testing.T) {
+	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, entryIndex)
+			defer f.Nodes[4].Server.FillEdits()()
+			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
+				return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+					must(submit(ctx, request))
+					f.SetLeader(f.Nodes[4])
+					return ledger.Outcome{}, server.ErrNotLeader
+				}
+			})
+			response, err := f.httpClient.Do(f.newRequest(admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2)))
+			must(0, err)
+			defer response.Body.Close()
+			if body := must(io.ReadAll(response.Body)); response.StatusCode != 429 && response.StatusCode != 503 || bytes.Contains(body, []byte("unsubmitted")) {
+				t.Errorf("the answer is %d %s, expected an unknown outcome", response.StatusCode, body)
+			}
+		})
+	}
+}

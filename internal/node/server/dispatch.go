@@ -69,12 +69,31 @@ type leaderSearch struct {
 }
 
 // selectAnswer returns the answer to the call, given that to one of its copies. An error describes only
-// that copy: another may have taken effect before the state changed, or may still do so.
+// that copy: another may have taken effect before the state changed, or may still do so. So it needs an error for each copy.
 func (l *leaderSearch) selectAnswer(answer response) response {
-	if l.copyCount > 1 && l.call.getRoute().prepareRead == nil && answer.deniesEffect() {
-		return ambiguousResponse
+	for ; l.copyCount > 1 && l.call.getRoute().prepareRead == nil && answer.deniesEffect(); l.copyCount-- {
+		switch other := l.awaitOtherReply(); {
+		case other.isCompleted():
+			return other
+		case other.deniesEffect() && answer.isUnsubmitted():
+			answer = other
+		case other.deniesEffect() || other.isUndelivered:
+		case answer.isUnsubmitted():
+			return overloadedResponse
+		default:
+			return ambiguousResponse
+		}
 	}
 	return answer
+}
+
+// awaitOtherReply returns the reply to another copy of a large change, or a zero response. Such a change can
+// wait for its turn beyond silenceTimeout, so it has several copies even without a fault.
+func (l *leaderSearch) awaitOtherReply() (other response) {
+	if l.call.hasLargeBody() {
+		other, _ = l.forward.awaitReply(min(callTimeout, time.Until(l.call.deadline)))
+	}
+	return other
 }
 
 func (l *leaderSearch) run() response {

@@ -59,8 +59,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 		c.ticket.Release()
 		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), c.deadline.Add(-minChangeTime))
 		if !isAdmitted {
-			return nil, api.NewProblem(api.ProblemOverloaded,
-				"business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
+			return nil, newPacingProblem("business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
 		defer ticket.ReleaseWithPenalty(computeEditPenalty(len(c.body)))
 	}

@@ -88,9 +88,16 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 	c.ticket.Release()
 	ticket, isAdmitted := queue.Admit(request, c.deadline.Add(-minChangeTime))
 	if !isAdmitted {
-		return ticket, api.NewProblem(api.ProblemOverloaded, "business %q has too many %s in progress: retry later", c.business, description)
+		return ticket, newPacingProblem("business %q has too many %s in progress: retry later", c.business, description)
 	}
 	return ticket, nil
+}
+
+// newPacingProblem answers a change that was shed before Backend.Submit.
+func newPacingProblem(format string, arguments ...any) *api.Problem {
+	problem := api.NewProblem(api.ProblemOverloaded, format, arguments...)
+	problem.IsUnsubmitted = true
+	return problem
 }
 
 // isChangeSender reports whether the caller's key may send admin changes to the business, according to this node's replica.

@@ -78,9 +78,14 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 func (r *response) deniesEffect() bool {
 	if r.status == http.StatusTooManyRequests {
 		var problem api.Problem
-		return json.Unmarshal(r.body, &problem) != nil || problem.Code != api.ProblemOverloaded
+		return json.Unmarshal(r.body, &problem) != nil || problem.Code != api.ProblemOverloaded || problem.IsUnsubmitted
 	}
 	return r.status >= http.StatusBadRequest && r.status < http.StatusInternalServerError && !r.isCompleted()
+}
+
+func (r *response) isUnsubmitted() bool {
+	var problem api.Problem
+	return r.status == http.StatusTooManyRequests && json.Unmarshal(r.body, &problem) == nil && problem.IsUnsubmitted
 }
 
 func newInvalidRequest(err error) *api.Problem {
@@ -92,6 +97,9 @@ func newProblemResponse(problem *api.Problem) response {
 	body = appendString(body, `,"code":`, string(problem.Code))
 	if problem.LatestTimestamp != 0 {
 		body = strconv.AppendInt(append(body, `,"latest_timestamp":`...), problem.LatestTimestamp, 10)
+	}
+	if problem.IsUnsubmitted {
+		body = append(body, `,"unsubmitted":true`...)
 	}
 	return response{status: problem.Status, retryAfter: problem.RetryAfter, body: append(appendString(body, `,"detail":`, problem.Detail), '}')}
 }

@@ -75,7 +75,7 @@ export class AlreadySignedError extends Error {
   }
 }
 
-/** The cluster would refuse these bytes, so they were not submitted. The same ID still takes corrected ones. */
+/** The cluster would refuse these bytes. The same ID still takes corrected ones, and keeps any reservation. */
 export class InvalidTransactionError extends Error {
   override readonly name = "InvalidTransactionError";
 
@@ -84,7 +84,7 @@ export class InvalidTransactionError extends Error {
     readonly reason: Reason,
   ) {
     super(
-      `the transaction of payment "${requestId}" was not submitted: ${reason.code}: ${reason.message}; correct it and retry with the same ID`,
+      `the cluster would refuse the transaction of payment "${requestId}": ${reason.code}: ${reason.message}; correct it and retry with the same ID, under which an earlier submission may still reserve the amount`,
     );
   }
 }
@@ -140,6 +140,7 @@ export class ProblemError extends Error implements Problem {
   readonly code: ProblemCode;
   readonly detail: string;
   readonly latest_timestamp?: number;
+  readonly unsubmitted?: boolean;
 
   constructor(problem: Problem) {
     super(`${problem.code}: ${problem.detail}`);
@@ -147,6 +148,7 @@ export class ProblemError extends Error implements Problem {
     this.code = problem.code;
     this.detail = problem.detail;
     this.latest_timestamp = problem.latest_timestamp;
+    this.unsubmitted = problem.unsubmitted;
   }
 }
 

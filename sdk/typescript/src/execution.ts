@@ -294,7 +294,7 @@ class Execution<T> {
         this.#attemptClass = problem === undefined ? "unavailable" : "overloaded";
       }
       this.#isOverloaded ||= problem !== undefined;
-      this.#mayHaveApplied ||= !isConnectError(error);
+      this.#mayHaveApplied ||= !isConnectError(error) && problem?.unsubmitted !== true;
       this.#hasUnprovenVerdict ||= error instanceof InvalidReceiptError;
       this.#lastError = `${node.url}: ${getErrorMessage(error)}`;
     } else {

@@ -282,4 +282,6 @@ export interface Problem {
   detail: string;
   /** Unix milliseconds. Accompanies the conflict of a decision with a later one. */
   latest_timestamp?: number;
+  /** Accompanies `overloaded` if no copy of this HTTP request was submitted to the log. */
+  unsubmitted?: boolean;
 }

@@ -192,3 +192,18 @@ test("only reads and payments are signed again during an outage", async (context
   const signatureCounts = signers.map(({ mock }) => mock.callCount());
   assert.deepEqual(signatureCounts, [2, 2, 1]);
 });
+
+for (const [unsubmitted, expectedName] of [
+  [true, "ProblemError"],
+  [undefined, "OutcomeUnknownError"],
+] as const) {
+  test(`a rejection after a 429 with unsubmitted = ${unsubmitted} throws ${expectedName}`, async () => {
+    const responses = [{ ...OK, status: 429, body: JSON.stringify({ status: 429, code: "overloaded", unsubmitted }) }];
+    const send: Transport["send"] = () => Promise.resolve(responses.pop() ?? createProblem(409, "version_conflict"));
+    const transport = Object.assign(new Transport(undefined), { send });
+    const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+    const route = { shard: 0, signRequest: () => ({}) };
+    const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
+    await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: expectedName });
+  });
+}
