@@ -317,6 +317,11 @@ export class Wallet {
     });
     const reason = (await withUnknownOutcome(ignoreProblem(dryRun)))?.reason;
     if (reason !== undefined) {
+      // The reason may be the final refusal of an earlier submission, which no correction can change.
+      const stored = await withUnknownOutcome(ignoreProblem(this.getPayment(request.requestId, options)));
+      if (stored !== undefined) {
+        return stored;
+      }
       throw new InvalidTransactionError(request.requestId, reason);
     }
     return this.#submitTransaction(request, transaction, { ...call, suffix: "/transaction" });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
-import { address } from "@solana/kit";
+import { address, blockhash } from "@solana/kit";
 import { connect, generateKey, getPublicKey, PendingChangeError, saveKey } from "cuvane";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS } from "cuvane/solana";
 import * as base from "cuvane/viem";
@@ -17,6 +17,7 @@ import {
   startCluster,
 } from "./support/cluster.js";
 import { runProgram } from "./support/process.js";
+import { startProxies } from "./support/proxy.js";
 import { LocalSolana } from "./support/svm.js";
 
 const cluster = await startCluster();
@@ -164,4 +165,22 @@ test("a freeze that cancels a running withdrawal is no unknown outcome", async (
     name: "ProblemError",
     code: "forbidden",
   });
+});
+
+test("a withdrawal reports its stored verdict instead of invalid bytes", async (context) => {
+  const [fixture, proxies] = [await createFixture(cluster, "solana"), await startProxies(context, cluster)];
+  const body = JSON.stringify({ allowed: false, reason: { code: "expired", message: "injected" } });
+  proxies.intercept = async ({ path, forward }) => {
+    const reply = await forward();
+    return path?.endsWith("/check") && reply.status === 409 ? { status: 200, body } : reply;
+  };
+  const admin = await connect({ ...cluster.config, urls: proxies.urls, key: fixture.adminKey });
+  context.after(() => admin.close());
+  const wallet = await admin.openWallet(fixture.business, "buyer");
+  const withdrawal = { asset: "USDC", payee, units: "1" };
+  const payment = await wallet.withdraw("exit", withdrawal, async () => {
+    await wallet.withdraw("exit", withdrawal, createTransferBuilder({ getBlockhash: () => blockhash(payee) }));
+    return new Uint8Array([1]);
+  });
+  assert.equal(payment.status, "signed");
 });
