@@ -661,7 +661,7 @@ components:
               items: {type: array, items: {$ref: "#/components/schemas/Change"}}
               next_cursor: {$ref: "#/components/schemas/Cursor"}
     Problem:
-      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and changed nothing. After 408 or 431, another copy can still take effect.
+      description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
       description: The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
