@@ -9,7 +9,7 @@
 **Fix.** A node records the signers of its own bad seals, and for an hour chooses last the two operators that cover the most of them. With all five up, one faulty signer then
 fails at most two payments for each node and hour, and two fail at most six. `payment_failed` names the signers.
 
-**Still open.** Those payments fail, and their signer may hold the signatures. With an honest operator down, a suspect may have to sign. Nothing proves the culprit, so nobody is
+**Still open.** Those payments fail, and their signer may hold the signatures. With an honest operator down, [stuck or out of stock](bug-suspects-delay-payments.md), a suspect may have to sign. Nothing proves the culprit, so nobody is
 banned: that takes a signing protocol with identifiable abort.
 
 **Cost.** An honest signer can be chosen last for an hour.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
@@ -51,7 +52,7 @@ func (c *Coordinator) recordSuspects(job *opening) {
 		c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration
 	}
 	isOwnRound := job.sealedRound != nil && bytes.Equal(c.service.protocols[job.payment.getScheme()].combineNonces(&job.sealedRound.replies), job.seal.R)
-	if isOwnRound && job.faulty|job.suspects == 0 {
+	if isOwnRound && job.payment.getScheme() == scheme.ECDSA && job.faulty|job.suspects == 0 {
 		//guard:effect I7 sim.TestSignerOfBadECDSASharesFailsOnlyOnePayment
 		c.service.suspects.addBadSet(job.seal.Signers.Without(c.service.config.Self.Operator()), c.now)
 	}

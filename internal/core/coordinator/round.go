@@ -49,7 +49,10 @@ func (c *Coordinator) startRound(p *payment) {
 		}
 	}
 	next := &round{evaluation: p.evaluation, startedAt: c.now}
-	criteria := signerCriteria{scheme: p.getScheme(), confirmed: p.keys.Confirmed, failureCounts: p.failureCounts}
+	criteria := signerCriteria{
+		scheme: p.getScheme(), confirmed: p.keys.Confirmed, failureCounts: p.failureCounts,
+		evaluationAge: c.now - p.phaseStartedAt, evaluationIndex: p.evaluation.Index,
+	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	// The first retry is not limited, because an early round often fails only for being early.
 	isRepeated := criteria.scheme.UsesStock() && signers == p.abandonedSigners && p.attemptCount > 1

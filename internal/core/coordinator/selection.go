@@ -32,6 +32,9 @@ type signerCriteria struct {
 	confirmed cluster.OperatorSet
 	// failureCounts is the payment's.
 	failureCounts [cluster.OperatorCount]uint8
+	// evaluationAge is the time since this node applied the payment's entry at evaluationIndex, or zero.
+	evaluationAge   time.Duration
+	evaluationIndex uint64
 }
 
 // prepareRound picks the best three signers that have precomputed material. It prefers to wait for that
@@ -105,7 +108,7 @@ func (c *Coordinator) getRanking() *ranking {
 		if !isFast || placement.IsUnfit(view, &c.status.Voters, peer.ID) {
 			c.ranking.slow = c.ranking.slow.With(operator)
 		}
-		if c.now < c.suspectedUntil[operator-1] || c.service.suspects.getSuspects(c.now).Contains(operator) {
+		if c.now < c.suspectedUntil[operator-1] {
 			rank |= penaltySuspect
 		}
 		isCaughtUp := peer.ID == self || view.GetShard(c.config.Shard).CaughtUp.Contains(operator)
@@ -127,6 +130,7 @@ func (c *Coordinator) getRanking() *ranking {
 // Any other round would fail, and in an interactive scheme only after it has used stock.
 func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.OperatorSet) (signers cluster.OperatorSet, penalty uint32) {
 	unstocked := c.service.config.Peers.GetView().GetUnstockedOperators(criteria.scheme, c.config.Shard)
+	suspects := c.getAvoidedSuspects(criteria, unstocked)
 	ranks := make([]uint32, 0, cluster.OperatorCount)
 	for operator := range eligible.All() {
 		rank := c.getRanking().ranks[operator-1]
@@ -140,8 +144,14 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 			rank |= penaltyUnstocked
 		}
 		failureCount := criteria.failureCounts[operator-1]
-		if c.ranking.slow.Contains(operator) || rank&penaltySuspect != 0 {
+		// A signer that is only distant still works, so it precedes the suspects.
+		isPreferred := suspects != 0 && !suspects.Contains(operator) && c.latencies[operator-1].getLatency(c.now) < maxTimeout
+		if c.ranking.slow.Contains(operator) && !isPreferred || rank&penaltySuspect != 0 {
 			failureCount = max(failureCount, maxFailureCount-1) // One failure may have been another signer's fault.
+		}
+		if suspects.Contains(operator) {
+			// It ranks after a signer with one failure, which may only be distant, and before one with two.
+			rank, failureCount = rank|penaltySuspect, max(failureCount, 1)
 		}
 		ranks = append(ranks, rank|uint32(failureCount)*penaltyFailure)
 	}
@@ -181,17 +191,21 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 			continue
 		}
 		blamed = blamed.With(node.Operator())
-		if p.getScheme().IsInteractive() && node != c.service.config.Self {
-			if reported := c.service.config.Peers.GetView().FindShardStatus(node, c.config.Shard); reported == nil || reported.Applied < p.evaluation.Index {
-				//guard:effect I7 sim.TestBaseRoundsAvoidSignersWhoseLogIsStuck
-				lagging = lagging.With(node.Operator())
-			}
+		if p.getScheme().IsInteractive() && c.isLagging(node, p.evaluation.Index) {
+			//guard:effect I7 sim.TestBaseRoundsAvoidSignersWhoseLogIsStuck
+			lagging = lagging.With(node.Operator())
 		}
 	}
 	if slow := blamed & c.getRanking().slow; slow != 0 && !r.hasSlowSigner {
 		return slow, true
 	}
 	return cmp.Or(lagging, blamed), false
+}
+
+// isLagging reports whether node is another node that has not reported index as applied.
+func (c *Coordinator) isLagging(node cluster.NodeID, index uint64) bool {
+	reported := c.service.config.Peers.GetView().FindShardStatus(node, c.config.Shard)
+	return node != c.service.config.Self && (reported == nil || reported.Applied < index)
 }
 
 // recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all payments, and for p

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
 // suspectTracker finds faulty signers by elimination, for a scheme whose shares cannot be checked. It covers all
@@ -54,4 +56,28 @@ func (t *suspectTracker) getSuspects(now time.Duration) cluster.OperatorSet {
 		return 0
 	}
 	return cluster.OperatorSet(t.suspects.Load())
+}
+
+// getAvoidedSuspects returns the tracker's suspects for an ECDSA round. It returns none if another voter's log is
+// stuck, or if only a round with a suspect would have stock. unstocked is the result of View.GetUnstockedOperators.
+func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked cluster.OperatorSet) cluster.OperatorSet {
+	suspects := c.service.suspects.getSuspects(c.now)
+	if criteria.scheme != scheme.ECDSA || suspects == 0 {
+		return 0
+	}
+	view, others := c.service.config.Peers.GetView(), make([]cluster.NodeID, 0, cluster.OperatorCount)
+	for operator := range (cluster.AllOperators &^ suspects).All() {
+		voter := c.status.Voters[operator-1]
+		peer := view.GetPeer(voter)
+		isReportDue := peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip
+		if isReportDue && c.isLagging(voter, criteria.evaluationIndex) {
+			return 0
+		}
+		others = append(others, voter)
+	}
+	// A suspect can put another operator into unstocked, so only the others' reports about each other count.
+	if unstocked != cluster.AllOperators && !view.HaveStock(others) {
+		return 0
+	}
+	return suspects
 }

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// failPaymentWithBadShare makes followers[0] send wrong shares, and delays followers[2:] so that the leader chooses it.
+func (w *world) failPaymentWithBadShare(followers []*node, delay time.Duration) {
+	followers[0].isDishonest = true
+	followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { reply.Masked[16] ^= 1 })
+	w.network.impair(followers[2:], w.nodes, impairment{delay: delay})
+	w.runFor(time.Second)
+	if w.checkPaymentIsSigned(w.wallets[0]) == nil {
+		w.fail("the payment with a wrong share was signed")
+	}
+}
+
+// startClusterWithSuspects creates a Base and a Solana wallet, and fails one Base payment. The leader then suspects
+// its two other signers, which are healthy, and prefers the remaining two followers.
+func (w *world) startClusterWithSuspects() (leader *node, preferred []*node) {
+	leader, followers := w.startBaseCluster(api.ChainBase)
+	w.createWallets(w.businesses[0], api.ChainSolana, 1, api.WalletPolicy{PerPaymentLimit: 1, DailyCap: api.Dollar})
+	w.waitForCalls(setupTimeout)
+	w.failPaymentWithBadShare(followers, 20*time.Millisecond)
+	followers[0].rewrite = nil
+	w.network.heal()
+	w.network.impair(w.nodes, w.nodes, impairment{delay: 70 * time.Millisecond})
+	if w.runFor(3 * time.Second); w.findLeader(0) != leader {
+		w.fail("node %v no longer leads", leader.id)
+	}
+	return leader, followers[2:]
+}
+
+func TestECDSASuspectsSignOnSolanaWhenAnotherSignerSuppliesNoNonces(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		_, preferred := w.startClusterWithSuspects()
+		preferred[0].rewrite = dropMessages[*wire.Commitments]
+		for range 12 { // more than the pool holds
+			if err := w.checkPaymentIsSigned(w.wallets[1]); err != nil {
+				w.fail("%v", err)
+			}
+		}
+	})
+}
+
+func TestECDSASuspectsReplaceStuckSignersInTheSecondRound(t *testing.T) {
+	t.Parallel()
+	for stuckCount := 1; stuckCount <= 2; stuckCount++ {
+		t.Run(fmt.Sprint(stuckCount, " stuck"), func(t *testing.T) {
+			runScenario(t, 1, func(w *world) {
+				leader, preferred := w.startClusterWithSuspects()
+				w.signPayments(1) // The round timeout adapts to the links.
+				leader.rewrite = func(sent *packet) []*packet {
+					if sent.to == preferred[0].id || sent.to == preferred[stuckCount-1].id {
+						return dropMessages[*wire.ReplicaMessage](sent)
+					}
+					return []*packet{sent}
+				}
+				rounds := &leader.process.set.Coordinators.Counters.Rounds
+				initialCount := rounds.Load()
+				w.signPayments(1)
+				if count := rounds.Load() - initialCount; count != 2 {
+					w.fail("the payment took %d rounds, expected 2", count)
+				}
+			})
+		})
+	}
+}
+
+func TestECDSASuspectsSignForStockOnlyIfTheOthersLackIt(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, preferred := w.startClusterWithSuspects()
+		others := cluster.NewOperatorSet(leader.id.Operator(), preferred[0].id.Operator(), preferred[1].id.Operator())
+		var signers cluster.OperatorSet
+		leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+			if signers == 0 {
+				signers = request.Signers
+			}
+		})
+		signAfterStockReport := func(reporter, unstocked *node) {
+			reporter.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *wire.NodeStatus) {
+				status.Unstocked = []cluster.NodeID{unstocked.id}
+			})
+			w.runFor(time.Second)
+			signers = 0
+			w.signPayments(1)
+			reporter.rewrite = nil
+		}
+		if signAfterStockReport(w.listNodes(cluster.AllOperators &^ others)[0], preferred[1]); signers != others {
+			w.fail("after a suspect's report the signers are %05b, expected %05b", signers, others)
+		}
+		if signAfterStockReport(preferred[0], preferred[1]); signers == others {
+			w.fail("the signers are %05b, which lack stock", signers)
+		}
+	})
+}
+
+// The round timeout has adapted to the suspects' links, so the distant signers' first rounds are hedged.
+func TestECDSASuspectsDoNotReplaceDistantSigners(t *testing.T) {
+	runSeeds(t, limitUnderRace(3), func(w *world) {
+		_, followers := w.startBaseCluster(api.ChainBase)
+		w.failPaymentWithBadShare(followers, 40*time.Millisecond)
+		for range 8 {
+			if err := w.checkPaymentIsSigned(w.wallets[0]); err != nil {
+				w.fail("%v", err)
+			}
+		}
+	})
+}

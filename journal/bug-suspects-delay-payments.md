@@ -1,0 +1,20 @@
+# Avoiding two suspects stopped or delayed payments
+
+**Found by** a model that tested [the avoidance of bad ECDSA signers](bug-bad-ecdsa-signer-stays-chosen.md), in the simulation. It was a regression of that fix.
+
+**How it showed.** After one bad ECDSA seal, one more fault sufficed although four operators were healthy. If a signer supplied no nonces, Solana stopped once its pool
+was empty. If its log was stuck, payments took 1.7 to 1.9 s instead of 0.4 to 0.5 s, at round trips of 70 ms.
+
+**Cause.** The two suspects, of which at least one is usually honest, counted as having failed twice, on both chains.
+
+**Fix.** They concern only ECDSA rounds, and count as having failed once. They are not avoided at all if another voter's report of the payment's entry is overdue, or if only a
+round with one of them has stock. A voter that is merely distant still precedes them.
+
+**Failed attempts.** With slow voters ranked after the suspects, the faulty signer failed 11 of 12 payments when two honest ones were 20 ms further away. With the suspects
+chosen after one timeout, it failed up to 12 of 12 at 40 ms, because its hedge finished first.
+
+**Cost.** A faulty signer fails more payments while an honest one lags or lacks stock.
+
+**Unchanged.** One operator whose FROST share seems wrong is still a last resort on both chains, because that evidence names it alone.
+
+**Tests.** The four `sim.TestECDSASuspects…` tests.
