@@ -8,8 +8,20 @@
 | It stops the Base supply. | `cuvane_base_stock_stalled` and two alerts already show that. The supply needs all five ([rule S1](../docs/base-supply.md#rules)), and OT goes on. |
 | As leader, it ignores requests. | The nodes that forward them answer 503, which fires `CuvaneUnavailableResponses`. It is not replaced. **Open.** |
 
-Deposing a leader for unanswered calls was not built. Followers cannot tell it from an overloaded honest one, so the rule would start elections in every overload,
-and a dishonest leader would evade it by answering 429.
+**Failed attempts.** In a prototype, a follower whose forwarded call got no answer for 1 s ignored its leader for 700 ms and campaigned. The pre-vote still needed three
+operators. Two rules for restarting that timer ran in the simulation, with a client that sent each call to every node:
+
+| Leader | Any answer restarts it | Any answer or commit restarts it |
+| --- | --- | --- |
+| Dishonest, sends only heartbeats | Replaced, and the payment is signed in 2 s | The same |
+| Dishonest, appends an empty entry a few times a second | Replaced | Still leads after 10 s |
+| Dishonest, answers another call twice a second (injected at the followers) | Still leads after 10 s | The same |
+| Honest, round trips of 300 ms | 5 elections for 5 Base payments | No election |
+| Honest, in `sim.TestSlowClusterKeepsItsLeaderAndSigns` | Three cases fail | Passes |
+
+Neither was kept. The first deposes honest leaders. The second would pass the test below, but stops no leader that knows the rule. A timer for each call would fire at least
+as often as the first rule, and a leader could still answer 429, which followers cannot tell from an overload. A sound fix needs admission that followers can verify, or
+leaders that rotate on a schedule that followers enforce.
 
 **Cost.** None.
 
