@@ -26,8 +26,8 @@ func computeExpectedSilence(peers []Peer, self cluster.Operator) time.Duration {
 	return 0
 }
 
-// computeExpectedStall returns View.ExpectedStall. A sender whose congestion window shrinks waits a round trip for
-// the data in flight, as TCP BBR does every 10 s. Unresponsive peers count, because all links may stall at once.
+// computeExpectedStall returns View.ExpectedStall. Every 10 s, TCP BBR waits a round trip for the data in flight,
+// and sends only four packets in the next. Unresponsive peers count, because all links may stall at once.
 func computeExpectedStall(peers []Peer, self cluster.Operator) time.Duration {
 	nearest := newRoundTrips()
 	for _, peer := range peers {
@@ -36,7 +36,7 @@ func computeExpectedStall(peers []Peer, self cluster.Operator) time.Duration {
 		}
 	}
 	if quorum := nearest.getQuorum(self); quorum < maxRoundTrip {
-		return quorum + quorum/4
+		return quorum * 5 / 2
 	}
 	return 0
 }

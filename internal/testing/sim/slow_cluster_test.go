@@ -112,8 +112,8 @@ func TestLeaderStaysWhileAllMessagesArriveInBursts(t *testing.T) {
 	})
 }
 
-// Every 10 s, TCP BBR sends nothing until the data in flight is acknowledged.
-func TestLeaderStaysWhileLinksStallForARoundTrip(t *testing.T) {
+// Every 10 s, TCP BBR sends nothing until the data in flight is acknowledged, and then four packets in a round trip.
+func TestLeaderStaysWhileLinksStallForTwoRoundTrips(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
@@ -123,7 +123,7 @@ func TestLeaderStaysWhileLinksStallForARoundTrip(t *testing.T) {
 				s.runFor(20 * time.Second)
 				var termCount uint64
 				for range 4 {
-					s.network.impair(s.nodes, s.nodes, impairment{delay: roundTrip})
+					s.network.impair(s.nodes, s.nodes, impairment{delay: 2 * roundTrip})
 					s.schedule(40*time.Millisecond, s.network.heal) // Later messages wait behind the delayed ones.
 					termCount += s.requireSigning(5*time.Second, 20*time.Second)
 				}
