@@ -6,6 +6,9 @@
 
 **Fix.** Keys get their turns in the order in which they were first shed, as long as they retry within 5 s.
 
+**Failed attempt.** At first that order bound every large body. A model that tested it found that eight keys' edits of 24 KB then waited for each other's
+retries without end. It now binds only those with a penalty of 0.5 s or more (`admission.TestShortPenaltyDoesNotWaitForAnAbsentMember`).
+
 **Rejected.** Breaking the queue's ties leaves the turn to chance, since a client is absent between retries. A penalty for each key lets 64 admins stall the shard 64 times as often.
 
 **Cost.** A caller that gives up delays its business's other large changes by up to 5 s.

@@ -9,6 +9,9 @@ import (
 // positionTimeout is how long a shed member keeps its position. It exceeds the interval of the SDKs' retries.
 const positionTimeout = 5 * time.Second
 
+// minOrderedPenalty is the penalty from which two turns of one member can outlast the wait of another.
+const minOrderedPenalty = 500 * time.Millisecond
+
 // ShedOrder admits the members of a tenant in the order in which they were first shed. A [Queue] forgets a shed
 // call, so one member could take every turn if its penalty outlasts the others' wait. The zero value is ready for use.
 type ShedOrder struct {
@@ -27,11 +30,11 @@ type position struct {
 	expiresAt time.Time
 }
 
-// Admit is [Queue.Admit], but sheds the call if another member of its tenant was shed before it. It keeps a few
-// bytes for each tenant, so the call must be authorized.
-func (o *ShedOrder) Admit(queue *Queue, request Request, deadline time.Time) (ticket Ticket, isAdmitted bool) {
+// Admit is [Queue.Admit], but sheds a call with a long penalty if another member of its tenant was shed before it.
+// It keeps a few bytes for each tenant, so the call must be authorized.
+func (o *ShedOrder) Admit(queue *Queue, request Request, penalty time.Duration, deadline time.Time) (ticket Ticket, isAdmitted bool) {
 	order, isFirst := o.findOrder(request)
-	if isFirst {
+	if isFirst || penalty < minOrderedPenalty {
 		ticket, isAdmitted = queue.Admit(request, deadline)
 	}
 	o.mutex.Lock()

@@ -15,7 +15,7 @@ func TestMembersWithLongPenaltiesDoNotStarveAnother(t *testing.T) {
 			random, q, order := rand.New(rand.NewPCG(seed, 0)), newTestQueue(TenantsPerWindow), new(ShedOrder)
 			penalty, rivalCount := time.Duration(500+random.IntN(14_500))*time.Millisecond, 1+random.Uint64N(3)
 			send := func(member uint64) bool {
-				ticket, isAdmitted := order.Admit(q, Request{Member: member, Cost: 1}, time.Now().Add(1200*time.Millisecond))
+				ticket, isAdmitted := order.Admit(q, Request{Member: member, Cost: 1}, penalty, time.Now().Add(1200*time.Millisecond))
 				ticket.ReleaseWithPenalty(penalty)
 				return isAdmitted
 			}
@@ -59,10 +59,24 @@ func TestPositionOfAnAbsentMemberExpires(t *testing.T) {
 		} {
 			time.Sleep(step.delay)
 			step.request.Cost = 1
-			ticket, isAdmitted := order.Admit(q, step.request, time.Now())
+			ticket, isAdmitted := order.Admit(q, step.request, time.Second, time.Now())
 			if ticket.ReleaseWithPenalty(time.Second); isAdmitted != step.expected {
 				t.Fatalf("step %d: isAdmitted = %t, expected %t", index, isAdmitted, step.expected)
 			}
+		}
+	})
+}
+
+func TestShortPenaltyDoesNotWaitForAnAbsentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, order := newTestQueue(TenantsPerWindow), new(ShedOrder)
+		running, _ := order.Admit(q, Request{Member: 1, Cost: 1}, time.Second, time.Now())
+		if _, isAdmitted := order.Admit(q, Request{Member: 2, Cost: 1}, time.Millisecond, time.Now()); isAdmitted {
+			t.Fatal("a second call was admitted beyond the tenant's share")
+		}
+		running.Release()
+		if _, isAdmitted := order.Admit(q, Request{Member: 3, Cost: 1}, time.Millisecond, time.Now()); !isAdmitted {
+			t.Error("an idle queue shed a call with a penalty of 1 ms")
 		}
 	})
 }

@@ -57,11 +57,12 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 			return wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 		}
 		c.ticket.Release()
-		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), c.deadline.Add(-minChangeTime))
+		penalty := computeEditPenalty(len(c.body))
+		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.deadline.Add(-minChangeTime))
 		if !isAdmitted {
 			return nil, newPacingProblem("business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
-		defer ticket.ReleaseWithPenalty(computeEditPenalty(len(c.body)))
+		defer ticket.ReleaseWithPenalty(penalty)
 	}
 	return wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 }

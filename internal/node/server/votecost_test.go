@@ -28,7 +28,7 @@ func TestSmallVoteIsChargedForItsLargePendingChange(t *testing.T) {
 
 func TestShedLargeChangePrecedesThoseOfOtherKeys(t *testing.T) {
 	f := newFixture(t, 0)
-	body := string(must(api.Encode(newBusinessPolicy(1)))) + strings.Repeat(" ", api.MaxPaymentBodySize)
+	body := string(must(api.Encode(newBusinessPolicy(1)))) + strings.Repeat(" ", 400<<10)
 	release := f.entry.Server.FillEdits()
 	f.expect(429, admin, "PUT", businessPath, body)
 	release()
