@@ -270,7 +270,9 @@ class Execution<T> {
 
   #addCredit({ budget }: Attempt): void {
     if (budget !== undefined) {
-      budget.addCredit(EXTRA_ANSWER_CREDIT);
+      // Each HTTP/1.1 poll that moves needs a TLS handshake, and a burst of those would block the event loop.
+      const isHttp1Poll = this.call.retryTarget !== undefined && this.session.transport.usesHttp1;
+      budget.addCredit(isHttp1Poll ? 1 : EXTRA_ANSWER_CREDIT);
     } else {
       Object.values(this.#budgets).forEach((each) => each.addCredit(FIRST_ANSWER_CREDIT));
     }

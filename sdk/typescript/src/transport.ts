@@ -70,7 +70,7 @@ export class Transport {
   readonly #pools = new Map<string, Http2Pool>();
   readonly #agent: Agent;
   /** Describes the latest request. */
-  #usesHttp1 = false;
+  usesHttp1 = false;
   #pollCount = 0;
 
   constructor(ca: string | Buffer | undefined) {
@@ -98,7 +98,7 @@ export class Transport {
     for (const deadline = performance.now() + ATTEMPT_TIMEOUT_MS; pool.isSupported; signal?.throwIfAborted()) {
       const connection = pool.findConnection();
       if (connection !== undefined) {
-        this.#usesHttp1 = false;
+        this.usesHttp1 = false;
         const silenceTimeoutMs = SILENCE_TIMEOUT_MS + getAllowanceMs(request);
         const stream = connection.openStream(
           { ":method": method, ":path": target, ...headers },
@@ -124,7 +124,7 @@ export class Transport {
         throw new ConnectError(getErrorMessage(cause), { cause });
       });
     }
-    this.#usesHttp1 = true;
+    this.usesHttp1 = true;
     const outgoing = sendRequest(nodeUrl, { agent: this.#agent, method, path: target, headers, signal });
     try {
       return await exchange(outgoing, request, onProgress, (response: IncomingMessage, reportProgress) =>
@@ -138,7 +138,7 @@ export class Transport {
 
   /** Reports whether there is room for a long poll of a payment. If so, the caller must call `releasePoll`. */
   tryAcquirePoll(): boolean {
-    if (this.#usesHttp1 && this.#pollCount >= MAX_HTTP1_POLL_COUNT) {
+    if (this.usesHttp1 && this.#pollCount >= MAX_HTTP1_POLL_COUNT) {
       return false;
     }
     this.#pollCount++;

@@ -18,12 +18,12 @@ interface Simulation {
   advanceClock: (durationMs: number) => Promise<void>;
 }
 
-function createSimulation(context: TestContext, send: Transport["send"]): Simulation {
+function createSimulation(context: TestContext, send: Transport["send"], usesHttp1 = false): Simulation {
   let now = 1;
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => now);
   const session: Session = {
-    transport: Object.assign(new Transport(undefined), { send }),
+    transport: Object.assign(new Transport(undefined), { send, usesHttp1 }),
     router: new Router(URLS),
     hedgeDelayMs: 400,
     timeoutMs: 5000,
@@ -207,3 +207,19 @@ for (const [unsubmitted, expectedName] of [
     await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: expectedName });
   });
 }
+
+test("over HTTP/1.1, long polls leave a failed node without a burst of connections", async (context) => {
+  let [runningCount, maxRunningCount] = [0, 0];
+  const send: Transport["send"] = async (_url, { target }) => {
+    if (target !== "/retry") {
+      return respondAfter(100, createProblem(503, "unavailable"));
+    }
+    maxRunningCount = Math.max(maxRunningCount, ++runningCount);
+    return respondAfter(100).finally(() => runningCount--);
+  };
+  const { startCall, advanceClock } = createSimulation(context, send, true);
+  const calls = Array.from({ length: 896 }, () => startCall({ holdMs: 10_000, retryTarget: "/retry" }));
+  await advanceClock(3000);
+  assert(calls.every(({ durationMs }) => durationMs !== undefined));
+  assert(maxRunningCount <= 64, `${maxRunningCount} retries ran at once`);
+});
