@@ -32,7 +32,9 @@ type opening struct {
 	sealedRound *round
 	shares      [cluster.OperatorCount]group.Scalar
 	holders     cluster.OperatorSet
-	isFast      bool
+	// signedHolders have signed that their share belongs to seal.
+	signedHolders cluster.OperatorSet
+	isFast        bool
 	// nextSubset is the lowest set of operators that has not been tried as the openers.
 	nextSubset cluster.OperatorSet
 	candidate  ledger.OpenedSeal
@@ -97,8 +99,8 @@ func (c *Coordinator) advanceOpening(p *payment) {
 		return
 	}
 	// Two dishonest operators can make four mask shares agree on a wrong mask, so a seal is judged only
-	// once the fifth has arrived or is overdue.
-	mayDiagnose := p.isOpeningStalled && (plain.holders == cluster.AllOperators || c.now >= p.diagnosisAt)
+	// once all five are signed or overdue.
+	mayDiagnose := p.isOpeningStalled && (p.signedShares.Holders == cluster.AllOperators || c.now >= p.diagnosisAt)
 	isUntried := plain.holders != plain.triedHolders || mayDiagnose && !p.isDiagnosed
 	if plain.holders.Len() >= cluster.Threshold && isUntried && c.startOpening(p, plain, mayDiagnose) {
 		p.isDiagnosed = mayDiagnose
@@ -125,6 +127,9 @@ func (c *Coordinator) startOpening(p *payment, set *shareSet, mayDiagnose bool) 
 		isFast: set == &p.fastShares, candidate: ledger.OpenedSeal{Evaluation: p.evaluation}, isRetry: mayDiagnose,
 	}
 	job.waiters = append(job.firstWaiter[:0], p.waiters...)
+	if mayDiagnose {
+		job.signedHolders = p.signedShares.Holders
+	}
 	if len(p.rounds) == 1 {
 		job.sealedRound = p.rounds[0]
 	}
@@ -229,7 +234,8 @@ func (o *opening) finishAll() {
 // so finds the signers whose shares were wrong.
 //
 // Two dishonest operators can shift their mask shares so that they agree with two honest ones on a wrong
-// polynomial. A signer is therefore banned only if its own mask share is among those that agree.
+// polynomial. A signer is therefore banned only if its own mask share is among those that agree. It must also
+// have signed that share, which could otherwise belong to a seal of another fork.
 func (s *Service) diagnose(job *opening) {
 	id := job.keys.Batch.Group
 	var agreeing, openers cluster.OperatorSet
@@ -254,6 +260,8 @@ func (s *Service) diagnose(job *opening) {
 			job.suspects = job.suspects.With(operator)
 		}
 	}
+	//guard:effect I7 TestDiagnosisBansOnlyWithProof
+	agreeing &= job.signedHolders
 	job.faulty, job.suspects = job.suspects&agreeing, job.suspects&^agreeing
 	for operator := range job.faulty.All() {
 		s.config.Bans.Add(operator)

@@ -27,7 +27,7 @@ func diagnoseBadSeal(edit func(*opening)) (job *opening, banned cluster.Operator
 	service := NewService(ServiceConfig{Bans: bans, Alarms: alarm.NewList(slog.New(slog.DiscardHandler))})
 	service.protocols[scheme.FROST] = zeroScheme{}
 	job = &opening{
-		coordinator: new(Coordinator), sealedRound: new(round), holders: cluster.AllOperators,
+		coordinator: new(Coordinator), sealedRound: new(round), holders: cluster.AllOperators, signedHolders: cluster.AllOperators,
 		seal:      &wire.Seal{Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}},
 		candidate: ledger.OpenedSeal{Evaluation: new(ledger.Evaluation)},
 		keys:      &ledger.KeyBatch{Batch: dkg.Batch{Group: group.Ed25519}},
@@ -52,6 +52,12 @@ func TestDiagnosisBansOnlyWithProof(t *testing.T) {
 		},
 		"wrong share and wrong mask share": {
 			edit:     func(job *opening) { job.sealedRound.replies[2].Masked[0], job.shares[2][0] = 1, 7 },
+			suspects: cluster.NewOperatorSet(3),
+		},
+		"the share of operator 3 seems wrong by a mask share that it has not signed": {
+			edit: func(job *opening) {
+				job.sealedRound.replies[2].Masked[0], job.signedHolders = 1, cluster.AllOperators.Without(3)
+			},
 			suspects: cluster.NewOperatorSet(3),
 		},
 		"operators 2 and 4 agree with 1 and 5 on a wrong mask to accuse 3": {

@@ -1,0 +1,12 @@
+# On a fork, an honest signer could be banned
+
+**Found by** a model that [reviewed the cryptography](cryptography-review.md), by reading. It was never reproduced on a forked cluster.
+
+**Cause.** A plain mask share does not name its seal. Dishonest operators could make an honest one's share of another fork's mask agree with three others,
+and its correct signature share then looked wrong by its own word.
+
+**Fix.** A ban needs the signer's signature on its mask share, which names the seal. Without that it is only chosen last.
+
+**Cost.** Judging a bad seal takes one more round trip. A cheater avoids the ban by not signing, as it could by sending a wrong mask share.
+
+**Test.** `coordinator.TestDiagnosisBansOnlyWithProof`.
