@@ -137,7 +137,7 @@ test("the builder creates a payee's token account if the policy or a fee payer c
   const options = { getBlockhash: () => solana.svm.latestBlockhash(), createPayeeAccount: true };
   await assert.rejects(
     wallet.pay("order-1", intent, createTransferBuilder(options)),
-    /not submitted: fee_limit_exceeded/,
+    /would refuse the transaction of payment "[^"]+": fee_limit_exceeded/,
   );
 
   const feePayer = await generateKeyPairSigner();
@@ -170,7 +170,10 @@ test("a foreign mint and another purchase's bytes are named in the error, and le
   const signer = createPurchaseSigner(wallet, { purchaseId: "order-2", payee, amount: "1" });
   const devnetMint = address("4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU");
   await assert.rejects(signTransfer(solana, signer, 1_000_000n, signer, payee, devnetMint), /transfers mint 4zMM/);
-  await assert.rejects(signTransfer(solana, signer, 1_000_000n), /not submitted: duplicate_transaction/);
+  await assert.rejects(
+    signTransfer(solana, signer, 1_000_000n),
+    /would refuse the transaction of payment "[^"]+": duplicate_transaction/,
+  );
   solana.svm.expireBlockhash();
   solana.executeTransaction(await signTransfer(solana, signer, 1_000_000n));
 });
