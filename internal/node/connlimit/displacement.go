@@ -11,6 +11,10 @@ import (
 // handshake and their first call. With a much smaller one, each would be displaced by the next.
 const connectionsPerUnauthenticated = 4
 
+// unauthenticatedPerPreHandshake gives the share of the unauthenticated connections from which those without a
+// handshake are closed first. A new connection needs that share until its hello is read.
+const unauthenticatedPerPreHandshake = 4
+
 // replacementPeriod is the time in which a full listener may replace all connections that have cost a handshake.
 // Their clients connect again, so a faster exchange would spend the CPU that empties the listener.
 const replacementPeriod = 10 * time.Second
@@ -32,7 +36,7 @@ func (l *boundedListener) displaceConnection(c *connection) {
 func (l *boundedListener) addConnection(c *connection) (excess *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	c.element = l.unauthenticated.PushBack(c)
+	c.element, c.preHandshakeElement = l.unauthenticated.PushBack(c), l.preHandshake.PushBack(c)
 	l.groups.addConnection(c, groupKey{host: getHostPrefix(c.RemoteAddr())})
 	if l.unauthenticated.Len()+l.authenticated.Len() <= l.maxConnections {
 		return nil
@@ -45,7 +49,15 @@ func (l *boundedListener) addConnection(c *connection) (excess *connection) {
 	if oldest := l.unauthenticated.Front().Value.(*connection); time.Since(oldest.acceptedAt) >= firstCallTimeout {
 		return oldest
 	}
-	return l.groups.getLargest().getOldest()
+	// If a flood has many hosts, the largest group consists of clients that share an address.
+	largest := l.groups.getLargest()
+	if (l.preHandshake.Len()-1)*unauthenticatedPerPreHandshake >= l.unauthenticated.Len() {
+		oldest, meanGroupSize := l.preHandshake.Front().Value.(*connection), l.unauthenticated.Len()/len(l.groups.byKey)
+		if largest.key.hasHandshake || oldest.group.connections.Len() >= meanGroupSize {
+			return oldest
+		}
+	}
+	return largest.getOldest()
 }
 
 // recordHandshake separates c from its host's connections without a handshake, whose replacement has no rate limit.
@@ -54,6 +66,7 @@ func (l *boundedListener) recordHandshake(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if g := c.group; g != nil {
+		l.preHandshake.Remove(c.preHandshakeElement)
 		l.groups.removeConnection(c)
 		l.groups.addConnection(c, groupKey{host: g.key.host, hasHandshake: true})
 	}
@@ -102,6 +115,7 @@ func MarkAuthenticated(accepted net.Conn) {
 		defer c.listener.mutex.Unlock()
 		if !c.isAuthenticated.Swap(true) && c.element != nil {
 			c.listener.unauthenticated.Remove(c.element)
+			c.listener.preHandshake.Remove(c.preHandshakeElement)
 			c.listener.groups.removeConnection(c)
 			c.element = c.listener.authenticated.PushBack(c)
 		}

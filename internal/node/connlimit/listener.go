@@ -26,7 +26,8 @@ const (
 // At the limit, each new connection closes another. While few are unauthenticated, that is the one that has been
 // idle longest, according to [SetIdle]. Otherwise, or if none is idle, it is one that has not been passed to
 // [MarkAuthenticated], which may be the new one: the oldest if it has had time for a call, or else the oldest of the host
-// that has most. So idle connections lock nobody out, and callers without a key can displace only a small share of the others.
+// that has most. In a flood without handshakes from many hosts, it is the oldest one without a handshake.
+// So idle connections lock nobody out, and callers without a key can displace only a small share of the others.
 func Listen(address string, maxConnections int, logger *slog.Logger) (net.Listener, error) {
 	config := net.ListenConfig{Control: enableLinearRetransmission}
 	config.SetMultipathTCP(false) // Its sockets lack that option.
@@ -78,6 +79,8 @@ type boundedListener struct {
 	// connections in authenticated are in the order in which they became idle.
 	unauthenticated, authenticated list.List
 	groups                         groupSet
+	// preHandshake holds the connections of unauthenticated that have begun no handshake, in order of age.
+	preHandshake list.List
 }
 
 func (l *boundedListener) Accept() (net.Conn, error) {
@@ -104,6 +107,8 @@ type connection struct {
 	listener   *boundedListener
 	element    *list.Element // The listener's mutex guards it. It is nil after Close.
 	acceptedAt time.Time
+	// preHandshakeElement stays set after its removal from the listener's preHandshake, so a second removal has no effect.
+	preHandshakeElement *list.Element
 	// The listener's mutex guards group and groupElement. They are nil unless the connection is open and unauthenticated.
 	group            *group
 	groupElement     *list.Element
@@ -128,6 +133,7 @@ func (c *connection) Close() error {
 	if c.element != nil {
 		c.listener.unauthenticated.Remove(c.element) // Remove ignores an element of another list.
 		c.listener.authenticated.Remove(c.element)
+		c.listener.preHandshake.Remove(c.preHandshakeElement)
 		c.listener.groups.removeConnection(c)
 		c.element = nil
 	}

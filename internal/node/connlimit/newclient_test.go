@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,12 +115,18 @@ func TestGroupsMatchTheUnauthenticatedConnections(t *testing.T) {
 			case 1:
 				_ = c.Close()
 			}
-			sizes, maxSize := make(map[groupKey]int), 0
+			sizes, maxSize, preHandshakeCount := make(map[groupKey]int), 0, 0
 			for _, c := range connections {
 				if key := (groupKey{getHostPrefix(c.RemoteAddr()), c.hasCostHandshake.Load()}); c.isOpen() && !IsAuthenticated(c) {
 					sizes[key]++
 					maxSize = max(maxSize, sizes[key])
+					if !key.hasHandshake {
+						preHandshakeCount++
+					}
 				}
+			}
+			if count := p.bounded.preHandshake.Len(); count != preHandshakeCount {
+				t.Fatalf("step %d: preHandshake has %d connections, expected %d", step, count, preHandshakeCount)
 			}
 			if groups := &p.bounded.groups; len(groups.byKey) != len(sizes) || maxSize > 0 && groups.getLargest().connections.Len() != maxSize {
 				t.Fatalf("step %d: the listener has %d groups, expected %d of which the largest has %d connections", step, len(groups.byKey), len(sizes), maxSize)
@@ -157,6 +164,53 @@ func TestHandshakesAtAFullPortDelayNoNewClient(t *testing.T) {
 		var violation error
 		if delay := p.openConnection(clientAddress, true).acceptedAt.Sub(start); delay > 2*time.Second {
 			violation = fmt.Errorf("the client was accepted after %v, expected at most 2s", delay)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestConnectionsWithoutAHandshakeDisplaceNoClientsOfOneAddress(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hostCount, floodCount, clientCount int
+		sendsHello                         bool
+	}{
+		"clients after their handshake": {250, 5 * mockConnectionLimit, 6, true},
+		"a burst before its hellos":     {250, mockConnectionLimit / 2, 40, false},
+		"a delayed hello":               {20, 5 * mockConnectionLimit, 1, false},
+	} {
+		runCase := func(t *testing.T) {
+			p := newMockPort()
+			openFlood := func(count int) {
+				for index := range count {
+					time.Sleep(time.Millisecond)
+					p.openConnection(fmt.Sprint("198.51.100.", index%testCase.hostCount), false)
+				}
+			}
+			openFlood(500)
+			clients := make([]*connection, testCase.clientCount)
+			for index := range clients {
+				clients[index] = p.openConnection(clientAddress, testCase.sendsHello)
+			}
+			openFlood(testCase.floodCount)
+			if index := slices.IndexFunc(clients, func(c *connection) bool { return !c.isOpen() }); index >= 0 {
+				t.Errorf("connection %d was closed before firstCallTimeout", index)
+			}
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, runCase) })
+	}
+}
+
+// Until its hello is read, nothing tells a client's connection from those of its address that send no bytes.
+func TestConnectionsFromAClientsAddressDoNotDisplaceItBeforeItsHello(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newMockPort()
+		client := p.openConnection(clientAddress, false)
+		for range mockConnectionLimit {
+			p.openConnection(clientAddress, false)
+		}
+		var violation error
+		if !client.isOpen() {
+			violation = errors.New("the client's connection was closed before firstCallTimeout")
 		}
 		knownbug.ExpectFailure(t, violation)
 	})
