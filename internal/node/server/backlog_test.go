@@ -16,6 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/receipt"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
@@ -155,4 +156,41 @@ func TestOverloadOfSlowCPUsAdmitsNoPaymentThatTimesOut(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, violation)
 	})
+}
+
+func TestForwardedBurstShedsNoOtherWallet(t *testing.T) {
+	for _, isBurstAuthenticated := range []bool{true, false} {
+		s := newOneCoreServer()
+		s.config.Manifest.ShardCount = 1
+		tryAcquire := func(c *call) bool {
+			if err := c.resolve(s.config.Manifest); err != nil {
+				t.Fatal(err)
+			}
+			limiter, request := s.chooseLimiter(c)
+			_, isAcquired := limiter.TryAcquire(request)
+			return isAcquired
+		}
+		newPayment := func(walletPath string, isAuthenticated bool) *call {
+			return &call{method: "PUT", target: "/v1/businesses/" + walletPath + "/payments/order", hasAuthenticatedSender: isAuthenticated}
+		}
+		forwardCall := func(c *call) *call {
+			decoder, received := wire.NewDecoder(appendCall(nil, 1, false, callTimeout, c)), new(call)
+			readMessageHeader(&decoder)
+			readCall(&decoder, received)
+			return received
+		}
+		for index := range 2 * maxBacklogCount {
+			c := newPayment("acme/wallets/busy", isBurstAuthenticated)
+			if index < maxBacklogCount {
+				c = forwardCall(c)
+			}
+			tryAcquire(c)
+		}
+		// An unauthenticated burst must not count against the wallet that it names.
+		for walletPath, expected := range map[string]bool{"acme/wallets/sibling": true, "other/wallets/busy": true, "acme/wallets/busy": !isBurstAuthenticated} {
+			if isAcquired := tryAcquire(forwardCall(newPayment(walletPath, true))); isAcquired != expected {
+				t.Errorf("isBurstAuthenticated = %t: TryAcquire of %s returned %t, expected %t", isBurstAuthenticated, walletPath, isAcquired, expected)
+			}
+		}
+	}
 }

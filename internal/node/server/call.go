@@ -20,6 +20,7 @@ type call struct {
 	// isVerified says that this node has found the signature valid.
 	isVerified bool
 	// hasAuthenticatedSender says that the call came on a client's connection that has carried an accepted call.
+	// A forwarding node reports it, so it must affect only the shares of the backlog.
 	hasAuthenticatedSender bool
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool

@@ -45,7 +45,7 @@ func readDuration(d *wire.Decoder, limit time.Duration) time.Duration {
 // it on, once.
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
 	message = wire.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
-	message = wire.AppendBool(message, c.requiresReceipt)
+	message = wire.AppendBool(wire.AppendBool(message, c.requiresReceipt), c.hasAuthenticatedSender)
 	message = appendDuration(appendDuration(message, timeout), c.hold)
 	message = wire.AppendBytes(wire.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
@@ -53,7 +53,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 }
 
 func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
-	mayRelay, c.requiresReceipt = d.ReadBool(), d.ReadBool()
+	mayRelay, c.requiresReceipt, c.hasAuthenticatedSender = d.ReadBool(), d.ReadBool(), d.ReadBool()
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, maxHold+callTimeout)))
 	c.hold = readDuration(d, maxHold)
 	c.method, c.target = d.ReadString(), d.ReadString()
