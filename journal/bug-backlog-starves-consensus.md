@@ -32,6 +32,14 @@ Without IFMA, the later builds were slower in most runs, also in those that shed
 
 A limit of 900 ms for each core gave 3.6 s in the first case, and 300 ms gave 1.3 s. The latter would shed a burst of 1,000 Base payments on two cores, which are signed within a second. So it is 600 ms.
 
+**Regressions.** A model that tested admission found two ways in which one wallet's burst shed other businesses.
+
+- A leader counted all forwarded payments as one business. A forwarded call now says whether its connection is authenticated, which adds a byte to peer protocol 9.
+  A node that lies gains nothing new, since it can authenticate a connection by repeating a client's call.
+- Repeats of accepted payments are never shed, so they filled the whole limit. Businesses that hold little may now exceed it by an eighth.
+  Beside 12,000 repeats, 4 or 5 of 350 other payments got 429 before, and none in five runs after. Two attempts still shed some: to discount the largest business,
+  because new connections split a burst between two shares, and to reserve an eighth for all payments that are not repeats.
+
 **What remains.**
 
 - A backlog [drains only with spare capacity](bug-retries-sustain-backlog.md).
@@ -42,5 +50,6 @@ A limit of 900 ms for each core gave 3.6 s in the first case, and 300 ms gave 1.
 Both tests are expected to fail.
 
 **Cost.** A burst above about 2,000 Solana or 800 Base payments for each core gets 429, even if the node could have signed it in 1.5 s.
+Such a burst on new connections can shed other new connections' payments, and one of repeats can shed its own business's other wallets.
 
 **Tests.** Those of `node/server/backlog_test.go` and `node/admission/limiter_test.go`, `client.TestPaymentSetsNoTimerWhileItsHedgeWaitsForTheBudget`, and TypeScript's `execution.test.ts`.

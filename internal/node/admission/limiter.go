@@ -9,6 +9,10 @@ import (
 // a member and what its tenant may still take. The heaviest senders thus stop first, and leave room for the others.
 const heldToFreeRatio = 16
 
+// limitToReserveRatio gives the cost that light tenants may add once the limit is exceeded. Essential calls are never
+// shed, so one sender's could otherwise shed all other calls.
+const limitToReserveRatio = 8
+
 // Limiter bounds the total cost of the calls that a process holds, whatever they wait for. It never makes a call
 // wait, and its decisions depend only on the calls that it holds now. Its methods are safe for concurrent use.
 type Limiter struct {
@@ -20,13 +24,16 @@ type Limiter struct {
 	cost    int
 	// tenantCosts and memberCosts have no zero values.
 	tenantCosts, memberCosts map[uint64]int
+	// reserveCosts holds the part of each tenant's cost that is charged to the reserve, and totalReserveCost their sum.
+	reserveCosts     map[uint64]int
+	totalReserveCost int
 }
 
 // NewLimiter returns an empty Limiter. getLimit must be quick, and retryInterval is as in Config.
 func NewLimiter(getLimit func() int, retryInterval time.Duration) *Limiter {
 	return &Limiter{
 		getLimit: getLimit, retryInterval: retryInterval, retries: newRetrySchedule(),
-		tenantCosts: make(map[uint64]int), memberCosts: make(map[uint64]int),
+		tenantCosts: make(map[uint64]int), memberCosts: make(map[uint64]int), reserveCosts: make(map[uint64]int),
 	}
 }
 
@@ -48,6 +55,11 @@ func (l *Limiter) TryAcquire(request Request) (retryDelay time.Duration, isAcqui
 		l.addCost(&request, request.Cost)
 		return 0, true
 	}
+	if l.cost > limit && l.tenantCosts[request.Tenant] < limit/limitToReserveRatio-l.totalReserveCost {
+		l.addCost(&request, request.Cost)
+		l.addReserveCost(request.Tenant, request.Cost)
+		return 0, true
+	}
 	now := time.Now()
 	l.retries.addRetry(now, l.retryInterval)
 	return l.retries.getDelay(now), false
@@ -58,6 +70,14 @@ func (l *Limiter) Release(request Request) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.addCost(&request, -request.Cost)
+	if difference := l.tenantCosts[request.Tenant] - l.reserveCosts[request.Tenant]; difference < 0 {
+		l.addReserveCost(request.Tenant, difference)
+	}
+}
+
+func (l *Limiter) addReserveCost(tenant uint64, cost int) {
+	l.totalReserveCost += cost
+	addMapCost(l.reserveCosts, tenant, cost)
 }
 
 func (l *Limiter) addCost(request *Request, cost int) {

@@ -66,3 +66,28 @@ func TestLimiterKeepsItsLimitAndNoState(t *testing.T) {
 		t.Errorf("after the last Release, cost = %d, tenantCosts = %v and memberCosts = %v", l.cost, l.tenantCosts, l.memberCosts)
 	}
 }
+
+func TestEssentialCallsLeaveAReserveForOtherTenants(t *testing.T) {
+	l := newTestLimiter()
+	countAcquired(l, Request{Tenant: 1 << 8, Cost: 1}, testLimit/2)
+	for tenant := range uint64(2) {
+		countAcquired(l, Request{Tenant: tenant << 8, Cost: 1, IsEssential: true}, 2*testLimit)
+	}
+	if count := countAcquired(l, Request{Tenant: 1 << 8, Cost: 1}, 1); count != 0 {
+		t.Error("a further call of the member was accepted without IsEssential")
+	}
+	for round := range 2 {
+		var held []Request
+		for index := range uint64(testLimit) {
+			if request := (Request{Tenant: (2 + index%20) << 8, Cost: 1}); countAcquired(l, request, 1) == 1 {
+				held = append(held, request)
+			}
+		}
+		if len(held) < testLimit/10 || len(held) > testLimit/8 {
+			t.Errorf("round %d: other tenants hold %d, expected %d to %d", round, len(held), testLimit/10, testLimit/8)
+		}
+		for _, request := range held {
+			l.Release(request)
+		}
+	}
+}
