@@ -8,7 +8,7 @@
 
 **Fix.** Refusals are superseded from the fork's start on. All of them are if that is unknown, or if a report has the term of a recovery whose freeze the source lacks.
 
-**Cost.** With an unknown start, one entry rewrites every refusal of the shard, in time and memory proportional to their number. They can use up a wallet's daily cap, but count no further.
+**Cost.** With an unknown start, every refusal of the shard is superseded, [in steps](bug-recovery-entry-is-unbounded.md). They count up to their wallet's daily cap and fee cap, and that amount also counts in its other caps and the business's.
 
 **Still open.** A recovery from a newer backup cannot know of a lost recovery from an older one. It would have to supersede every refusal in every recovery.
 

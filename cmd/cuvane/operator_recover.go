@@ -111,7 +111,11 @@ func newRecoverApproveCommand() *cobra.Command {
 
 func printPlans(output io.Writer, approval *recovery.Approval) {
 	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
+	var unknownStartShards []cluster.Shard
 	for _, plan := range approval.Plans {
+		if plan.HasUnknownStart() {
+			unknownStartShards = append(unknownStartShards, plan.Shard)
+		}
 		if plan.Fork != nil {
 			printForkPlan(output, plan)
 			continue
@@ -124,6 +128,10 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 		if needsCopy[source] {
 			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", source)
 		}
+	}
+	if len(unknownStartShards) > 0 {
+		fmt.Fprintf(output, "The start of the loss is unknown in shards %v: every earlier refusal becomes outcome_unknown and counts against the caps.\n", unknownStartShards)
+		fmt.Fprintln(output, "  Include a report from each side of a fork, and pass --ban only for an operator that may have forked the log.")
 	}
 	if len(approval.LaggingNodes) > 0 {
 		fmt.Fprintf(output, "The data of nodes %v ends before a source's log begins. Like empty nodes, they cannot join without --copy-from.\n", approval.LaggingNodes)

@@ -100,6 +100,11 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	if problem := checkVersion(document.Version, b.policy.Version); problem != nil {
 		return changeCheck{problem: problem, business: b}
 	}
+	// Pending refusals are not charged yet, and have no payload keys. They exist only from wire.EntryVersion3 on.
+	//guard:reject I4 TestRefusalsAreSupersededInBoundedSteps
+	if problem := l.checkNoPendingRefusals(b); problem != nil && !document.Frozen {
+		return changeCheck{problem: problem, business: b}
+	}
 	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version)), business: b}
 }
 

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
@@ -12,6 +10,19 @@ import (
 // a payment that they refuse. Their verdicts cannot change, because another replica may have applied them. So
 // each such refusal is superseded by a second final event, with an unknown outcome. A stored request key never
 // changes, so it still leads to the refusal, and a key with prefixSuperseded leads on from there.
+
+// The superseding events are appended in steps. A step visits at most supersessionStepSize events and businesses,
+// and runs only in an entry whose stamp is outside the log time's period of supersessionInterval milliseconds.
+const (
+	supersessionStepSize = 2500
+	supersessionInterval = 250
+)
+
+// pendingRefusals selects the refusals of a business that no step has visited. They already read as superseded.
+type pendingRefusals struct{ startTime, lastSequence uint64 }
+
+// supersessionProgress holds the count of businesses with pendingRefusals, and the number of the last visited business.
+type supersessionProgress struct{ businessCount, lastBusiness uint32 }
 
 // A dataLoss holds the LossTime of the recovery whose freezes have sequenceOffset.
 type dataLoss struct{ startTime, sequenceOffset uint64 }
@@ -33,71 +44,122 @@ func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
 	l.losses = append(l.losses, dataLoss{divergence.LossTime, l.sequenceOffset})
 	for number := uint32(1); number <= l.businessCount && divergence.RefusalTime != 0; number++ {
 		if b := l.loadBusinessByNumber(number); b != nil && l.mayHaveLostPayments(b) {
-			l.supersedeRefusals(b, divergence.RefusalTime)
+			l.scheduleSupersession(b, divergence.RefusalTime)
 		}
 	}
 }
 
-// visitLastUnsigned visits, oldest first, the longest run of b's latest refused or failed payments that satisfy isSelected.
-func (l *Ledger) visitLastUnsigned(b *business, isSelected func(*Event) bool, visit func(p *Payment, sequence uint64, event *Event)) {
-	var sequences []uint64
-	for sequence := b.lastUnsigned; sequence != 0; {
-		event, _ := l.loadEvent(b, sequence)
-		if event == nil || !isSelected(event) {
-			break
-		}
-		sequences, sequence = append(sequences, sequence), event.links.inBusiness
-	}
-	for _, sequence := range slices.Backward(sequences) {
-		event, _ := l.loadEvent(b, sequence)
-		if event == nil {
-			return
-		}
-		if w := l.loadWallet(b, event.Payment.Wallet); w != nil {
-			visit(l.restorePayment(b, w, event.Payment), sequence, event)
-		}
-	}
-}
-
-func (l *Ledger) supersedeRefusals(b *business, startTime uint64) {
-	isUncommitted := func(event *Event) bool { return uint64(event.Time) >= startTime }
-	l.visitLastUnsigned(b, isUncommitted, func(p *Payment, sequence uint64, event *Event) {
-		if p.record.Status != api.StatusRefused || l.findSupersedingEvent(b, sequence, event) != 0 {
-			return
-		}
-		p.record.EvaluationIndex, p.record.EvaluatedAt, p.record.DecidedAt = l.head.Index, l.head.Time, l.head.Time
-		l.markOutcomeUnknown(p)
-		l.finishPayment(p)
-		l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
-		l.unchargedIndex = l.head.Index
-	})
-}
-
-// chargeSupersededRefusals runs in the entry after the recovery's, for the reason given at endAllReservations.
-func (l *Ledger) chargeSupersededRefusals() {
-	if l.unchargedIndex == 0 {
+// scheduleSupersession selects b's refusals from startTime on, and those that an earlier recovery has left pending.
+func (l *Ledger) scheduleSupersession(b *business, startTime uint64) {
+	if l.loadUnsignedSince(b, b.lastUnsigned, startTime) == nil {
 		return
 	}
-	isUncharged := func(event *Event) bool { return event.Payment.EvaluationIndex == l.unchargedIndex }
-	for number := range l.businessCount {
-		b := l.loadBusinessByNumber(number + 1)
-		if b == nil {
-			return
-		}
-		l.visitLastUnsigned(b, isUncharged, func(p *Payment, _ uint64, event *Event) {
-			w := p.wallet
-			if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), w.policy.GetChainLimits(event.Time)); reason == nil {
-				p.fee = accepted.Fee
-			}
-			l.chargeUnknownOutcome(p, false)
-		})
+	if earlier, isPending := l.loadPendingRefusals(b.number); isPending {
+		startTime = min(startTime, earlier.startTime)
+	} else {
+		l.supersession.businessCount++
 	}
-	l.unchargedIndex = 0
+	l.savePendingRefusals(b, pendingRefusals{startTime, b.lastUnsigned})
+}
+
+func (s *store) loadPendingRefusals(business uint32) (pending pendingRefusals, found bool) {
+	found = s.decode(s.makeBusinessKey(prefixPendingRefusals, business), func(d *wire.Decoder) {
+		pending = pendingRefusals{d.ReadUvarint(), d.ReadUvarint()}
+	})
+	return pending, found
+}
+
+func (l *Ledger) savePendingRefusals(b *business, pending pendingRefusals) {
+	l.set(l.makeBusinessKey(prefixPendingRefusals, b.number), appendUvarints(nil, pending.startTime, pending.lastSequence))
+}
+
+// loadUnsignedSince returns nil if sequence is zero or its event precedes startTime.
+func (l *Ledger) loadUnsignedSince(b *business, sequence, startTime uint64) *Event {
+	if sequence != 0 {
+		if event, _ := l.loadEvent(b, sequence); event != nil && uint64(event.Time) >= startTime {
+			return event
+		}
+	}
+	return nil
+}
+
+// runSupersessionStep serves the businesses round-robin. previousTime is the log time before the entry with stamp. No step
+// runs in a recovery's entry, whose stamp is zero, for the reason given at endAllReservations.
+func (l *Ledger) runSupersessionStep(previousTime, stamp int64) {
+	if stamp == 0 || previousTime/supersessionInterval == stamp/supersessionInterval {
+		return
+	}
+	progress := &l.supersession
+	for budget := supersessionStepSize; budget > 0 && progress.businessCount > 0 && l.err == nil; budget-- {
+		progress.lastBusiness = progress.lastBusiness%l.businessCount + 1
+		if pending, found := l.loadPendingRefusals(progress.lastBusiness); found {
+			if b := l.loadBusinessByNumber(progress.lastBusiness); b != nil {
+				budget = l.supersedeRefusals(b, pending, budget)
+			}
+		}
+	}
+}
+
+// supersedeRefusals visits at most budget events, newest first, and returns the remaining budget.
+func (l *Ledger) supersedeRefusals(b *business, pending pendingRefusals, budget int) int {
+	for ; budget > 0; budget-- {
+		event := l.loadUnsignedSince(b, pending.lastSequence, pending.startTime)
+		if event == nil {
+			l.delete(l.makeBusinessKey(prefixPendingRefusals, b.number))
+			l.supersession.businessCount--
+			return budget
+		}
+		if event.isRefusal() && l.findSupersedingEvent(b, pending.lastSequence, event) == 0 {
+			l.supersedeRefusal(b, pending.lastSequence, event)
+		}
+		pending.lastSequence = event.links.inBusiness
+	}
+	l.savePendingRefusals(b, pending)
+	return 0
+}
+
+// supersedeRefusal charges the current day, because the other log may have signed a retry at any time before the recovery.
+func (l *Ledger) supersedeRefusal(b *business, sequence uint64, event *Event) {
+	w := l.loadWallet(b, event.Payment.Wallet)
+	if w == nil {
+		return
+	}
+	p := l.restorePayment(b, w, event.Payment)
+	p.record.EvaluationIndex, p.record.EvaluatedAt, p.record.DecidedAt = l.head.Index, l.head.Time, l.head.Time
+	l.markOutcomeUnknown(p)
+	if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), w.policy.GetChainLimits(event.Time)); reason == nil {
+		p.fee = accepted.Fee
+	}
+	l.chargeUnknownOutcome(p, false)
+	l.finishPayment(p)
+	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
+}
+
+// isRefusal accepts a nil e.
+func (e *Event) isRefusal() bool {
+	return e != nil && e.Payment != nil && e.Payment.Status == api.StatusRefused
+}
+
+// isPendingRefusal reports whether the event at sequence is one of b's pendingRefusals. event may be nil.
+func (s *store) isPendingRefusal(b *business, sequence uint64, event *Event) bool {
+	if !event.isRefusal() {
+		return false
+	}
+	pending, _ := s.loadPendingRefusals(b.number)
+	return sequence <= pending.lastSequence && uint64(event.Time) >= pending.startTime
+}
+
+// checkNoPendingRefusals returns a retryable problem while b has pendingRefusals.
+func (s *store) checkNoPendingRefusals(b *business) *api.Problem {
+	if _, found := s.loadPendingRefusals(b.number); !found {
+		return nil
+	}
+	return api.NewProblem(api.ProblemOverloaded, "a recovery is still recording the refusals of business %q as outcome_unknown: retry later", b.id)
 }
 
 // findSupersedingEvent returns the sequence of the event that supersedes the one at sequence, or zero. event may be nil.
 func (s *store) findSupersedingEvent(b *business, sequence uint64, event *Event) (successor uint64) {
-	if event != nil && event.Payment != nil && event.Payment.Status == api.StatusRefused {
+	if event.isRefusal() {
 		s.decode(s.makeSerialKey(prefixSuperseded, b.number, sequence), func(d *wire.Decoder) { successor = d.ReadUvarint() })
 	}
 	return successor
@@ -105,7 +167,7 @@ func (s *store) findSupersedingEvent(b *business, sequence uint64, event *Event)
 
 // isSuperseded reads no key in a shard that has applied no wire.Divergence.
 func (r *Lister) isSuperseded(b *business, sequence uint64, event *Event) bool {
-	return len(r.losses) > 0 && r.findSupersedingEvent(b, sequence, event) != 0
+	return len(r.losses) > 0 && (r.findSupersedingEvent(b, sequence, event) != 0 || r.isPendingRefusal(b, sequence, event))
 }
 
 // describeChangeEvent is describeChange for a change that took effect. It adds LostSince to a recovery's freeze.

@@ -3,8 +3,10 @@ package ledger
 import (
 	"archive/zip"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +155,82 @@ func TestSupersededRefusalsExceedNoWalletsDailyCap(t *testing.T) {
 	f.recoverWithUncommitted(1)
 	f.advance(time.Second)
 	f.expectBudget(dailyCap, 0)
+}
+
+func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
+	const refusalCount, maxEventsPerEntry = 6000, 2500
+	f := newFixture(t)
+	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+	f.expect(f.put(agent1, "oldest", f.newPayment("w", "memo", 0, 7)), "business_frozen")
+	for i := range refusalCount - 1 {
+		f.reserve(fmt.Sprint("refused-", i), 1)
+	}
+	expectBoundedStep := func(applyEntry func()) {
+		t.Helper()
+		previousCount := f.loadBusiness("acme").eventCount
+		if applyEntry(); f.loadBusiness("acme").eventCount > previousCount+maxEventsPerEntry {
+			t.Fatalf("one entry appended %d events, expected at most %d", f.loadBusiness("acme").eventCount-previousCount, maxEventsPerEntry)
+		}
+		f.expectUnknownOutcome(f.getPayment("oldest"))
+		for _, event := range must(f.openLister(admin1.key).ListEvents(0, 100)).Items {
+			expectEqual(t, "the event is a refusal", event.Payment != nil && event.Payment.Status == api.StatusRefused, false)
+		}
+		outcome, _ := f.FindStoredRetry(f.signPayment(agent1, "oldest", "memo", 7)).ReadOutcome()
+		f.expectUnknownOutcome(outcome)
+	}
+	unfreezeBusiness := func() Outcome { return f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }) }
+	expectBoundedStep(func() { f.recoverWithUncommitted(1) })
+	expectBoundedStep(func() { f.expect(unfreezeBusiness(), "overloaded") })
+	_, err := f.openLister(admin1.key).ListPayments(api.PaymentFilter{Status: api.StatusRefused}, "", 10)
+	if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Code != api.ProblemOverloaded {
+		t.Errorf("ListPayments returned %v, expected %s", err, api.ProblemOverloaded)
+	}
+	// A second recovery with a later RefusalTime keeps the rest of the first one's range.
+	expectBoundedStep(func() { f.recoverWithUncommitted(f.now) })
+	for range 2 * refusalCount / maxEventsPerEntry {
+		expectBoundedStep(func() { f.advance(time.Second) })
+	}
+	f.expect(unfreezeBusiness(), "ok")
+	f.expect(f.put(agent1, "copy", f.newPayment("w", "memo", 0, 7)), "duplicate_transaction")
+	failedCount, lister := 0, f.openLister(admin1.key)
+	for cursor, isFirstPage := "", true; isFirstPage || cursor != ""; isFirstPage = false {
+		page := must(lister.ListPayments(api.PaymentFilter{Status: api.StatusFailed}, cursor, api.MaxPageSize))
+		failedCount, cursor = failedCount+len(page.Items), page.NextCursor
+	}
+	expectEqual(t, "failed payments", failedCount, refusalCount)
+}
+
+func TestSupersededRefusalsExceedNoFeeCap(t *testing.T) {
+	f := newFixture(t)
+	f.editWallet(func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(102_000)) })
+	for _, id := range listIDs("refused", 25) {
+		f.reserve(id, 1_000_000)
+	}
+	f.recoverWithUncommitted(1)
+	f.advance(time.Second)
+	expectEqual(t, "signed fees", f.getWallet("w").Budget.Fees.Signed, 102_000)
+}
+
+// docs/api.md tells consumers to skip the events that equal an earlier one in all fields but the sequence.
+func TestOnlySurvivingEventsRepeatAfterARecovery(t *testing.T) {
+	encodeEvents := func(f *fixture) (encoded []string) {
+		events, _ := f.readEventsAfter(0)
+		for _, event := range events {
+			event.Sequence = 0
+			encoded = append(encoded, string(must(json.Marshal(event))))
+		}
+		return encoded
+	}
+	lost, recovered := newFixture(t), newFixture(t)
+	surviving := encodeEvents(recovered)
+	lost.expect(lost.finish(lost.reserve("order", 1)), "signed")
+	lost.expect(lost.call(admin1, "POST", "/freeze", nil), "ok")
+	handled := slices.Concat(surviving, encodeEvents(lost)[len(surviving):])
+
+	recovered.recoverWithUncommitted(recovered.now)
+	recovered.expect(recovered.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+	recovered.expect(recovered.finish(recovered.reserve("order", 1)), "signed")
+	for index, event := range encodeEvents(recovered) {
+		expectEqual(t, "is skipped: "+event, slices.Contains(handled, event), index < len(surviving))
+	}
 }

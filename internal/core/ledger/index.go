@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
@@ -98,6 +100,8 @@ func (s *store) loadFinalSequence(key indexKey) (sequence uint64) {
 // loadFinalPayment returns the payment in the event that key leads to. It returns nil only after an error.
 func (s *store) loadFinalPayment(b *business, w *wallet, key indexKey, sequence uint64) *Payment {
 	event, _ := s.loadEvent(b, sequence)
+	// This read precedes findSupersedingEvent, because a StoredRetry has no snapshot and a step may be flushed between them.
+	isPending := s.isPendingRefusal(b, sequence, event)
 	//guard:reject I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
 	if successor := s.findSupersedingEvent(b, sequence, event); successor != 0 {
 		event, _ = s.loadEvent(b, successor)
@@ -105,6 +109,10 @@ func (s *store) loadFinalPayment(b *business, w *wallet, key indexKey, sequence 
 	if event == nil || event.Payment == nil {
 		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
 		return nil
+	}
+	//guard:reject I3 TestRefusalsAreSupersededInBoundedSteps
+	if isPending {
+		event.Payment.Status, event.Payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
 	}
 	return s.restorePayment(b, w, event.Payment)
 }

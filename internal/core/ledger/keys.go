@@ -30,6 +30,7 @@ const (
 	prefixBusinessPolicy   = 'B' // business: policy
 	prefixAdminState       = 'A' // business: adminState
 	prefixDataLoss         = 'L' // business that has been frozen ever since a recovery: nothing
+	prefixPendingRefusals  = 'M' // business: pendingRefusals
 	prefixLastUnverified   = 'N' // business from before entry version 3: its event count at the switch
 	prefixProposal         = 'Q' // business, change ID: ChangeRecord
 	prefixAdminRequest     = 'X' // hash of a signed admin request that was executed: nothing

@@ -61,9 +61,8 @@ type metadata struct {
 	// sequenceOffset is the SequenceOffset of the next event.
 	sequenceOffset uint64
 	// losses is only appended to, so a Lister can share it.
-	losses []dataLoss
-	// unchargedIndex is that of the entry whose superseded refusals are not charged yet, or zero.
-	unchargedIndex uint64
+	losses       []dataLoss
+	supersession supersessionProgress
 }
 
 // Ledger is the state machine of one shard. It is not safe for concurrent use. After a disk error
@@ -148,7 +147,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 	l.TrimCaches()
 	l.head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
 	if stamp, ok := wire.ReadStamp(entry); ok {
-		previousVersion := l.version
+		previousVersion, previousTime := l.version, l.head.Time
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
 		if l.version != previousVersion {
 			l.updateDeadlines(nil)
@@ -159,7 +158,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 			l.markUnverifiedEvents()
 		}
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
-		l.chargeSupersededRefusals()
+		l.runSupersessionStep(previousTime, stamp)
 		l.expireOverduePayments()
 		l.expireRejections()
 		l.applyCommands(entry)
@@ -241,7 +240,7 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 		data = appendUvarints(data, l.walletCount)
 	}
 	if len(l.losses) > 0 {
-		data = appendUvarints(data, l.unchargedIndex)
+		data = appendUvarints(data, uint64(l.supersession.businessCount), uint64(l.supersession.lastBusiness))
 	}
 	for _, loss := range l.losses {
 		data = appendUvarints(data, loss.startTime, loss.sequenceOffset)
@@ -264,7 +263,7 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 		l.sequenceOffset = d.ReadUvarint()
 	}
 	if d.Len() > 0 {
-		l.unchargedIndex = d.ReadUvarint()
+		l.supersession = supersessionProgress{uint32(d.ReadUvarint()), uint32(d.ReadUvarint())}
 	}
 	for d.Len() > 0 && d.Err() == nil {
 		l.losses = append(l.losses, dataLoss{d.ReadUvarint(), d.ReadUvarint()})

@@ -38,6 +38,10 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	if err != nil {
 		return api.Page[api.Payment]{}, err
 	}
+	// A step moves payments to the head of the list, where later pages would miss them.
+	if err := r.checkRead(r.checkNoPendingRefusals(b)); err != nil {
+		return api.Page[api.Payment]{}, err
+	}
 	q := paymentQuery{Lister: r, business: b, wallet: w, filter: filter, limit: limit}
 	if filter.Status == api.StatusFailed {
 		q.lastUnverified = r.findLastUnverifiedEvent(b)

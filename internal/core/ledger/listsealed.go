@@ -73,3 +73,25 @@ func (l *Ledger) FindLastSignedIndex() (index uint64, err error) {
 	}
 	return index, l.err
 }
+
+// FindLastEvaluationTime returns the latest log time at which an event's payment was evaluated in an entry up to
+// index, or zero. It is a lower bound on the log time at index that needs no log. GetError reports a failed read.
+func (l *Ledger) FindLastEvaluationTime(index uint64) (logTime int64) {
+	for number := uint32(1); number <= l.businessCount && index > 0; number++ {
+		l.TrimCaches()
+		b := l.loadBusinessByNumber(number)
+		if b == nil {
+			break
+		}
+		for position := b.eventCount; position > 0; position-- {
+			event, _ := l.loadEvent(b, position)
+			if event == nil || event.Time <= logTime {
+				break
+			}
+			if event.Payment != nil && event.Payment.EvaluationIndex <= index {
+				logTime = max(logTime, event.Payment.EvaluatedAt)
+			}
+		}
+	}
+	return logTime
+}

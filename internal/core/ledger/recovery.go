@@ -93,13 +93,16 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 }
 
 // chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps. Unless wasReserved, nothing
-// bounds the sum of such payments, so it counts only up to its wallet's daily cap.
+// bounds the sum of such payments, so it counts only up to its wallet's daily cap and fee cap.
 func (l *Ledger) chargeUnknownOutcome(p *Payment, wasReserved bool) {
 	w, charged := p.wallet, p.record.Intent
 	if !wasReserved {
 		used := w.spending.GetDayTotal(l.head.Time) + w.reservations.Total
 		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
 		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(used, w.policy.DailyCap))
+		if p.fee > 0 {
+			p.fee = min(p.fee, w.computeFeeBudget(p.business, l.head.Time).Remaining)
+		}
 	}
 	if p.record.usesBudget() {
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome

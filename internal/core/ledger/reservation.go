@@ -79,7 +79,7 @@ func (l *Ledger) countPayment(p *Payment, delta int) {
 // GetNextExpiry returns the earliest log time at which an open payment or a rejection expires, or a
 // charge is due, or else 0. From that time on the leader should propose an entry, even one without commands.
 func (l *Ledger) GetNextExpiry() int64 {
-	if l.unchargedIndex != 0 {
+	if l.supersession.businessCount > 0 {
 		return l.head.Time
 	}
 	if len(l.deadlines) == 0 {

@@ -63,6 +63,9 @@ type Plan struct {
 // GetSourceNode returns the node whose log the shard continues from.
 func (p Plan) GetSourceNode() cluster.NodeID { return replica.ID(p.Source).Node() }
 
+// HasUnknownStart reports whether no report bounds the start of the divergence, so that every refusal is superseded.
+func (p Plan) HasUnknownStart() bool { return p.RefusalTime == earliestLogTime }
+
 func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
 }
@@ -114,7 +117,8 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
 	case len(approval.Plans) > 0 && age > maxNewestReportAge:
 		return nil, fmt.Errorf("the newest report is %s old by this machine's clock, expected at most %s: check the clocks, "+
-			"run inspect again on any one node, with or without data, and have all operators approve with that report", age.Round(time.Second), maxNewestReportAge)
+			"run inspect again on any one node, with or without data, and have all operators remove their unapplied approvals and approve with that report",
+			age.Round(time.Second), maxNewestReportAge)
 	case len(approval.Plans) > 0:
 		return approval, nil
 	case len(approval.LostShards) > 0:

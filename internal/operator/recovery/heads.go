@@ -19,6 +19,8 @@ const (
 	ledgerCacheSize = 64 << 20
 	// earliestLogTime precedes all events.
 	earliestLogTime = 1
+	// headSpacingDivisor divides a reported head's distance from the nearer end of the log to give the gap to the next.
+	headSpacingDivisor = 8
 )
 
 // Head is an applied index with the stored hash of the log up to it. Index zero is on every log.
@@ -130,12 +132,13 @@ func (a *appliedLog) findUncommittedTime() uint64 {
 
 // findForkTime returns a positive lower bound on the log time of the first entry that other lacks.
 func (a *appliedLog) findForkTime(other Log) uint64 {
-	for index := a.findCommonIndex(other.Heads); index > a.stored.BaseIndex; index-- {
+	commonIndex := a.findCommonIndex(other.Heads)
+	for index := commonIndex; index > a.stored.BaseIndex; index-- {
 		if stamp := a.readStamp(index); stamp != 0 {
 			return stamp
 		}
 	}
-	return earliestLogTime
+	return max(uint64(a.FindLastEvaluationTime(commonIndex)), earliestLogTime)
 }
 
 // findCommonIndex returns the highest index of the heads that are on the log, or zero.
@@ -206,7 +209,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
 	described.CommitIndex, described.CommitTime, described.UncommittedTime = last, uint64(applied.GetHead().Time), applied.findUncommittedTime()
-	for distance := uint64(0); distance < last; distance = max(1, 2*distance) {
+	for distance := uint64(0); distance < last; distance += max(1, min(distance, last-distance)/headSpacingDivisor) {
 		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)
 		}

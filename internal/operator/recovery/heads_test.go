@@ -114,3 +114,16 @@ func inspectLogs(t *testing.T, p []*Participant, descriptions string, earlier []
 	}
 	return reports
 }
+
+func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
+	for _, forkLength := range []int{5, 70, 1100} {
+		kept, dropped := "abcde"+strings.Repeat("x", forkLength)+" ", "abcde"+strings.Repeat("y", forkLength)+" "
+		p, reports := newParticipants(), []*Report(nil)
+		for range 2 {
+			reports = inspectLogs(t, p, strings.Repeat(kept, 3)+strings.Repeat(dropped, 2), reports)
+		}
+		if plan := approve(t, p[0], reports...).Plans[0]; plan.RefusalTime != 'e' {
+			t.Errorf("RefusalTime = %d after a fork of %d entries, expected %d", plan.RefusalTime, forkLength, 'e')
+		}
+	}
+}

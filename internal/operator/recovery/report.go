@@ -54,7 +54,7 @@ type Log struct {
 	IsBlocked bool `json:"blocked"`
 	// NeedsAdmission is the result of fork.NeedsAdmission.
 	NeedsAdmission bool `json:"needs_admission,omitempty"`
-	// Heads holds the last applied head, and then earlier ones at doubling distances.
+	// Heads holds the last applied head, and then earlier ones spaced by headSpacingDivisor.
 	Heads []Head `json:"heads,omitempty"`
 	// Certified is the head up to which the replica may have released plain mask shares.
 	Certified Head `json:"certified"`

@@ -266,3 +266,19 @@ func TestRecoveryFromANewerBackupRefusesNoSignedPayment(t *testing.T) {
 		knownbug.ExpectFailure(t, r.checkSignedPayments())
 	})
 }
+
+func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		common := r.newValidPayment()
+		r.sendPayment(common, api.StatusSigned)
+		for _, n := range r.nodes {
+			n.archiveLog(0, must(n.storage.disks[0].Log().Load()).LastIndex)
+		}
+		r.runFor(time.Second)
+		r.forkLog(r.nodes)
+		plan, _ := r.applyPlan()
+		expected := uint64(r.signedTimes[common.requestID].UnixMilli())
+		r.require(plan.BaseIndex > 0 && plan.RefusalTime == expected, "BaseIndex = %d and RefusalTime = %d, expected %d", plan.BaseIndex, plan.RefusalTime, expected)
+	})
+}
