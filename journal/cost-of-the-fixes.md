@@ -18,3 +18,6 @@ bin/cuvane-bench run workloads/NAME.json --rate R --seconds 20 --json
 Both signed the same number of payments a second, and shed none. Below saturation a payment takes about 1 ms longer, which fits
 [the third sync](bug-crash-forgets-released-entries.md). `capacity` nearly saturates this host, and its runs vary by more than the commits differ.
 The figures from separate machines were not measured again.
+
+df41ea4 also [verifies each recorded signature](bug-leader-records-signed-payment-as-failed.md). In the same comparison, the host withheld CPU time from three of the six runs.
+In the others, both commits signed all of `peak` and `base`. At `capacity`, 6bd499d signed 19,600 a second (one run), and df41ea4 18,000 and 17,300, and shed the rest.

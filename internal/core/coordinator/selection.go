@@ -150,8 +150,8 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 			failureCount = max(failureCount, maxFailureCount-1) // One failure may have been another signer's fault.
 		}
 		if suspects.Contains(operator) {
-			// It ranks after a signer with one failure, which may only be distant, and before one with two.
-			rank, failureCount = rank|penaltySuspect, max(failureCount, 1)
+			// It ranks after a signer whose rounds were hedged twice, which may only have slowed down.
+			rank, failureCount = rank|penaltySuspect, max(failureCount, maxFailureCount-1)
 		}
 		ranks = append(ranks, rank|uint32(failureCount)*penaltyFailure)
 	}

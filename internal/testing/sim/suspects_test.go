@@ -8,6 +8,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // failPaymentWithBadShare makes followers[0] send wrong shares, and delays followers[2:] so that the leader chooses it.
@@ -113,5 +115,47 @@ func TestECDSASuspectsDoNotReplaceDistantSigners(t *testing.T) {
 				w.fail("%v", err)
 			}
 		}
+	})
+}
+
+// countFailuresBesideSlowSigners delays two honest signers after a faulty one has become a suspect.
+func (w *world) countFailuresBesideSlowSigners(link impairment) (failureCount int) {
+	_, followers := w.startBaseCluster(api.ChainBase)
+	w.failPaymentWithBadShare(followers, 20*time.Millisecond)
+	w.network.heal()
+	w.network.impair(followers[2:], w.nodes, link)
+	w.runFor(time.Second)
+	payments := make([]*payment, 12)
+	for i := range payments {
+		payments[i] = w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1})
+		w.putPayment(payments[i], nil)
+		w.runFor(100 * time.Millisecond)
+	}
+	w.waitForCalls(setupTimeout)
+	for _, p := range payments {
+		if p.answer.Status != api.StatusSigned {
+			failureCount++
+		}
+	}
+	return failureCount
+}
+
+func TestECDSASuspectsDoNotReplaceSignersThatSlowDown(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		if count := w.countFailuresBesideSlowSigners(impairment{delay: 100 * time.Millisecond}); count > 0 {
+			w.fail("%d payments failed", count)
+		}
+	})
+}
+
+func TestECDSASuspectsDoNotReplaceSignersWithJitter(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		var violation error
+		if count := w.countFailuresBesideSlowSigners(impairment{orderedJitter: 200 * time.Millisecond}); count > 0 {
+			violation = fmt.Errorf("%d payments failed", count)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
