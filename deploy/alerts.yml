@@ -142,4 +142,4 @@ groups:
         expr: cuvane_certificate_intermediate_expired == 1
         labels: {severity: warning}
         annotations:
-          summary: "An intermediate in tls_cert_file has expired. Renew it, or remove it if it is a cross-signed root."
+          summary: "An intermediate in tls_cert_file has expired. Renew it, or replace a cross-signed root with the root itself."

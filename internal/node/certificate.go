@@ -46,8 +46,8 @@ func (n *Node) loadCertificate() error {
 	}
 	completed := loaded
 	retainedSubjects := retainIntermediates(&completed, previous)
-	if len(retainedSubjects) > 0 {
-		n.missingIssuer = findPathEnd(&loaded).RawIssuer
+	if last := findPathEnd(&loaded); hasIntermediateFor(previous, last) {
+		n.missingIssuer = last.RawIssuer
 	}
 	if isSameChain(previous, &completed) {
 		return n.checkMissingIssuer(&loaded)
@@ -73,6 +73,11 @@ func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
 	}
 	n.missingIssuer = nil
 	return nil
+}
+
+// hasIntermediateFor reports whether chain, which may be nil, has a valid or expired intermediate that issued c.
+func hasIntermediateFor(chain *tls.Certificate, c *x509.Certificate) bool {
+	return chain != nil && slices.ContainsFunc(findPath(chain)[1:], func(issuer *x509.Certificate) bool { return !isSelfIssued(issuer) && isIssuer(issuer, c) })
 }
 
 func isSameChain(previous, chain *tls.Certificate) bool {

@@ -205,7 +205,13 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		t.Errorf("the expired certificates %q are retained, expected none", subjects)
 	}
 	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
+	expiredUpper := issueCertificate("upper", keys[upper], root)
 	lifetime = time.Hour
+	n.missingIssuer = nil
+	n.certificate.Store(makeChain(lower, lower, expiredUpper))
+	if chain := makeChain(lower, lower); errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()) == nil {
+		t.Error("a file that has only lost its expired intermediate gives no error")
+	}
 	if chain := makeChain(lower, lower, upper, expiredRoot); findChainExpiry(chain).Before(time.Now()) {
 		t.Errorf("the next expiry is %s, expected one that the expired root does not hide", findChainExpiry(chain))
 	} else if !hasExpiredIntermediate(chain) || hasExpiredIntermediate(previous) {

@@ -21,8 +21,8 @@ type withdrawOptions struct {
 	requestID, amount, rpcURL            string
 	solana                               client.SolanaTransfer
 	withdrawsAll, signsOnly, isConfirmed bool
-	// awaitedTransactionID is the earlier Solana withdrawal that this command has already waited for.
-	awaitedTransactionID string
+	// hasWaited says that this command has already looked for an earlier Solana withdrawal.
+	hasWaited bool
 }
 
 func newWithdrawCommand() *cobra.Command {

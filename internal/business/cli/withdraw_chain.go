@@ -85,27 +85,42 @@ func (s *session) waitForNextNonce(ctx context.Context, server *chainrpc.Client,
 // waitForSolanaWithdrawal waits for the wallet's latest withdrawal, whose effect balances and simulations omit until it
 // is confirmed. With --sign-only, that one has probably not been sent either, and its blockhash would expire meanwhile.
 func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.Client, walletID string, options *withdrawOptions) error {
-	if options.signsOnly {
+	if options.signsOnly || options.hasWaited {
 		return nil
 	}
-	filter := api.PaymentFilter{Status: api.StatusSigned, Since: time.Now().Add(-chainrpc.MaxConfirmationAge)}
-	for payment, err := range s.listPayments(filter, []string{walletID}) {
-		if err != nil {
-			return err
+	options.hasWaited = true
+	payment, err := s.findLatestWithdrawal(ctx, walletID, options.requestID)
+	if err != nil || payment == nil {
+		return err
+	}
+	transfer, err := settlement.DecodeTransfer(payment, api.Address{})
+	if err != nil || transfer.TransactionID == "" {
+		return err
+	}
+	return server.WaitForConfirmation(ctx, transfer.TransactionID, payment.DecidedAt)
+}
+
+// findLatestWithdrawal returns the wallet's last signed withdrawal other than excludedID, or nil if none can be recent.
+// It reads the authorizations, because a busy wallet has too many payments to list.
+func (s *session) findLatestWithdrawal(ctx context.Context, walletID, excludedID string) (latest *api.Payment, err error) {
+	for change, err := range s.client.ListHistoryOfKind(s.business, api.ChangeWithdrawal).All(ctx) {
+		if err != nil || time.Since(change.Time) > api.WithdrawalLifetime+chainrpc.MaxConfirmationAge {
+			return latest, err
 		}
-		if payment.RequestID == options.requestID { // An earlier build of this command is signed, and not sent yet.
-			return nil
+		if change.Wallet != walletID || change.RequestID == excludedID {
+			continue
 		}
-		if payment.Withdrawal != nil {
-			transfer, err := settlement.DecodeTransfer(&payment, api.Address{})
-			if err != nil || transfer.TransactionID == "" || transfer.TransactionID == options.awaitedTransactionID {
-				return err
-			}
-			options.awaitedTransactionID = transfer.TransactionID
-			return server.WaitForConfirmation(ctx, transfer.TransactionID, payment.DecidedAt)
+		payment, err := s.client.GetPayment(ctx, s.business, walletID, change.RequestID, 0)
+		if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.ProblemNotFound {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if payment.Status == api.StatusSigned && payment.Withdrawal != nil && (latest == nil || payment.DecidedAt.After(latest.DecidedAt)) {
+			latest = payment
 		}
 	}
-	return nil
+	return latest, nil
 }
 
 // listRecentPayments returns the wallet's latest recentPaymentCount signed payments, newest first.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -45,5 +47,20 @@ func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
 		if count := pollCount.Swap(0); count != expectedCount {
 			t.Errorf("withdrawal %q made %d polls, expected %d", requestID, count, expectedCount)
 		}
+	}
+
+	// A busy wallet has many pages of recent payments.
+	countPages := func() int32 {
+		var requestCount atomic.Int32
+		s.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
+			if name == ":path" && strings.Contains(values[0], "/payments?") {
+				requestCount.Add(1)
+			}
+		}})
+		checkResult(nil, s.waitForSolanaWithdrawal(s.ctx, chainrpc.New(server.URL), "travel", &withdrawOptions{requestID: "second"}))
+		return requestCount.Load()
+	}
+	if count := countPages(); count > 0 {
+		t.Errorf("the command read %d pages of payments, expected none", count)
 	}
 }

@@ -110,3 +110,24 @@ func TestEditThatTookEffectIsNotReportedAsUnsubmitted(t *testing.T) {
 		})
 	}
 }
+
+// A proxy sends the request again after it has lost the answer.
+func TestResentEditIsNotReportedAsUnsubmitted(t *testing.T) {
+	f := newFixture(t, 0)
+	request := f.newRequest(admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2))
+	sendCopy := func() (int, []byte) {
+		copied := request.Clone(t.Context())
+		copied.Body = must(request.GetBody())
+		response, err := f.httpClient.Do(copied)
+		must(0, err)
+		defer response.Body.Close()
+		return response.StatusCode, must(io.ReadAll(response.Body))
+	}
+	if status, body := sendCopy(); status != 200 {
+		t.Fatalf("the first answer is %d %s, expected 200", status, body)
+	}
+	defer f.entry.Server.FillEdits()()
+	if status, body := sendCopy(); status != 429 || bytes.Contains(body, []byte("unsubmitted")) {
+		t.Errorf("the second answer is %d %s, expected a 429 with an unknown outcome", status, body)
+	}
+}

@@ -60,8 +60,9 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 		penalty := computeEditPenalty(len(c.body))
 		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.deadline.Add(-minChangeTime))
 		if !isAdmitted {
-			return nil, newPacingProblem("business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
+			return nil, s.newPacingProblem(c, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
+		s.admittedChanges.Add(hashSignature(c))
 		defer ticket.ReleaseWithPenalty(penalty)
 	}
 	return wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -88,17 +89,20 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 	c.ticket.Release()
 	ticket, isAdmitted := queue.Admit(request, c.deadline.Add(-minChangeTime))
 	if !isAdmitted {
-		return ticket, newPacingProblem("business %q has too many %s in progress: retry later", c.business, description)
+		return ticket, s.newPacingProblem(c, "business %q has too many %s in progress: retry later", c.business, description)
 	}
+	s.admittedChanges.Add(hashSignature(c))
 	return ticket, nil
 }
 
-// newPacingProblem answers a change that was shed before Backend.Submit.
-func newPacingProblem(format string, arguments ...any) *api.Problem {
+// newPacingProblem answers a change that was shed before Backend.Submit. A proxy may have sent it before, unknown to the caller.
+func (s *Server) newPacingProblem(c *call, format string, arguments ...any) *api.Problem {
 	problem := api.NewProblem(api.ProblemOverloaded, format, arguments...)
-	problem.IsUnsubmitted = true
+	problem.IsUnsubmitted = !s.admittedChanges.Contains(hashSignature(c))
 	return problem
 }
+
+func hashSignature(c *call) uint64 { return maphash.Bytes(tenantSeed, c.signature[:]) }
 
 // isChangeSender reports whether the caller's key may send admin changes to the business, according to this node's replica.
 func (s *Server) isChangeSender(c *call, deadline time.Time) (bool, error) {

@@ -104,8 +104,10 @@ type Server struct {
 	queues queues
 	// editOrder is in front of queues.edits.
 	editOrder admission.ShedOrder
-	verifier  batchVerifier
-	memory    memoryBudgets
+	// admittedChanges holds the results of hashSignature for the paced changes that have had their turn.
+	admittedChanges admission.RecentSet
+	verifier        batchVerifier
+	memory          memoryBudgets
 
 	deadlines deadlineContexts
 	forwards  forwardTable
