@@ -49,3 +49,8 @@ admin's second vote had the timestamp, and thus the signature, of its first. Tha
 It failed once with a `replica_rebuilt` alarm on a node that it had not wiped. The machine's disk had 15% free, so the nodes archived what four
 operators had applied, as documented, and the fifth lagged for longer than the test's retention of 1 s. Archiving tests now set
 `min_free_percent` to 1 unless they test a low disk. No assertion changed.
+
+## `driver.TestPowerLossKeepsOnlySyncedWrites`
+
+It failed once with an I/O error, while other programs on the machine ran `ip netns exec`. A new mount namespace copies the test's mount, which keeps the stopped file system
+alive across `umount`. Beside a loop of `unshare --mount` it fails in the same way, and alone it passed 15 of 15 runs. No test in the project creates such a namespace, so nothing changed.

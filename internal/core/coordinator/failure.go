@@ -29,13 +29,13 @@ func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signatur
 // the mask shares that job has tried are signed and agree, which replicas require as proof.
 func (c *Coordinator) proposeFailure(job *opening) bool {
 	p := job.payment
+	c.recordSuspects(job) // A suspect may withhold the signature that the proof needs.
 	failure := &wire.Failure{Payment: job.seal.Payment, Faulty: job.faulty, SignedMaskShares: *p.signedShares}
 	for excluded := range cluster.AllOperators.All() {
 		failure.Holders = p.signedShares.Holders & job.holders.Without(excluded)
 		if !mask.AreConsistent(job.keys.Batch.Group, failure.Holders, &failure.Shares) {
 			continue
 		}
-		c.recordSuspects(job)
 		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard, fmt.Sprintf(
 			"the seal of the payment evaluated at log index %d, with signers %v, does not open to a valid signature", p.evaluation.Index, job.seal.Signers.ListNumbers()))
 		c.setPhase(p, phaseRecording)
