@@ -49,15 +49,15 @@ func (l *boundedListener) addConnection(c *connection) (excess *connection) {
 	if oldest := l.unauthenticated.Front().Value.(*connection); time.Since(oldest.acceptedAt) >= firstCallTimeout {
 		return oldest
 	}
-	// If a flood has many hosts, the largest group consists of clients that share an address.
-	largest := l.groups.getLargest()
-	if (l.preHandshake.Len()-1)*unauthenticatedPerPreHandshake >= l.unauthenticated.Len() {
-		oldest, meanGroupSize := l.preHandshake.Front().Value.(*connection), l.unauthenticated.Len()/len(l.groups.byKey)
-		if largest.key.hasHandshake || oldest.group.connections.Len() >= meanGroupSize {
-			return oldest
-		}
+	if (l.preHandshake.Len()-1)*unauthenticatedPerPreHandshake < l.unauthenticated.Len() {
+		return l.groups.getLargest().getOldest()
 	}
-	return largest.getOldest()
+	// If a flood has many hosts, the largest group consists of clients that share an address.
+	oldest, candidates := l.preHandshake.Front().Value.(*connection), l.groups.withoutHandshake
+	if meanGroupSize := l.preHandshake.Len() / len(candidates); oldest.group.connections.Len() >= meanGroupSize {
+		return oldest
+	}
+	return candidates[0].getOldest()
 }
 
 // recordHandshake separates c from its host's connections without a handshake, whose replacement has no rate limit.

@@ -33,23 +33,45 @@ type group struct {
 
 func (g *group) getOldest() *connection { return g.connections.Front().Value.(*connection) }
 
-// groupSet holds the groups of a listener's unauthenticated connections. The listener's mutex guards it.
-type groupSet struct {
-	byKey  map[groupKey]*group
-	bySize groupHeap
+// isOrderedBefore defines the order of a groupHeap.
+func (g *group) isOrderedBefore(other *group) bool {
+	if g.connections.Len() != other.connections.Len() {
+		return g.connections.Len() > other.connections.Len()
+	}
+	return g.getOldest().acceptedAt.Before(other.getOldest().acceptedAt)
 }
 
-func (s *groupSet) getLargest() *group { return s.bySize[0] }
+// groupSet holds the groups of a listener's unauthenticated connections. The listener's mutex guards it.
+type groupSet struct {
+	byKey map[groupKey]*group
+	// Each group is in one of these, according to its key.
+	withHandshake, withoutHandshake groupHeap
+}
+
+func (s *groupSet) getHeap(key groupKey) *groupHeap {
+	if key.hasHandshake {
+		return &s.withHandshake
+	}
+	return &s.withoutHandshake
+}
+
+// getLargest requires at least one group.
+func (s *groupSet) getLargest() *group {
+	if len(s.withoutHandshake) == 0 || len(s.withHandshake) > 0 && s.withHandshake[0].isOrderedBefore(s.withoutHandshake[0]) {
+		return s.withHandshake[0]
+	}
+	return s.withoutHandshake[0]
+}
 
 func (s *groupSet) addConnection(c *connection, key groupKey) {
 	if c.group = s.byKey[key]; c.group != nil {
 		c.groupElement = c.group.connections.PushBack(c)
-		heap.Fix(&s.bySize, c.group.heapIndex)
+		heap.Fix(s.getHeap(key), c.group.heapIndex)
 		return
 	}
 	c.group = &group{key: key}
 	s.byKey[key], c.groupElement = c.group, c.group.connections.PushBack(c)
-	heap.Push(&s.bySize, c.group)
+	heap.Push(s.getHeap(key), c.group)
 }
 
 // removeConnection ignores a connection that is in no group.
@@ -59,9 +81,9 @@ func (s *groupSet) removeConnection(c *connection) {
 		return
 	}
 	if g.connections.Remove(c.groupElement); g.connections.Len() > 0 {
-		heap.Fix(&s.bySize, g.heapIndex)
+		heap.Fix(s.getHeap(g.key), g.heapIndex)
 	} else {
-		heap.Remove(&s.bySize, g.heapIndex)
+		heap.Remove(s.getHeap(g.key), g.heapIndex)
 		delete(s.byKey, g.key)
 	}
 	c.group, c.groupElement = nil, nil
@@ -72,13 +94,7 @@ type groupHeap []*group
 
 func (h *groupHeap) Len() int { return len(*h) }
 
-func (h *groupHeap) Less(i, j int) bool {
-	a, b := (*h)[i], (*h)[j]
-	if a.connections.Len() != b.connections.Len() {
-		return a.connections.Len() > b.connections.Len()
-	}
-	return a.getOldest().acceptedAt.Before(b.getOldest().acceptedAt)
-}
+func (h *groupHeap) Less(i, j int) bool { return (*h)[i].isOrderedBefore((*h)[j]) }
 
 func (h *groupHeap) Swap(i, j int) {
 	groups := *h

@@ -215,3 +215,37 @@ func TestConnectionsFromAClientsAddressDoNotDisplaceItBeforeItsHello(t *testing.
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// In each case, the largest group consists of one host's handshakes.
+func TestHandshakesDoNotExposeDelayedHellosToAFlood(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		handshakeAddress                   string
+		hostCount, floodCount, clientCount int
+	}{
+		"handshakes of the only flooding host": {"198.51.100.0", 1, 5 * mockConnectionLimit, 1},
+		"handshakes of one of five hosts":      {"198.51.100.0", 5, 5 * mockConnectionLimit, 2},
+		"handshakes of the clients' address":   {clientAddress, 250, mockConnectionLimit / 8, 10},
+	} {
+		runCase := func(t *testing.T) {
+			p := newMockPort()
+			for range mockConnectionLimit * 2 / 3 {
+				p.openConnection(testCase.handshakeAddress, true)
+			}
+			openFlood := func(count int) {
+				for index := range count {
+					p.openConnection(fmt.Sprint("198.51.100.", index%testCase.hostCount), false)
+				}
+			}
+			openFlood(mockConnectionLimit)
+			clients := make([]*connection, testCase.clientCount)
+			for index := range clients {
+				clients[index] = p.openConnection(clientAddress, false)
+			}
+			openFlood(testCase.floodCount)
+			if index := slices.IndexFunc(clients, func(c *connection) bool { return !c.isOpen() }); index >= 0 {
+				t.Errorf("connection %d was closed before firstCallTimeout", index)
+			}
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, runCase) })
+	}
+}
