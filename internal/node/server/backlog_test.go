@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/admission"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -193,4 +196,57 @@ func TestForwardedBurstShedsNoOtherWallet(t *testing.T) {
 			}
 		}
 	}
+}
+
+// acceptAuthenticatedConnection returns a connection in the state that a completed call of any business leaves.
+func acceptAuthenticatedConnection(t *testing.T) net.Conn {
+	listener, err := connlimit.Listen("127.0.0.1:0", 1, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = dialed.Close() })
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = accepted.Close() })
+	connlimit.MarkAuthenticated(accepted)
+	return accepted
+}
+
+// A node charges a payment to its backlog before any node has checked the payment's signature or role.
+func TestRolelessCallsUseNoBacklogOfTheNamedWallet(t *testing.T) {
+	const target, body = "/v1/businesses/acme/wallets/travel/payments/order", `{"intent":{"payee":"1"}}`
+	backend := leaderlessBackend{waiting: make(chan struct{}), isolated: make(chan struct{})}
+	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: backend, Logger: slog.New(slog.DiscardHandler)})
+	s.queues.initialize(backend, 1)
+	s.queues.shedding = newActivity(time.Hour)
+	connection := acceptAuthenticatedConnection(t)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(backend.isolated)
+	for range maxBacklogCount {
+		answered := make(chan struct{})
+		calls.Go(func() {
+			defer close(answered)
+			s.handle(new(call), &httpRequest{
+				method: "PUT", target: target, contentLength: len(body), body: strings.NewReader(body), connection: connection,
+				key: []byte(strings.Repeat("0", 64)), signature: []byte(strings.Repeat("0", 128)), timestamp: []byte("0"),
+			})
+		})
+		select {
+		case <-backend.waiting:
+		case <-answered:
+		}
+	}
+	var violation error
+	if s.tryShed(&call{business: "acme", wallet: "travel", target: target + "-2", hasAuthenticatedSender: true}) {
+		violation = errors.New("the wallet's only payment was shed")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
