@@ -16,6 +16,9 @@ signers slowed down by 100 to 200 ms, as a model that tested the fix found.
 
 **Cost.** A faulty signer fails more payments while an honest one lags or lacks stock: 6 of 40 with 200 ms of jitter on two honest signers.
 
+With a suspect and another signer both silent, the failure counts saturated and the working suspect stayed last, so nothing was signed. It now loses its
+penalty then. Such a payment can take 2.5 s or more.
+
 **Unchanged.** One operator whose FROST share seems wrong is still a last resort on both chains, because that evidence names it alone.
 
 **Tests.** The `sim.TestECDSASuspects…` tests. The one with jitter is expected to fail.

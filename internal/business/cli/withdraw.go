@@ -21,8 +21,8 @@ type withdrawOptions struct {
 	requestID, amount, rpcURL            string
 	solana                               client.SolanaTransfer
 	withdrawsAll, signsOnly, isConfirmed bool
-	// hasWaited says that this command has already looked for an earlier Solana withdrawal.
-	hasWaited bool
+	// awaitedTransactionID is the earlier Solana withdrawal that this command has already waited for.
+	awaitedTransactionID string
 }
 
 func newWithdrawCommand() *cobra.Command {

@@ -85,31 +85,36 @@ func (s *session) waitForNextNonce(ctx context.Context, server *chainrpc.Client,
 // waitForSolanaWithdrawal waits for the wallet's latest withdrawal, whose effect balances and simulations omit until it
 // is confirmed. With --sign-only, that one has probably not been sent either, and its blockhash would expire meanwhile.
 func (s *session) waitForSolanaWithdrawal(ctx context.Context, server *chainrpc.Client, walletID string, options *withdrawOptions) error {
-	if options.signsOnly || options.hasWaited {
+	if options.signsOnly {
 		return nil
 	}
-	options.hasWaited = true
 	payment, err := s.findLatestWithdrawal(ctx, walletID, options.requestID)
 	if err != nil || payment == nil {
 		return err
 	}
 	transfer, err := settlement.DecodeTransfer(payment, api.Address{})
-	if err != nil || transfer.TransactionID == "" {
+	if err != nil || transfer.TransactionID == "" || transfer.TransactionID == options.awaitedTransactionID {
 		return err
 	}
+	options.awaitedTransactionID = transfer.TransactionID
 	return server.WaitForConfirmation(ctx, transfer.TransactionID, payment.DecidedAt)
 }
+
+// maxWithdrawalReads is the number of a wallet's latest authorizations whose payments findLatestWithdrawal reads.
+const maxWithdrawalReads = 10
 
 // findLatestWithdrawal returns the wallet's last signed withdrawal other than excludedID, or nil if none can be recent.
 // It reads the authorizations, because a busy wallet has too many payments to list.
 func (s *session) findLatestWithdrawal(ctx context.Context, walletID, excludedID string) (latest *api.Payment, err error) {
+	readCount := 0
 	for change, err := range s.client.ListHistoryOfKind(s.business, api.ChangeWithdrawal).All(ctx) {
-		if err != nil || time.Since(change.Time) > api.WithdrawalLifetime+chainrpc.MaxConfirmationAge {
+		if err != nil || readCount == maxWithdrawalReads || time.Since(change.Time) > api.WithdrawalLifetime+chainrpc.MaxConfirmationAge {
 			return latest, err
 		}
 		if change.Wallet != walletID || change.RequestID == excludedID {
 			continue
 		}
+		readCount++
 		payment, err := s.client.GetPayment(ctx, s.business, walletID, change.RequestID, 0)
 		if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.ProblemNotFound {
 			continue

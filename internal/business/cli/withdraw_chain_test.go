@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -49,18 +51,32 @@ func TestWithdrawalWaitsOnlyForAnotherRequestID(t *testing.T) {
 		}
 	}
 
-	// A busy wallet has many pages of recent payments.
-	countPages := func() int32 {
-		var requestCount atomic.Int32
-		s.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
-			if name == ":path" && strings.Contains(values[0], "/payments?") {
-				requestCount.Add(1)
-			}
-		}})
-		checkResult(nil, s.waitForSolanaWithdrawal(s.ctx, chainrpc.New(server.URL), "travel", &withdrawOptions{requestID: "second"}))
-		return requestCount.Load()
+	// Another withdrawal is signed between the two searches of one command.
+	options := &withdrawOptions{requestID: "first"}
+	checkResult(nil, s.waitForSolanaWithdrawal(ctx, chainrpc.New(server.URL), "travel", options))
+	checkResult(wallet.Withdraw(ctx, "third", withdrawal, client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{2}, nil }}))
+	checkResult(nil, s.waitForSolanaWithdrawal(ctx, chainrpc.New(server.URL), "travel", options))
+	if count := pollCount.Load(); count != 1 {
+		t.Errorf("the second search made %d polls, expected 1", count)
 	}
-	if count := countPages(); count > 0 {
-		t.Errorf("the command read %d pages of payments, expected none", count)
+
+	// A busy wallet has many recent payments and authorizations.
+	for i := range 2 * maxWithdrawalReads {
+		checkResult(nil, admin.AuthorizeWithdrawal(ctx, "acme", "travel", fmt.Sprint("unsigned-", i), withdrawal))
+	}
+	var mutex sync.Mutex
+	targets := map[string]bool{} // A hedge repeats its target.
+	s.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if name == ":path" && strings.Contains(values[0], "/payments") {
+			targets[values[0]] = true
+		}
+	}})
+	checkResult(nil, s.waitForSolanaWithdrawal(s.ctx, chainrpc.New(server.URL), "travel", &withdrawOptions{requestID: "second"}))
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(targets) != maxWithdrawalReads || strings.Contains(fmt.Sprint(targets), "/payments?") {
+		t.Errorf("the command read %v, expected %d single payments", targets, maxWithdrawalReads)
 	}
 }

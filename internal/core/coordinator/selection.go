@@ -149,7 +149,7 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 		if c.ranking.slow.Contains(operator) && !isPreferred || rank&penaltySuspect != 0 {
 			failureCount = max(failureCount, maxFailureCount-1) // One failure may have been another signer's fault.
 		}
-		if suspects.Contains(operator) {
+		if suspects.Contains(operator) && failureCount < maxFailureCount { // Once the counts saturate, any signer may be the one that works.
 			// It ranks after a signer whose rounds were hedged twice, which may only have slowed down.
 			rank, failureCount = rank|penaltySuspect, max(failureCount, maxFailureCount-1)
 		}

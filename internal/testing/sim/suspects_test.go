@@ -159,3 +159,22 @@ func TestECDSASuspectsDoNotReplaceSignersWithJitter(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+func TestECDSASuspectSignsIfOnlyThreeSignersWork(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		leader, preferred := w.startClusterWithSuspects()
+		suspect := w.listNodes(cluster.AllOperators &^ cluster.NewOperatorSet(leader.id.Operator(), preferred[0].id.Operator(), preferred[1].id.Operator()))[0]
+		leader.rewrite = func(sent *packet) []*packet {
+			if sent.to == preferred[0].id || sent.to == suspect.id {
+				return dropMessages[*wire.SignRequest](sent)
+			}
+			return []*packet{sent}
+		}
+		p := w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1})
+		w.putPayment(p, nil)
+		if w.runFor(15 * time.Second); p.answer == nil || p.answer.Status != api.StatusSigned {
+			w.fail("the answer is %+v, expected a signed payment", p.answer)
+		}
+	})
+}
