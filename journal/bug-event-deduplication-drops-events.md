@@ -6,7 +6,7 @@
 
 **Cause.** The rule compared only IDs and statuses, which a lost event can share with a new one.
 
-**Fix.** A consumer compares every field but `sequence`, and never skips a freeze with `lost_since`: two recoveries from one backup give equal freezes.
+**Fix.** A consumer compares every field but `sequence`, or [all of `payment`](bug-event-deduplication-repeats-payment.md), and never skips a freeze with `lost_since`: two recoveries from one backup give equal freezes.
 
 **Cost.** A consumer sees the freezes of earlier recoveries again.
 

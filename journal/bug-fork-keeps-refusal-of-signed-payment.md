@@ -8,9 +8,9 @@
 
 **Fix.** Refusals are superseded from the fork's start on. All of them are if that is unknown, or if a report has the term of a recovery whose freeze the source lacks.
 
-**Cost.** With an unknown start, every refusal of the shard is superseded, [in steps](bug-recovery-entry-is-unbounded.md). They count up to their wallet's daily cap and fee cap, and that amount also counts in its other caps and the business's.
+**Cost.** With an unknown start, every refusal of the shard is superseded, [in steps](bug-recovery-entry-is-unbounded.md). They [count against the caps](bug-lost-cap-increase-exceeds-cap.md).
 
 **Still open.** A recovery from a newer backup cannot know of a lost recovery from an older one. It would have to supersede every refusal in every recovery.
 
-**Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsExceedNoWalletsDailyCap`.
+**Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap`.
 `sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** The fork's time came only from unarchived entries, and heads at doubling distances could miss the whole common prefix.
 
 **Fix.** Heads are denser, and dense at both ends of the log. If the common entry is archived, the state's last payment up to it gives the time.
-Fees count up to their cap, and `approve` names the shards with an unknown start.
+`approve` names the shards with an unknown start. Counting fees only up to their cap was [reverted](bug-lost-cap-increase-exceeds-cap.md).
 
 **Rejected.**
 
@@ -18,4 +18,4 @@ Fees count up to their cap, and `approve` names the shards with an unknown start
 
 **Cost.** A report has about 300 heads for a log of 10^9 entries, instead of 31.
 
-**Tests.** `recovery.TestForkTimeIsKnownAfterALongFork`, `sim.TestForkTimeIsKnownIfTheCommonLogIsArchived`, `ledger.TestSupersededRefusalsExceedNoFeeCap`.
+**Tests.** `recovery.TestForkTimeIsKnownAfterALongFork`, `sim.TestForkTimeIsKnownIfTheCommonLogIsArchived`.

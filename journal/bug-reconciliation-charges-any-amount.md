@@ -6,8 +6,8 @@
 
 **Cause.** [The unknown outcome](bug-reconciliation-signs-twice.md) charged an intent that no rule had checked. No release had this bug.
 
-**Fix.** Such a payment is charged at most what its wallet's daily cap has left.
+**Fix.** Such a payment charges its business at most what its wallet's daily cap has left.
 
-**Cost.** A loss that spans days, or a raised cap, is undercounted; the manual tells the admins to lower the other caps by the excess.
+**Cost.** The first fix also limited the wallet's own totals, which [let a restored cap be exceeded](bug-lost-cap-increase-exceeds-cap.md).
 
-**Tests.** `ledger.TestUnknownOutcomesExceedNoWalletsDailyCap`.
+**Tests.** `ledger.TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap`.

@@ -18,7 +18,7 @@ That entry gives each refusal since that time a second final event, `failed` wit
 - Appending it again after the freeze changes verdicts, and with them the serial numbers that its seals name.
 - Pointing the request key at the second event is impossible, because the value of a hashed key never changes. A separate key links the two events.
 
-**Cost.** A refusal that was committed and returned, but lies beyond the source's stored commit index, also becomes `outcome_unknown`. It then counts up to the rest of its wallet's daily cap.
+**Cost.** A refusal that was committed and returned, but lies beyond the source's stored commit index, also becomes `outcome_unknown`. It then counts against the caps.
 Its `day` is that of the last surviving entry. An export holds both events, and each read of a refusal looks up one more key.
 
 **Not covered, by reading.** A second recovery from a replica that had committed part of the tail, but had not received the first recovery's freeze.

@@ -11,10 +11,12 @@ import (
 // each such refusal is superseded by a second final event, with an unknown outcome. A stored request key never
 // changes, so it still leads to the refusal, and a key with prefixSuperseded leads on from there.
 
-// The superseding events are appended in steps. A step visits at most supersessionStepSize events and businesses,
-// and runs only in an entry whose stamp is outside the log time's period of supersessionInterval milliseconds.
+// The superseding events are appended in steps. A step loads at most supersessionStepSize events and businesses.
+// It looks for pendingRefusals in at most supersessionScanSize businesses, which costs one key lookup each.
+// It runs only in an entry whose stamp is outside the log time's period of supersessionInterval milliseconds.
 const (
 	supersessionStepSize = 2500
+	supersessionScanSize = 25_000
 	supersessionInterval = 250
 )
 
@@ -89,12 +91,12 @@ func (l *Ledger) runSupersessionStep(previousTime, stamp int64) {
 	if stamp == 0 || previousTime/supersessionInterval == stamp/supersessionInterval {
 		return
 	}
-	progress := &l.supersession
-	for budget := supersessionStepSize; budget > 0 && progress.businessCount > 0 && l.err == nil; budget-- {
+	progress, budget := &l.supersession, supersessionStepSize
+	for scanCount := 0; scanCount < supersessionScanSize && budget > 0 && progress.businessCount > 0 && l.err == nil; scanCount++ {
 		progress.lastBusiness = progress.lastBusiness%l.businessCount + 1
 		if pending, found := l.loadPendingRefusals(progress.lastBusiness); found {
 			if b := l.loadBusinessByNumber(progress.lastBusiness); b != nil {
-				budget = l.supersedeRefusals(b, pending, budget)
+				budget = l.supersedeRefusals(b, pending, budget) - 1
 			}
 		}
 	}

@@ -145,7 +145,7 @@ func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 	expectEqual(t, "the logs have refusals", supersededCount > 0, true)
 }
 
-func TestSupersededRefusalsExceedNoWalletsDailyCap(t *testing.T) {
+func TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap(t *testing.T) {
 	f := newFixture(t)
 	dailyCap := *f.getWallet("w").Budget.DailyCap
 	for i := range dailyCap/300 + 2 {
@@ -154,7 +154,8 @@ func TestSupersededRefusalsExceedNoWalletsDailyCap(t *testing.T) {
 	}
 	f.recoverWithUncommitted(1)
 	f.advance(time.Second)
-	f.expectBudget(dailyCap, 0)
+	f.expectBudget((dailyCap/300+2)*300, 0)
+	expectEqual(t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), dailyCap)
 }
 
 func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
@@ -200,7 +201,7 @@ func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
 	expectEqual(t, "failed payments", failedCount, refusalCount)
 }
 
-func TestSupersededRefusalsExceedNoFeeCap(t *testing.T) {
+func TestSupersededRefusalsCountTheirFullFees(t *testing.T) {
 	f := newFixture(t)
 	f.editWallet(func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(102_000)) })
 	for _, id := range listIDs("refused", 25) {
@@ -208,16 +209,14 @@ func TestSupersededRefusalsExceedNoFeeCap(t *testing.T) {
 	}
 	f.recoverWithUncommitted(1)
 	f.advance(time.Second)
-	expectEqual(t, "signed fees", f.getWallet("w").Budget.Fees.Signed, 102_000)
+	expectEqual(t, "fee budget", *f.getWallet("w").Budget.Fees, api.FeeBudget{DailyCap: 102_000, Signed: 125_000})
 }
 
-// docs/api.md tells consumers to skip the events that equal an earlier one in all fields but the sequence.
 func TestOnlySurvivingEventsRepeatAfterARecovery(t *testing.T) {
 	encodeEvents := func(f *fixture) (encoded []string) {
 		events, _ := f.readEventsAfter(0)
 		for _, event := range events {
-			event.Sequence = 0
-			encoded = append(encoded, string(must(json.Marshal(event))))
+			encoded = append(encoded, encodeDeduplicationKey(event))
 		}
 		return encoded
 	}
@@ -233,4 +232,45 @@ func TestOnlySurvivingEventsRepeatAfterARecovery(t *testing.T) {
 	for index, event := range encodeEvents(recovered) {
 		expectEqual(t, "is skipped: "+event, slices.Contains(handled, event), index < len(surviving))
 	}
+}
+
+func TestBusinessesWithoutPendingRefusalsDoNotShortenAStep(t *testing.T) {
+	f := newFixture(t)
+	f.mirror = nil
+	for _, id := range listIDs("refused", 2*supersessionStepSize-10) {
+		f.reserve(id, 1_000_000)
+	}
+	f.recoverWithUncommitted(1)
+	// A step does not load a business without pendingRefusals, so the others need no records.
+	f.businessCount = supersessionStepSize
+	f.advance(time.Second)
+	f.advance(time.Second)
+	expectEqual(t, "businesses with pending refusals", f.supersession.businessCount, 0)
+}
+
+func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {
+	var keys []string
+	for _, isRecovered := range []bool{false, true} {
+		f := newFixture(t)
+		seal := newSeal(f.expect(f.reserve("order", 1), "signing").Open)
+		f.apply(wire.AppendSeal(nil, seal))
+		if isRecovered {
+			f.recoverWithUncommitted(f.now)
+		}
+		f.apply(wire.AppendRecord(nil, newRecord(seal)))
+		events, _ := f.readEventsAfter(0)
+		last := events[len(events)-1]
+		expectEqual(t, "status", last.Payment.Status, api.StatusSigned)
+		keys = append(keys, encodeDeduplicationKey(last))
+	}
+	expectEqual(t, "deduplication key after the recovery", keys[1], keys[0])
+}
+
+// encodeDeduplicationKey returns the part of event that docs/api.md tells consumers to compare after a recovery.
+func encodeDeduplicationKey(event api.Event) string {
+	if event.Payment != nil {
+		return string(must(json.Marshal(event.Payment)))
+	}
+	event.Sequence = 0
+	return string(must(json.Marshal(event)))
 }

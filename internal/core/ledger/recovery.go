@@ -92,21 +92,30 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	}
 }
 
-// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps. Unless wasReserved, nothing
-// bounds the sum of such payments, so it counts only up to its wallet's daily cap and fee cap.
+// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps. Its wallet counts all of it, because
+// the lost entries may have raised any cap. Unless wasReserved, nothing bounds the sum of such payments, so the business
+// counts only the part within the wallet's daily cap: one agent must not use up the budget of other wallets.
 func (l *Ledger) chargeUnknownOutcome(p *Payment, wasReserved bool) {
-	w, charged := p.wallet, p.record.Intent
+	w, businessAmount := p.wallet, p.record.Intent.Amount
 	if !wasReserved {
-		used := w.spending.GetDayTotal(l.head.Time) + w.reservations.Total
-		//guard:effect I4 TestUnknownOutcomesExceedNoWalletsDailyCap
-		charged.Amount = min(charged.Amount, w.policy.DailyCap-min(used, w.policy.DailyCap))
-		if p.fee > 0 {
-			p.fee = min(p.fee, w.computeFeeBudget(p.business, l.head.Time).Remaining)
-		}
+		remaining := w.policy.DailyCap - min(w.spending.GetDayTotal(l.head.Time), w.policy.DailyCap)
+		//guard:effect I4 TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap
+		businessAmount = min(businessAmount, remaining-min(w.reservations.Total, remaining))
 	}
 	if p.record.usesBudget() {
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.chargePayment(p, &charged)
+		l.chargePayment(p, businessAmount)
+	}
+}
+
+// chargeCapIncrease adds to b's total the part of w's day total between previousCap and w's current daily cap,
+// which chargeUnknownOutcome has left out.
+func (l *Ledger) chargeCapIncrease(b *business, w *wallet, previousCap api.Amount) {
+	cappedTotal := min(w.spending.GetDayTotal(l.head.Time), w.policy.DailyCap)
+	if cappedTotal > previousCap && l.mayHaveLostPayments(b) { // That holds only from wire.EntryVersion3 on.
+		//guard:effect I4 TestUnknownOutcomesCountAgainstRestoredCaps
+		b.signed.Add(cappedTotal-previousCap, l.head.Time)
+		l.markBusinessDirty(b)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -96,12 +97,13 @@ func TestLostRequestIDsEndWithAnUnknownOutcome(t *testing.T) {
 	f.expect(f.reserve("frozen", 1), "business_frozen")
 }
 
-func TestUnknownOutcomesExceedNoWalletsDailyCap(t *testing.T) {
+func TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap(t *testing.T) {
 	f := newFixture(t)
 	f.recoverAfter(time.Hour)
-	for _, requestID := range []string{"first", "second"} {
-		f.expectUnknownOutcome(f.reserve(requestID, 1<<62))
-		f.expectBudget(1000, 0)
+	for index, expectedTotal := range []api.Amount{1 << 62, 2 << 62, 3 << 62, 1<<64 - 1, 1<<64 - 1} {
+		f.expectUnknownOutcome(f.reserve(fmt.Sprint("lost-", index), 1<<62))
+		f.expectBudget(expectedTotal, 0)
+		expectEqual(t, "remaining amount", *f.getWallet("w").Budget.Remaining, 0)
 		expectEqual(t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), 1000)
 	}
 }
@@ -138,4 +140,35 @@ func TestAgentThatIsRestoredDuringTheFreezeMarksItsLostPayment(t *testing.T) {
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
 	f.expectUnknownOutcome(f.submitAsLeader(f.signPayment(restored, "lost", "first", 1)))
 	f.expect(f.submitAsLeader(f.signPayment(restored, "lost", "fresh", 1)), "request_id_conflict")
+}
+
+func TestUnknownOutcomesCountAgainstRestoredCaps(t *testing.T) {
+	const paymentCount, amount = 30, 100
+	for _, wasRefused := range []bool{false, true} {
+		lost, recovered := newFixture(t), newFixture(t)
+		setCaps := func(f *fixture, dailyCap api.Amount, feeCap uint64) {
+			f.expect(f.editWallet(func(p *api.WalletPolicy) { p.DailyCap, p.DailyFeeCapLamports = dailyCap, &feeCap }), "ok")
+		}
+		setCaps(lost, paymentCount*amount, 1_000_000)
+		setCaps(recovered, 950, 52_000)
+		recovered.expect(recovered.call(admin1, "POST", "/freeze", nil), "ok")
+		for _, id := range listIDs("lost", paymentCount) {
+			lost.expect(lost.finish(lost.reserve(id, amount)), "signed")
+			if wasRefused {
+				recovered.expect(recovered.reserve(id, amount), "business_frozen")
+			}
+		}
+		recovered.recoverWithUncommitted(1)
+		recovered.advance(time.Second)
+		for _, id := range listIDs("lost", paymentCount) {
+			recovered.expectUnknownOutcome(recovered.reserve(id, amount))
+		}
+		for _, dailyCap := range []api.Amount{950, 2000, 5000, paymentCount * amount} {
+			setCaps(recovered, dailyCap, 1_000_000)
+			expectEqual(t, "the business's total", recovered.loadBusiness("acme").signed.Get(recovered.now), min(dailyCap, paymentCount*amount))
+		}
+		recovered.expect(recovered.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+		expectEqual(t, "fee budget", *recovered.getWallet("w").Budget.Fees, *lost.getWallet("w").Budget.Fees)
+		recovered.expect(recovered.reserve("new", 1), "daily_cap_exceeded")
+	}
 }

@@ -43,13 +43,14 @@ func (l *Ledger) applySeal(seal *wire.Seal) {
 	//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
 	p.SealIndex = l.head.Index
 	if p.record.usesBudget() {
-		l.chargePayment(p, &p.record.Intent)
+		l.chargePayment(p, p.record.Intent.Amount)
 	}
 	l.enterPhase(p, PhaseSealed)
 }
 
-func (l *Ledger) chargePayment(p *Payment, intent *api.Intent) {
-	b, w, now := p.business, p.wallet, l.head.Time
+// chargePayment adds p's amount and fee to its wallet's totals, and businessAmount to its business's.
+func (l *Ledger) chargePayment(p *Payment, businessAmount api.Amount) {
+	b, w, intent, now := p.business, p.wallet, &p.record.Intent, l.head.Time
 	if w.spending.NeedsPayeeTotal(w.policy, &intent.Payee, now) {
 		total, key := l.loadPayeeTotal(w, intent.Payee)
 		//guard:effect I4 TestPayeeCapCountsEarlierPaymentsToManyPayees
@@ -63,7 +64,7 @@ func (l *Ledger) chargePayment(p *Payment, intent *api.Intent) {
 		w.fees.Add(p.fee, now)
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	b.signed.Add(intent.Amount, now)
+	b.signed.Add(businessAmount, now)
 	l.markWalletDirty(w)
 	l.markBusinessDirty(b)
 }

@@ -282,3 +282,26 @@ func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 		r.require(plan.BaseIndex > 0 && plan.RefusalTime == expected, "BaseIndex = %d and RefusalTime = %d, expected %d", plan.BaseIndex, plan.RefusalTime, expected)
 	})
 }
+
+// A plan's RefusalTime is inclusive, and can be the log time of a refusal that both sides of the fork have.
+func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		_, common := r.newPaymentPair()
+		r.sendPayment(common, api.StatusRefused)
+		for _, n := range r.nodes {
+			n.archiveLog(0, must(n.storage.disks[0].Log().Load()).LastIndex)
+		}
+		r.runFor(time.Second)
+		r.forkLog(r.nodes)
+		r.recoverShard(false)
+		listed := must(readList(s, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
+			return lister.ListPayments(api.PaymentFilter{RequestID: common.requestID}, "", 1)
+		})).Items[0]
+		var violation error
+		if listed.Status != api.StatusRefused {
+			violation = fmt.Errorf("payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}

@@ -1,0 +1,17 @@
+# After a lost increase of a cap, the restored cap was exceeded
+
+**Found by** a model that tested recoveries.
+
+**Symptom.** The lost log tripled a cap and used it up. After the documented reconciliation, $100 were signed under a `daily_cap` of $60. The fee cap was exceeded likewise.
+
+**Cause.** Unknown outcomes [counted only up to the surviving policy's caps](bug-reconciliation-charges-any-amount.md), and the admins restore the higher ones afterwards.
+
+**Fix.** A wallet's totals take the whole amount and fee, and saturate on overflow. The business's total still takes only the part within the wallet's daily cap,
+and takes the rest as far as that cap is raised during the freeze.
+
+**Rejected.** Reordering the manual's steps: refusals are superseded before an admin can act. Charging the business in full: one agent could block all its wallets.
+
+**Cost.** Large superseded refusals, or an agent that runs during the reconciliation, can use up their own wallet's caps, the monthly one included.
+A transaction that the surviving policy's chain limits reject has no known fee, so the manual restores those limits first.
+
+**Tests.** `ledger.TestUnknownOutcomesCountAgainstRestoredCaps`, `ledger.TestSupersededRefusalsCountTheirFullFees`.
