@@ -14,4 +14,8 @@ and takes the rest as far as that cap is raised during the freeze.
 **Cost.** Large superseded refusals, or an agent that runs during the reconciliation, can use up their own wallet's caps, the monthly one included.
 A transaction that the surviving policy's chain limits reject has no known fee, so the manual restores those limits first.
 
+**Still open.** A model that tested this fix found two faults, for which no fix was tried. If the lost log raised a wallet's cap and lowered it again, the business
+misses the excess: $100 were signed under its cap of $60. And lowering and restoring a cap during the freeze charges the business twice. Charging the business in full
+would remove both, at the cost above. Storing each wallet's uncharged total would remove only the second. `ledger/recovery_known_test.go` has both as expected failures.
+
 **Tests.** `ledger.TestUnknownOutcomesCountAgainstRestoredCaps`, `ledger.TestSupersededRefusalsCountTheirFullFees`.
