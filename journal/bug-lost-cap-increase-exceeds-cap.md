@@ -6,16 +6,14 @@
 
 **Cause.** Unknown outcomes [counted only up to the surviving policy's caps](bug-reconciliation-charges-any-amount.md), and the admins restore the higher ones afterwards.
 
-**Fix.** A wallet's totals take the whole amount and fee, and saturate on overflow. The business's total still takes only the part within the wallet's daily cap,
-and takes the rest as far as that cap is raised during the freeze.
+**Fix.** The totals of the wallet and the business take the whole amount and fee, and saturate on overflow. The fee is read under no limit.
+A business without a cap is not refused for a saturated total, so removing the cap is a way out. `cuvane budget` no longer adds the two totals.
 
-**Rejected.** Reordering the manual's steps: refusals are superseded before an admin can act. Charging the business in full: one agent could block all its wallets.
+**Failed attempts.** Reordering the manual's steps: refusals are superseded before an admin can act. Charging the business only the part within the wallet's daily cap,
+and the rest when that cap was raised during the freeze: a model that tested this found two faults. If the lost log raised a wallet's cap and lowered it again, $100 were signed
+under the business's cap of $60. And lowering and restoring a cap charged the business twice. A payment above the surviving fee limit also counted no fee.
 
-**Cost.** Large superseded refusals, or an agent that runs during the reconciliation, can use up their own wallet's caps, the monthly one included.
-A transaction that the surviving policy's chain limits reject has no known fee, so the manual restores those limits first.
+**Cost.** Large superseded refusals, or an agent that runs during the reconciliation, can use up their wallet's caps, the monthly one included,
+and [their business's daily cap](bug-reconciliation-charges-any-amount.md).
 
-**Still open.** A model that tested this fix found two faults, for which no fix was tried. If the lost log raised a wallet's cap and lowered it again, the business
-misses the excess: $100 were signed under its cap of $60. And lowering and restoring a cap during the freeze charges the business twice. Charging the business in full
-would remove both, at the cost above. Storing each wallet's uncharged total would remove only the second. `ledger/recovery_known_test.go` has both as expected failures.
-
-**Tests.** `ledger.TestUnknownOutcomesCountAgainstRestoredCaps`, `ledger.TestSupersededRefusalsCountTheirFullFees`.
+**Tests.** `ledger.TestUnknownOutcomesCountAgainstRestoredCaps`, `ledger.TestSupersededRefusalsCountTheirFullFees`, `ledger/recovery_caps_test.go`, `cli.TestRemainderOfASaturatedBudgetIsZero`.

@@ -6,8 +6,9 @@
 
 **Cause.** [The unknown outcome](bug-reconciliation-signs-twice.md) charged an intent that no rule had checked. No release had this bug.
 
-**Fix.** Such a payment charges its business at most what its wallet's daily cap has left.
+**Failed fix.** Such a payment charged its business at most what its wallet's daily cap had left. That [let caps be exceeded](bug-lost-cap-increase-exceeds-cap.md), which is worse, so it was undone.
 
-**Cost.** The first fix also limited the wallet's own totals, which [let a restored cap be exceeded](bug-lost-cap-increase-exceeds-cap.md).
+**Still open.** The nodes hold the same data whether the payment is new, or the lost log raised the wallet's limits, signed it and lowered them again. They count it, and the
+admins can raise or remove the business's cap for that day.
 
-**Tests.** `ledger.TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap`.
+**Test.** `ledger.TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` is expected to fail.

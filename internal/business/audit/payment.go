@@ -31,7 +31,7 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 	if err != nil {
 		return nil, fmt.Errorf("payment %.160q of wallet %q: %w", record.RequestID, record.Wallet, err)
 	}
-	if record.Status.IsFinal() {
+	if record.Status.IsFinal() && !record.SupersedesRefusal() {
 		v.summary.ApprovalCount += uint64(len(record.Approvals))
 	}
 	return payment, nil
@@ -41,8 +41,7 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 func (w *walletHistory) consumeRequestID(record *ledger.PaymentRecord) error {
 	previousStatus := w.finalRequestIDs[record.RequestID]
 	// checkSealedPayment has shown that such a record has no signature.
-	supersedesRefusal := previousStatus == api.StatusRefused && record.Status == api.StatusFailed &&
-		record.Refusal != nil && record.Refusal.Code == api.ReasonOutcomeUnknown
+	supersedesRefusal := previousStatus == api.StatusRefused && record.SupersedesRefusal()
 	//guard:reject I3 TestVerifyRejectsReusedVotesAndApprovals
 	if previousStatus != "" && !supersedesRefusal {
 		return errors.New("its request ID is already final")

@@ -48,7 +48,8 @@ func TestVerifyRejectsReusedVotesAndApprovals(t *testing.T) {
 func TestOnlyAnUnknownOutcomeSupersedesARefusal(t *testing.T) {
 	records := map[string]*ledger.PaymentRecord{
 		"refused": {Status: api.StatusRefused}, "signed": {Status: api.StatusSigned},
-		"unknown":   {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown}},
+		"unknown":   {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown, Detail: "expired"}},
+		"lost":      {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown}},
 		"bad share": {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonBadShare}},
 	}
 	for firstName, first := range records {
@@ -100,5 +101,30 @@ func TestVerifyNamesTheChangedOrMissingLine(t *testing.T) {
 				t.Errorf("Verify = %v, expected an error for line %d", err, i+1)
 			}
 		}
+	}
+}
+
+func TestVerifyCountsASupersededRefusalOnlyAsFailed(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	must(f.admin.FreezeBusiness(ctx, business))
+	_, _ = f.wallet.Pay(ctx, "frozen", newIntent(1), builder)
+	f.export(ctx)
+	records := f.decodeRecords()
+	refusal := must(ledger.DecodeEvent(records[approvedPayment-1]))
+	refusal.Payment.Status, refusal.Payment.Refusal = api.StatusRefused, &policy.Refusal{Code: api.ReasonExpired}
+	refusal.Payment.Signers, refusal.Payment.Signature = 0, nil
+	records[approvedPayment-1] = refusal.Encode()
+	before, last := must(f.verify(f.signExport(records))), must(ledger.DecodeEvent(records[len(records)-1]))
+	superseding := refusal.Payment
+	superseding.PolicyVersion, superseding.DecidedAt = last.Payment.PolicyVersion, last.Time
+	last.Payment.RequestID = "lost"
+	for refusalCode, payment := range map[string]*ledger.PaymentRecord{"expired": superseding, "": last.Payment} {
+		payment.Status, payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown, Detail: refusalCode}
+		records = append(records, (&ledger.Event{Time: last.Time, Payment: payment}).Encode())
+	}
+	after := must(f.verify(f.signExport(records)))
+	actual, expected := [...]uint64{after.RefusedCount, after.FailedCount, after.ApprovalCount}, [...]uint64{before.RefusedCount - 1, 2, 1}
+	if actual != expected {
+		t.Errorf("the counts of refusals, failures and approvals are %d, expected %d", actual, expected)
 	}
 }

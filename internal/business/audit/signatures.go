@@ -20,6 +20,7 @@ type checkedEvent struct {
 	// address is that of the wallet of a payment.
 	address             api.Address
 	hasInvalidSignature bool
+	supersedesRefusal   bool
 }
 
 // reportEvents verifies the signatures of v.unreported on all cores, and then counts and visits those events.
@@ -63,6 +64,9 @@ func (s *Summary) countPayment(event checkedEvent) {
 	case payment.Status == api.StatusFailed:
 		if s.FailedCount++; event.hasInvalidSignature {
 			s.InvalidSignatureCount++
+		}
+		if event.supersedesRefusal && s.RefusedCount > 0 {
+			s.RefusedCount--
 		}
 	}
 }

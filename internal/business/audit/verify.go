@@ -229,7 +229,7 @@ func (v *verifier) readRecord(record []byte) error {
 	}
 	checked := checkedEvent{Event: event, head: v.head}
 	if v.summary.LastTime = event.Time; event.Payment != nil {
-		checked.address = v.addresses[event.Payment.Wallet]
+		checked.address, checked.supersedesRefusal = v.addresses[event.Payment.Wallet], stored.Payment.SupersedesRefusal()
 	}
 	if v.unreported = append(v.unreported, checked); len(v.unreported) < maxUnreportedEvents {
 		return nil

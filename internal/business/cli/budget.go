@@ -34,10 +34,15 @@ func (s *session) showBusinessBudget() error {
 	}
 	text := formatFields(field{"Frozen", formatFlag(budget.IsBusinessFrozen)}) + formatSpending(budget)
 	if budget.DailyCap != nil {
-		used := min(budget.Signed+budget.Reserved, *budget.DailyCap) // A lowered cap can be below what is already used.
-		text += formatFields(field{"Remaining", formatRemaining(*budget.DailyCap-used, budget.IsBusinessFrozen)})
+		text += formatFields(field{"Remaining", formatRemaining(computeRemainder(budget), budget.IsBusinessFrozen)})
 	}
 	return s.printResult(budget, text)
+}
+
+// computeRemainder allows for a DailyCap below the totals, and for totals whose sum overflows.
+func computeRemainder(budget *api.Budget) api.Amount {
+	remainder := *budget.DailyCap - min(budget.Signed, *budget.DailyCap)
+	return remainder - min(budget.Reserved, remainder)
 }
 
 func formatRemaining(amount api.Amount, isFrozen bool) string {

@@ -204,9 +204,8 @@ func (l *Ledger) storeChange(b *business, c *ChangeRecord) {
 	case api.ChangeWalletPolicy:
 		w := l.loadWallet(b, c.Wallet)
 		b.countDependencies(w.policy, -1)
-		previousAgents, previousCap := w.policy.Agents, w.policy.DailyCap
+		previousAgents := w.policy.Agents
 		w.policy = policy.NewWallet(l.describeChange(c, l.head.Time).WalletPolicy)
-		l.chargeCapIncrease(b, w, previousCap)
 		l.reportRemovedKeys(b.id, c.Wallet, previousAgents, l.listUnexpiredAgents(w))
 		b.countDependencies(w.policy, 1)
 		links.inWallet, w.lastChange = w.lastChange, sequence

@@ -126,15 +126,21 @@ func (l *Ledger) supersedeRefusal(b *business, sequence uint64, event *Event) {
 	if w == nil {
 		return
 	}
-	p := l.restorePayment(b, w, event.Payment)
+	p, refusalCode := l.restorePayment(b, w, event.Payment), event.Payment.Refusal.Code
 	p.record.EvaluationIndex, p.record.EvaluatedAt, p.record.DecidedAt = l.head.Index, l.head.Time, l.head.Time
 	l.markOutcomeUnknown(p)
-	if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), w.policy.GetChainLimits(event.Time)); reason == nil {
+	p.record.Refusal.Detail = string(refusalCode)
+	if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), getWidestLimits(event.Time)); reason == nil {
 		p.fee = accepted.Fee
 	}
-	l.chargeUnknownOutcome(p, false)
+	l.chargeUnknownOutcome(p)
 	l.finishPayment(p)
 	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
+}
+
+// SupersedesRefusal reports whether r replaces an earlier record that refused its request ID.
+func (r *PaymentRecord) SupersedesRefusal() bool {
+	return r.Status == api.StatusFailed && r.Refusal != nil && r.Refusal.Code == api.ReasonOutcomeUnknown && r.Refusal.Detail != ""
 }
 
 // isRefusal accepts a nil e.

@@ -127,7 +127,7 @@ func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
 func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 	archive := must(zip.OpenReader("testdata/version-2-logs.zip"))
 	defer archive.Close()
-	supersededCount := 0
+	supersededCount, supersedingCount := 0, 0
 	for _, file := range archive.File {
 		f, _ := replayVersion2Log(t, archive, file.Name)
 		f.recoverWithUncommitted(1)
@@ -138,14 +138,17 @@ func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 				if event, _ := f.loadEvent(b, position); event.Payment != nil && event.Payment.Status == api.StatusRefused {
 					supersededCount++
 					expectEqual(t, "the refusal is superseded", f.findSupersedingEvent(b, position, event) != 0, true)
+				} else if event.Payment != nil && event.Payment.SupersedesRefusal() {
+					supersedingCount++
 				}
 			}
 		}
 	}
 	expectEqual(t, "the logs have refusals", supersededCount > 0, true)
+	expectEqual(t, "superseding records", supersedingCount, supersededCount)
 }
 
-func TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap(t *testing.T) {
+func TestSupersededRefusalsChargeTheBusinessInFull(t *testing.T) {
 	f := newFixture(t)
 	dailyCap := *f.getWallet("w").Budget.DailyCap
 	for i := range dailyCap/300 + 2 {
@@ -155,7 +158,7 @@ func TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap(t *testing.
 	f.recoverWithUncommitted(1)
 	f.advance(time.Second)
 	f.expectBudget((dailyCap/300+2)*300, 0)
-	expectEqual(t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), dailyCap)
+	f.expectBusinessTotal((dailyCap/300 + 2) * 300)
 }
 
 func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {

@@ -70,6 +70,9 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		return verdict{refusal: refusal}
 	}
 	usage := w.getUsage(b, now)
+	if b.policy.DailyCap == nil && l.version >= wire.EntryVersion3 {
+		usage.BusinessTotal = b.reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
+	}
 	if w.spending.NeedsPayeeTotal(w.policy, &c.intent.Payee, now) {
 		total, _ := l.loadPayeeTotal(w, c.intent.Payee)
 		usage.PayeeTotal = total.Get(now)
@@ -238,7 +241,7 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 	if l.mayHaveLostPayments(p.business) {
 		l.markOutcomeUnknown(p)
-		l.chargeUnknownOutcome(p, p.ID != 0)
+		l.chargeUnknownOutcome(p)
 	}
 	l.finishPayment(p)
 }

@@ -237,8 +237,13 @@ func TestTotalsDoNotOverflow(t *testing.T) {
 	pay := func(id string, amount api.Amount) Outcome {
 		return f.call(agent1, "PUT", "/wallets/large/payments/"+id, f.newPayment("large", id, 0, amount))
 	}
-	f.finish(pay("a", math.MaxUint64))
+	largest := pay("a", math.MaxUint64)
+	f.expect(f.reserve("uncapped", 1), "business_cap_exceeded")
+	f.finish(largest)
 	f.expect(pay("b", 1), "daily_cap_exceeded")
+	f.mirror, f.version = nil, wire.EntryVersion2
+	f.expect(f.submitInVersion1(f.signPayment(agent1, "released", "released", 1)), "business_cap_exceeded")
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.DailyCap = &unlimited.DailyCap }), "ok")
 	f.expect(f.reserve("c", 1), "business_cap_exceeded")
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -81,41 +83,28 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 	r.PolicyVersion = getPolicyVersion(p.business, w)
 	if p.ID == 0 { // No evaluation has reached its bytes.
 		c := candidate{business: p.business, wallet: w, intent: &r.Intent, requestID: r.RequestID, transaction: p.transaction}
-		transfer, limits := w.makeTransfer(&r.Intent), w.policy.GetChainLimits(now)
+		transfer := w.makeTransfer(&r.Intent)
 		if r.Withdrawal != nil {
-			transfer, limits = chain.NewWithdrawalTransfer(w.address, r.Withdrawal), policy.GetWithdrawalLimits(r.Withdrawal, now)
+			transfer = chain.NewWithdrawalTransfer(w.address, r.Withdrawal)
 		}
-		v := l.checkTransfer(c, transfer, limits)
+		v := l.checkTransfer(c, transfer, getWidestLimits(now))
 		if p.payloadKey, p.transactionTerms = v.payloadKey, v.transactionTerms; p.payloadKey != (indexKey{}) {
 			l.recordPayloadKey(w)
 		}
 	}
 }
 
-// chargeUnknownOutcome counts a payment of markOutcomeUnknown against the caps. Its wallet counts all of it, because
-// the lost entries may have raised any cap. Unless wasReserved, nothing bounds the sum of such payments, so the business
-// counts only the part within the wallet's daily cap: one agent must not use up the budget of other wallets.
-func (l *Ledger) chargeUnknownOutcome(p *Payment, wasReserved bool) {
-	w, businessAmount := p.wallet, p.record.Intent.Amount
-	if !wasReserved {
-		remaining := w.policy.DailyCap - min(w.spending.GetDayTotal(l.head.Time), w.policy.DailyCap)
-		//guard:effect I4 TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap
-		businessAmount = min(businessAmount, remaining-min(w.reservations.Total, remaining))
-	}
-	if p.record.usesBudget() {
-		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.chargePayment(p, businessAmount)
-	}
+// getWidestLimits accepts each transaction that any policy of the lost entries can have accepted at now.
+func getWidestLimits(now int64) chain.Limits {
+	return chain.Limits{MaxFeeLamports: math.MaxUint64, MaxFeeWei: math.MaxUint64, MaxValidity: math.MaxInt64, Now: now}
 }
 
-// chargeCapIncrease adds to b's total the part of w's day total between previousCap and w's current daily cap,
-// which chargeUnknownOutcome has left out.
-func (l *Ledger) chargeCapIncrease(b *business, w *wallet, previousCap api.Amount) {
-	cappedTotal := min(w.spending.GetDayTotal(l.head.Time), w.policy.DailyCap)
-	if cappedTotal > previousCap && l.mayHaveLostPayments(b) { // That holds only from wire.EntryVersion3 on.
-		//guard:effect I4 TestUnknownOutcomesCountAgainstRestoredCaps
-		b.signed.Add(cappedTotal-previousCap, l.head.Time)
-		l.markBusinessDirty(b)
+// chargeUnknownOutcome counts a payment of markOutcomeUnknown in full against the caps of its wallet and its business,
+// because the lost entries may have raised any limit.
+func (l *Ledger) chargeUnknownOutcome(p *Payment) {
+	if p.record.usesBudget() {
+		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+		l.chargePayment(p)
 	}
 }
 

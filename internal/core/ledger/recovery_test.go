@@ -97,14 +97,14 @@ func TestLostRequestIDsEndWithAnUnknownOutcome(t *testing.T) {
 	f.expect(f.reserve("frozen", 1), "business_frozen")
 }
 
-func TestUnknownOutcomesChargeTheBusinessAtMostTheWalletsDailyCap(t *testing.T) {
+func TestUnknownOutcomesSaturateTheTotals(t *testing.T) {
 	f := newFixture(t)
 	f.recoverAfter(time.Hour)
 	for index, expectedTotal := range []api.Amount{1 << 62, 2 << 62, 3 << 62, 1<<64 - 1, 1<<64 - 1} {
 		f.expectUnknownOutcome(f.reserve(fmt.Sprint("lost-", index), 1<<62))
 		f.expectBudget(expectedTotal, 0)
 		expectEqual(t, "remaining amount", *f.getWallet("w").Budget.Remaining, 0)
-		expectEqual(t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), 1000)
+		f.expectBusinessTotal(expectedTotal)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestUnknownOutcomesCountAgainstRestoredCaps(t *testing.T) {
 		}
 		for _, dailyCap := range []api.Amount{950, 2000, 5000, paymentCount * amount} {
 			setCaps(recovered, dailyCap, 1_000_000)
-			expectEqual(t, "the business's total", recovered.loadBusiness("acme").signed.Get(recovered.now), min(dailyCap, paymentCount*amount))
+			recovered.expectBusinessTotal(paymentCount * amount)
 		}
 		recovered.expect(recovered.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
 		expectEqual(t, "fee budget", *recovered.getWallet("w").Budget.Fees, *lost.getWallet("w").Budget.Fees)

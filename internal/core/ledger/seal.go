@@ -43,13 +43,13 @@ func (l *Ledger) applySeal(seal *wire.Seal) {
 	//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
 	p.SealIndex = l.head.Index
 	if p.record.usesBudget() {
-		l.chargePayment(p, p.record.Intent.Amount)
+		l.chargePayment(p)
 	}
 	l.enterPhase(p, PhaseSealed)
 }
 
 // chargePayment adds p's amount and fee to its wallet's totals, and businessAmount to its business's.
-func (l *Ledger) chargePayment(p *Payment, businessAmount api.Amount) {
+func (l *Ledger) chargePayment(p *Payment) {
 	b, w, intent, now := p.business, p.wallet, &p.record.Intent, l.head.Time
 	if w.spending.NeedsPayeeTotal(w.policy, &intent.Payee, now) {
 		total, key := l.loadPayeeTotal(w, intent.Payee)
@@ -64,7 +64,7 @@ func (l *Ledger) chargePayment(p *Payment, businessAmount api.Amount) {
 		w.fees.Add(p.fee, now)
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	b.signed.Add(businessAmount, now)
+	b.signed.Add(intent.Amount, now)
 	l.markWalletDirty(w)
 	l.markBusinessDirty(b)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
@@ -165,7 +166,8 @@ func (w *wallet) readCounters(d *wire.Decoder) {
 
 // getUsage leaves policy.Usage.PayeeTotal to the caller.
 func (w *wallet) getUsage(b *business, now int64) policy.Usage {
-	return policy.Usage{Spending: &w.spending, Reservations: &w.reservations, BusinessTotal: b.signed.Get(now) + b.reserved}
+	businessTotal := min(b.signed.Get(now), math.MaxUint64-b.reserved) + b.reserved
+	return policy.Usage{Spending: &w.spending, Reservations: &w.reservations, BusinessTotal: businessTotal}
 }
 
 func (w *wallet) computeFeeBudget(b *business, now int64) api.FeeBudget {

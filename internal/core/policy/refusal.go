@@ -19,6 +19,7 @@ type Refusal struct {
 	// signer_disagreement is the operator that signed the objection, or zero. A fee cap is in lamports or wei.
 	Limit, Remaining uint64
 	// Detail names the other request ID, the key or the operators that the code refers to.
+	// For an outcome_unknown, it is the code of the superseded refusal, if any.
 	Detail string
 	// ChainLimits are those under which chain.Chain.Check refused the transaction.
 	ChainLimits chain.Limits
