@@ -94,3 +94,25 @@ func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedFilterVerifiesBoundedPagesThatAdvance(t *testing.T) {
+	const maxVerifications = pageBudget / signatureCost
+	recording, f := newFixture(t), newEmptyFixture(t, 1)
+	recording.expect(recording.editWallet(func(p *api.WalletPolicy) { p.DailyCap = 10_000 * api.Dollar }), "ok")
+	for i := range maxVerifications + 100 {
+		recording.finish(recording.reserve(fmt.Sprint("old", i), 1))
+	}
+	for _, entry := range recording.entries {
+		f.applyEntry(slices.Concat([]byte{byte(wire.EntryVersion2)}, entry[1:]))
+	}
+	lister, verifiedCount := must(f.OpenLister(admin1.key, "acme", f.now)), 0
+	defer lister.Close()
+	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
+		page := must(lister.ListPayments(api.PaymentFilter{Status: api.StatusFailed}, cursor, api.MaxPageSize))
+		if len(page.Items) > maxVerifications || page.NextCursor == cursor {
+			t.Fatalf("the page at cursor %q verified %d signatures and has next cursor %q", cursor, len(page.Items), page.NextCursor)
+		}
+		cursor, verifiedCount = page.NextCursor, verifiedCount+len(page.Items)
+	}
+	expectEqual(t, "verified signatures", verifiedCount, maxVerifications+100)
+}
