@@ -36,6 +36,11 @@ func (v *verifier) checkDerivedChange(event *ledger.Event) (*api.Change, error) 
 	expected := v.derived[0]
 	v.derived = v.derived[1:]
 	if id := ledger.ComputeChangeID(v.header.Business, expected); event.Change != nil && len(event.Change.Calls) == 0 {
+		if event.Change.RevokedAgent != nil {
+			if err := event.Change.DeriveContent(v.header.Business, &v.policies.wallets[expected.Wallet].versions.getCurrent().WalletPolicy); err != nil {
+				return nil, err
+			}
+		}
 		change, err := event.Change.Describe(event.Time)
 		if err == nil && change.ID == id && change.Cause == expected.Cause && ledger.ComputeChangeID(v.header.Business, change) == id {
 			return change, v.policies.apply(change, event.Time)

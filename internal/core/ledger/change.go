@@ -24,6 +24,8 @@ type ChangeRecord struct {
 	FreezeAll *wire.FreezeAll
 	// Cause is set, and Calls is empty, in a wallet policy that follows from the change with that ID.
 	Cause api.Hash
+	// RevokedAgent, if set beside Cause, is stored instead of the content. See DeriveContent.
+	RevokedAgent *api.Key
 	// content is the encoded policy, list of wallets, withdrawal or rotation that Kind calls for.
 	content []byte
 	// created is set by newCreationChange, so that committing need not encode or hash the policies again.
@@ -128,13 +130,20 @@ func (c *ChangeRecord) append(data []byte) []byte {
 		data = slices.Grow(data, len(c.content)+len(c.Calls[0].Body)+len(c.Calls)*1024)
 	}
 	data = append(append(data, c.ID[:]...), byte(slices.Index(changeKinds[:], c.Kind)))
-	data = appendUvarints(wire.AppendBytes(wire.AppendBytes(data, c.Wallet), c.content), uint64(c.Required))
+	content := c.content
+	if c.RevokedAgent != nil {
+		content = nil
+	}
+	data = appendUvarints(wire.AppendBytes(wire.AppendBytes(data, c.Wallet), content), uint64(c.Required))
 	data = wire.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)
 	if c.FreezeAll != nil {
 		data = c.FreezeAll.Append(data)
 	}
 	if c.Cause != (api.Hash{}) {
 		data = append(data, c.Cause[:]...)
+	}
+	if c.RevokedAgent != nil {
+		data = append(data, c.RevokedAgent[:]...)
 	}
 	return data
 }
@@ -153,6 +162,10 @@ func (c *ChangeRecord) read(d *wire.Decoder) {
 	}
 	if d.Len() > 0 {
 		d.ReadFixed(c.Cause[:])
+	}
+	if c.Kind == api.ChangeWalletPolicy && c.Cause != (api.Hash{}) && len(c.content) == 0 {
+		c.RevokedAgent = new(api.Key)
+		d.ReadFixed(c.RevokedAgent[:])
 	}
 }
 

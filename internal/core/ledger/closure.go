@@ -14,6 +14,6 @@ func (l *Ledger) checkClosure(request *wire.Request) changeCheck {
 // can still withdraw what arrives later.
 func (l *Ledger) closeWallet(b *business, w *wallet, changeID api.Hash) {
 	w.isClosed = true
-	l.storeDerivedPolicy(b, w.id, w.policy.DeriveClosed(), changeID)
+	l.storeChange(b, newDerivedChange(b, w.id, w.policy.DeriveClosed(), changeID))
 	l.removeProposals(b, func(p *proposal) bool { return p.kind == api.ChangeWalletPolicy && p.wallet == w.id })
 }

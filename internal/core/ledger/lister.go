@@ -245,6 +245,7 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 			case event.Pending != nil:
 				item.PendingChange = event.Pending
 			default:
+				r.restoreContent(b, event)
 				item.Change = r.describeChangeEvent(event)
 				r.spend(0, len(event.Change.content))
 			}

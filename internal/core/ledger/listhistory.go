@@ -40,6 +40,7 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 		if event.Change == nil || list.kind != "" && event.Change.Kind != list.kind {
 			return page, newInvalidCursor(cursor)
 		}
+		r.restoreContent(b, event)
 		change := r.describeChangeEvent(event)
 		if list.sequence = list.getNext(event.links); w != nil {
 			change.Wallets = slices.DeleteFunc(change.Wallets, func(created api.NewWallet) bool { return created.ID != walletID })

@@ -95,7 +95,12 @@ func (l *Ledger) rotateAgent(b *business, change *api.Change) {
 	for _, id := range change.Rotation.Wallets {
 		w := l.loadWallet(b, id)
 		if document := w.policy.DeriveRotated(change.Rotation); document != nil {
-			l.storeDerivedPolicy(b, id, document, change.ID)
+			c := newDerivedChange(b, id, document, change.ID)
+			// No quota stops a revocation, so beyond the quota it must not store a policy.
+			if l.version >= wire.EntryVersion3 && change.Rotation.NewKey == nil && l.getChangeBytes(b, nil, l.head.Time) > MaxChangeBytesPerDay {
+				c.RevokedAgent = &change.Rotation.OldKey
+			}
+			l.storeChange(b, c)
 			isRotated[id], wallets[w] = true, true
 		}
 	}
@@ -105,10 +110,10 @@ func (l *Ledger) rotateAgent(b *business, change *api.Change) {
 	l.expireOverduePayments()
 }
 
-// storeDerivedPolicy gives a wallet the policy that the change with the ID cause implies. It has an event
+// newDerivedChange returns the wallet policy that the change with the ID cause implies. It has an event
 // of its own, so that a wallet's history holds every version.
-func (l *Ledger) storeDerivedPolicy(b *business, walletID string, document *api.WalletPolicy, cause api.Hash) {
+func newDerivedChange(b *business, walletID string, document *api.WalletPolicy, cause api.Hash) *ChangeRecord {
 	c := newWalletChange(b.id, walletID, document)
 	c.Cause = cause
-	l.storeChange(b, c)
+	return c
 }
