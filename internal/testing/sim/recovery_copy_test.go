@@ -5,10 +5,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -85,6 +87,36 @@ func TestRecoveryImportsNoForgedTotal(t *testing.T) {
 		var violation error
 		if _, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))); err == nil {
 			violation = errors.New("an honest node imported a state without the wallet's spending")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// The only survivor continues its data from before a payment with one later entry. An honest replica has the same
+// bytes if no payment was sent, so no check of the copy can reject it.
+func TestRecoveryImportsNoCopyThatOmitsAPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source, importing := s.nodes[4], s.nodes[0]
+		s.rebuildNode(source)
+		earlier := source.storage.disks.clone()
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.runFor(time.Second)
+		s.killAll()
+		for _, n := range s.nodes[:4] {
+			n.storage.wipe()
+		}
+		signedTime := s.approvePlans(s.inspectNodes(nil))[0].Plans[0].LossTime
+		source.storage.disks = earlier
+		log, _, err := stoppedStore{source.storage}.OpenShard(0)
+		stored := must(must(log, err).Load())
+		stored.HardState.Commit = stored.LastIndex + 1
+		entry := disk.Entry{Index: stored.LastIndex + 1, Term: stored.HardState.Term, Data: wire.EncodeEntry(int64(signedTime)+500, nil)}
+		log.Append(disk.LogWrite{Entries: []disk.Entry{entry}, HardState: stored.HardState}, mustSucceed)
+		approvals := s.approvePlans(s.inspectNodes(nil))
+		_, err = importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, approvals)
+		var violation error
+		if err == nil && len(importing.storage.ListShards()) > 0 && approvals[0].Plans[0].LossTime > signedTime {
+			violation = errors.New("an honest node imported a state that lacks a payment from before lost_since")
 		}
 		knownbug.ExpectFailure(t, violation)
 	})
