@@ -10,8 +10,19 @@
 The stored policies, wallets and authorized withdrawals must follow from them, pending votes need their signatures, and addresses their proofs. It also runs on a copy that is used as `data_dir`.
 
 **Still open.** Nothing signs the totals, the used request IDs, the open payments, or that the last change is the latest. A dishonest operator can forge those, and the stored hash, in its own copy.
-Only a second copy at the same index or the whole log could show that, and the only survivor of a loss may have neither.
+
+**No check can close it.** The operator keeps its data from before a payment or an edit, and appends one empty entry with a later stamp. Nobody signs entries, so an honest
+follower has the same bytes if that request was never sent. The other operators have lost all that could tell the two cases apart, so a check that rejects the forgery
+also rejects the honest only copy. The stamp even moves `lost_since` past the payment. These designs were considered and not built:
+
+| Design | Why it fails |
+| --- | --- |
+| Compute totals and request IDs from the copy's payments, or replay its whole log | The ledger itself made the forged state, so it is consistent. |
+| Compare a digest of the state with a second survivor's | There may be none. If there is, the forger claims a log that starts after that survivor's ends. |
+| Require a checkpoint that three operators signed | The forger supplies a genuine earlier one. An honest survivor would lose every payment since its last. |
+
+Only the agents' and admins' own records and the chain show the omission.
 
 **Cost.** `apply` verifies every admin change of a copied shard, in memory that grows with one business's changes. A copy of a node that sent no report is no longer accepted.
 
-**Tests.** `sim.TestRecoveryImportsNoForgedPolicy`, `recovery.TestImportSkipsACopyOfAnotherLog`. `sim.TestRecoveryImportsNoForgedTotal` is expected to fail.
+**Tests.** `sim.TestRecoveryImportsNoForgedPolicy`, `recovery.TestImportSkipsACopyOfAnotherLog`. `sim.TestRecoveryImportsNoForgedTotal` and `sim.TestRecoveryImportsNoCopyThatOmitsAPayment` are expected to fail.
