@@ -12,7 +12,15 @@ intermediate fails the task until the file is complete, also after that intermed
 
 **Cost.** To drop a private root's cross-signed copy, an operator must append the root or restart the node.
 
-**Still open.** If the intermediates have new names too, the chain looks like a complete one of another private root, and is adopted.
-`status --config` does not notice, because it trusts the node's own file.
+**New names.** If the intermediates had new names too, the chain was adopted without an error, and `status --config` trusted the node's own file. Now the task
+fails if the last issuer is unknown and the previous chain was longer or led to a system root. With `--ca-file`, `status` trusts only the self-signed
+certificates of the node's file, so it also finds the other truncated chains.
 
-**Test.** `node.TestChainIsCheckedAlongItsSignatures`. Its subtest for new names is expected to fail.
+That has two costs. After a move to a private root with fewer intermediates, or from a public root, the task fails until the root is appended or the node restarts.
+And `--ca-file` must hold the node's own CA too.
+
+**Still open.** Such a chain is adopted. The same bytes are a complete chain for clients whose root is the missing issuer, so no rule can refuse
+the one and adopt the other unless the node is told its clients' roots.
+
+**Tests.** `node.TestShorterChainOfAnUnknownIssuerIsReported`, `e2e.TestStatusVerifiesTheNodesChainAgainstTheCAFile` and
+`node.TestChainIsCheckedAlongItsSignatures`, whose subtest for new names expects the adoption as a failure.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"os"
@@ -27,7 +29,7 @@ const (
 func init() { operatorCommand.AddCommand(newOperatorDrainCommand()) }
 
 func newOperatorDrainCommand() *cobra.Command {
-	var configFile string
+	var configFile, caFile string
 	var isCanceled bool
 	command := &cobra.Command{
 		Use:   "drain",
@@ -43,7 +45,7 @@ interrupted, until --cancel. A restart or an upgrade needs no drain.`,
 				return err
 			}
 			if !isCanceled {
-				return drainNode(command.Context(), nodeConfig, command.OutOrStdout())
+				return drainNode(command.Context(), nodeConfig, caFile, command.OutOrStdout())
 			}
 			if err := node.CancelDrain(nodeConfig); err != nil {
 				return err
@@ -53,13 +55,15 @@ interrupted, until --cancel. A restart or an upgrade needs no drain.`,
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
+	command.Flags().StringVar(&caFile, "ca-file", "", "a PEM `file` of CAs to trust beside the system's")
 	command.Flags().BoolVar(&isCanceled, "cancel", false, "let the node take replicas again")
 	requireFlags(command, "config")
 	return command
 }
 
 // newNodeClientConfig returns the settings for calls to a node from its own machine. They trust the
-// system's CAs, the node's own certificate, and those in caFile unless that is empty.
+// system's CAs, those in caFile unless that is empty, and the node's own certificates. With caFile, only the
+// self-signed ones of those count, so that an incomplete chain fails as it does for clients.
 func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config, error) {
 	manifest, err := config.LoadManifest(nodeConfig.ManifestFile)
 	if err != nil {
@@ -69,8 +73,11 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 	if err != nil {
 		return client.Config{}, err
 	}
-	if certificates, err := os.ReadFile(nodeConfig.TLSCertFile); err == nil { // The node outlasts a failed renewal of this file.
-		roots.AppendCertsFromPEM(certificates)
+	chainText, _ := os.ReadFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
+	for block, rest := pem.Decode(chainText); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && (caFile == "" || bytes.Equal(certificate.RawSubject, certificate.RawIssuer)) {
+			roots.AddCert(certificate)
+		}
 	}
 	if caFile != "" {
 		certificates, err := os.ReadFile(caFile)
@@ -84,8 +91,8 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 	return client.Config{URLs: []string{nodeConfig.APIURL}, ClusterID: api.Hash(manifest.ID()), RootCAs: roots, Timeout: statusTimeout}, nil
 }
 
-func drainNode(ctx context.Context, nodeConfig *config.Node, output io.Writer) error {
-	settings, err := newNodeClientConfig(nodeConfig, "")
+func drainNode(ctx context.Context, nodeConfig *config.Node, caFile string, output io.Writer) error {
+	settings, err := newNodeClientConfig(nodeConfig, caFile)
 	if err != nil {
 		return err
 	}

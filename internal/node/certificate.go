@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -17,9 +18,15 @@ import (
 
 const certificatePollInterval = time.Second
 
+// runCertificateTask also reports an expired intermediate, which must not fail the node's start.
+func (n *Node) runCertificateTask(context.Context) error {
+	err := n.loadCertificate()
+	return errors.Join(err, checkIntermediateExpiry(n.certificate.Load(), nil))
+}
+
 // loadCertificate makes new connections use the certificate in the configured files. After an error,
 // such as a renewal that has replaced only one of the two files or that clients would reject, they keep
-// the previous one. A file that has only lost an intermediate is adopted, and is an error too.
+// the previous one. A file that has only lost an intermediate, or may have, is adopted, and is an error too.
 func (n *Node) loadCertificate() error {
 	chainText, chainErr := os.ReadFile(n.settings.TLSCertFile)
 	keyText, keyErr := os.ReadFile(n.settings.TLSKeyFile)
@@ -48,6 +55,11 @@ func (n *Node) loadCertificate() error {
 	retainedSubjects := retainIntermediates(&completed, previous)
 	if last := findPathEnd(&loaded); hasIntermediateFor(previous, last) {
 		n.missingIssuer = last.RawIssuer
+		n.missingIssuerErr = fmt.Errorf("lacks the intermediate certificate %q of the previous chain, which the node sends only until "+
+			"it expires or the node restarts", last.Issuer)
+	} else if mayLackNewIntermediate(&loaded, previous, nil) {
+		n.missingIssuer = last.RawIssuer
+		n.missingIssuerErr = fmt.Errorf("is in use, but clients reject it unless they have its new issuer %q", last.Issuer)
 	}
 	if isSameChain(previous, &completed) {
 		return n.checkMissingIssuer(&loaded)
@@ -68,11 +80,34 @@ func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
 		return nil
 	}
 	if last := findPathEnd(chain); bytes.Equal(last.RawIssuer, n.missingIssuer) && needsIssuer(last, nil) {
-		return fmt.Errorf("tls_cert_file = %q lacks the intermediate certificate %q of the previous chain, which the node sends only until "+
-			"it expires or the node restarts: append it to the file, or its self-signed copy if it is a root", n.settings.TLSCertFile, last.Issuer)
+		return fmt.Errorf("tls_cert_file = %q %w: append it to the file, or its self-signed copy if it is a root", n.settings.TLSCertFile, n.missingIssuerErr)
 	}
 	n.missingIssuer = nil
 	return nil
+}
+
+// mayLackNewIntermediate reports whether chain ends below an unknown issuer, although previous, which may be nil, had more
+// intermediates or led to one of roots. That issuer may also be a new private root. If roots is nil, the system's are used.
+func mayLackNewIntermediate(chain, previous *tls.Certificate, roots *x509.CertPool) bool {
+	path := findPath(chain)
+	if previous == nil || reachesRoot(path, roots) {
+		return false
+	}
+	previousPath := slices.DeleteFunc(findPath(previous), isSelfIssued)
+	isIssuerKnown := slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, path[len(path)-1].RawIssuer) })
+	return !isIssuerKnown && (len(path) < len(previousPath) || reachesRoot(previousPath, roots))
+}
+
+// checkIntermediateExpiry detects an expired intermediate on the path of chain, unless the path reaches a root before it.
+// If roots is nil, the system's are used.
+func checkIntermediateExpiry(chain *tls.Certificate, roots *x509.CertPool) error {
+	path := findPath(chain)
+	index := 1 + slices.IndexFunc(path[1:], isExpired)
+	if index == 0 || reachesRoot(path[:index], roots) {
+		return nil
+	}
+	return fmt.Errorf("the served intermediate %w: replace it in tls_cert_file, with the root itself if it is a root's cross-signed copy",
+		checkValidityPeriod(path[index]))
 }
 
 // hasIntermediateFor reports whether chain, which may be nil, has a valid or expired intermediate that issued c.
@@ -160,14 +195,23 @@ func needsIssuer(c *x509.Certificate, roots *x509.CertPool) bool {
 	return err != nil
 }
 
+func reachesRoot(path []*x509.Certificate, roots *x509.CertPool) bool {
+	return slices.ContainsFunc(path, func(c *x509.Certificate) bool { return !needsIssuer(c, roots) })
+}
+
 func parseIntermediates(chain *tls.Certificate) ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(slices.Concat(chain.Certificate[1:]...))
 }
 
 // followSignatures returns the path that starts with leaf and leads through intermediates, which may be in any order.
+// Like a client, it prefers an issuer that is within its validity period.
 func followSignatures(leaf *x509.Certificate, intermediates []*x509.Certificate) []*x509.Certificate {
 	path := []*x509.Certificate{leaf}
-	if index := slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) }); index >= 0 {
+	index := slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) && checkValidityPeriod(c) == nil })
+	if index < 0 {
+		index = slices.IndexFunc(intermediates, func(c *x509.Certificate) bool { return isIssuer(c, leaf) })
+	}
+	if index >= 0 {
 		return append(path, followSignatures(intermediates[index], slices.Concat(intermediates[:index], intermediates[index+1:]))...)
 	}
 	return path

@@ -100,31 +100,8 @@ func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
 }
 
 func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
-	keys, lifetime := make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour
-	issueCertificate := func(subject string, key ed25519.PrivateKey, issuer *x509.Certificate) *x509.Certificate {
-		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotAfter: time.Now().Add(lifetime), IsCA: true, BasicConstraintsValid: true}
-		if key == nil {
-			_, key, _ = ed25519.GenerateKey(rand.Reader)
-		}
-		if issuer == nil {
-			issuer, keys[template] = template, key
-		}
-		data, createErr := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), keys[issuer])
-		certificate, parseErr := x509.ParseCertificate(data)
-		if err := errors.Join(createErr, parseErr); err != nil {
-			t.Fatal(err)
-		}
-		keys[certificate] = key
-		return certificate
-	}
-	makeChain := func(issuer *x509.Certificate, intermediates ...*x509.Certificate) *tls.Certificate {
-		leaf := issueCertificate("leaf", nil, issuer)
-		chain := &tls.Certificate{Leaf: leaf, Certificate: [][]byte{leaf.Raw}}
-		for _, intermediate := range intermediates {
-			chain.Certificate = append(chain.Certificate, intermediate.Raw)
-		}
-		return chain
-	}
+	factory := newCertificateFactory(t)
+	keys, issueCertificate, makeChain := factory.keys, factory.issueCertificate, factory.makeChain
 	root, roots := issueCertificate("root", nil, nil), x509.NewCertPool()
 	roots.AddCert(root)
 	upper := issueCertificate("upper", nil, root)
@@ -176,9 +153,12 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		if err := writeChain(path, chain, keys[chain.Leaf]); err != nil {
 			t.Fatal(err)
 		}
-		var violation error
 		if n.certificate.Store(previous); n.loadCertificate() == nil {
-			violation = errors.New("a chain that clients cannot verify is adopted without an error")
+			t.Error("a chain that clients cannot verify gives no error")
+		}
+		var violation error
+		if n.certificate.Load() != previous { // The same file is complete if "upper 2" is the clients' root.
+			violation = errors.New("a chain that clients cannot verify is adopted")
 		}
 		knownbug.ExpectFailure(t, violation)
 	})
@@ -188,25 +168,25 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 		if err := writeChain(path, truncated, keys[truncated.Leaf]); err != nil {
 			t.Fatal(err)
 		}
-		for _, delay := range []time.Duration{0, 2 * lifetime, 0} {
+		for _, delay := range []time.Duration{0, 2 * factory.lifetime, 0} {
 			if time.Sleep(delay); n.loadCertificate() == nil {
 				t.Errorf("a truncated file gives no error at %s", time.Now())
 			}
 		}
 	})
-	lifetime = time.Minute
+	factory.lifetime = time.Minute
 	expiring := issueCertificate("expiring", nil, root)
-	lifetime = time.Hour
+	factory.lifetime = time.Hour
 	if expiry := findChainExpiry(makeChain(expiring, expiring)); !expiry.Equal(expiring.NotAfter) {
 		t.Errorf("the chain expires at %s, expected the intermediate's %s", expiry, expiring.NotAfter)
 	}
-	lifetime = -time.Hour
+	factory.lifetime = -time.Hour
 	if subjects := retainIntermediates(makeChain(lower, lower), makeChain(lower, lower, issueCertificate("upper", keys[upper], root))); len(subjects) > 0 {
 		t.Errorf("the expired certificates %q are retained, expected none", subjects)
 	}
 	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
 	expiredUpper := issueCertificate("upper", keys[upper], root)
-	lifetime = time.Hour
+	factory.lifetime = time.Hour
 	n.missingIssuer = nil
 	n.certificate.Store(makeChain(lower, lower, expiredUpper))
 	if chain := makeChain(lower, lower); errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()) == nil {

@@ -29,7 +29,7 @@ func (n *Node) listTasks() []*task {
 	tasks := []*task{
 		{name: "heap", interval: heapTuningInterval, run: n.newHeapTuner()},
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
-		{name: "certificate", interval: certificatePollInterval, run: func(context.Context) error { return n.loadCertificate() }},
+		{name: "certificate", interval: certificatePollInterval, run: n.runCertificateTask},
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
 	}
 	if directory := n.settings.ArchiveDir; directory != "" {

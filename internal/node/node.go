@@ -76,8 +76,10 @@ type Node struct {
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
 	retirements *retirements
-	// missingIssuer is the raw subject of an intermediate that tls_cert_file has lost. Only loadCertificate uses it.
-	missingIssuer []byte
+	// missingIssuer is the raw subject of an intermediate that tls_cert_file has lost or may lack, and missingIssuerErr
+	// says which of the two. Only loadCertificate uses them.
+	missingIssuer    []byte
+	missingIssuerErr error
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.

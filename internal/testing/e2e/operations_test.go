@@ -117,6 +117,13 @@ func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
 	f.check(os.Truncate(must(config.Load(f.nodes[0].ConfigFile)).TLSCertFile, 0))
 	f.waitForStatus(1, "the failure is reported", func(status *api.NodeStatus) bool { return slices.Contains(status.FailingTasks, "certificate") })
 	f.runCommand(2, "certificate task", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", f.Description().CAFile)
+	f.runCommand(1, "only running node of operator 1", "operator", "drain", "--config", f.nodes[0].ConfigFile, "--ca-file", f.Description().CAFile)
+}
+
+func TestStatusVerifiesTheNodesChainAgainstTheCAFile(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	unrelatedFile := must(config.Load(f.nodes[1].ConfigFile)).TLSCertFile
+	f.runCommand(3, "the cluster is unavailable: ", "status", "--config", f.nodes[0].ConfigFile, "--ca-file", unrelatedFile)
 }
 
 func TestDeployFilesNameExistingMetrics(t *testing.T) {
