@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,11 +16,25 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
+func newHTTP1Client(t *testing.T, handler http.HandlerFunc) *Client {
+	server := httptest.NewTLSServer(handler)
+	t.Cleanup(server.Close)
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	c, err := newClient(Config{URLs: []string{server.URL}, RootCAs: roots, Key: GenerateKey(), HedgeDelay: time.Hour, Timeout: api.MaxWait})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	c.manifest = &cluster.Manifest{ShardCount: 1}
+	return c
+}
+
 func TestPollsLeaveHTTP1ConnectionsForOtherCalls(t *testing.T) {
 	const callCount = 1100
 	var seenPaths sync.Map
 	arrivals := make(chan struct{}, callCount+2)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	c := newHTTP1Client(t, func(writer http.ResponseWriter, request *http.Request) {
 		if _, isSeen := seenPaths.LoadOrStore(request.URL.Path, true); !isSeen {
 			arrivals <- struct{}{}
 		}
@@ -26,16 +42,7 @@ func TestPollsLeaveHTTP1ConnectionsForOtherCalls(t *testing.T) {
 			<-request.Context().Done()
 		}
 		fmt.Fprint(writer, `{"status":"pending_approval"}`)
-	}))
-	defer server.Close()
-	roots := x509.NewCertPool()
-	roots.AddCert(server.Certificate())
-	c, err := newClient(Config{URLs: []string{server.URL}, RootCAs: roots, Key: GenerateKey(), HedgeDelay: time.Hour, Timeout: api.MaxWait})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	c.manifest = &cluster.Manifest{ShardCount: 1}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), api.MaxWait)
 	defer cancel()
 	if _, err := c.GetPayment(ctx, "acme", "travel", "first", 0); err != nil {
@@ -50,5 +57,24 @@ func TestPollsLeaveHTTP1ConnectionsForOtherCalls(t *testing.T) {
 		case <-ctx.Done():
 			t.Fatalf("%d calls reached the server, expected %d", count, callCount+1)
 		}
+	}
+}
+
+func TestPollWithoutAConnectionReturnsTheStatusAfterItsWait(t *testing.T) {
+	var readCount atomic.Int32
+	c := newHTTP1Client(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("wait") {
+			t.Errorf("%s exceeds maxHTTP1PollCount", request.URL)
+		}
+		if strings.HasSuffix(request.URL.Path, "/order") && readCount.Add(1) == 1 {
+			fmt.Fprint(writer, `{"status":"pending_approval"}`)
+		} else {
+			fmt.Fprint(writer, `{"status":"approved"}`)
+		}
+	})
+	c.transport.usesHTTP1.Store(true)
+	c.transport.pollCount.Store(maxHTTP1PollCount)
+	if payment, err := c.GetPayment(t.Context(), "acme", "travel", "order", 100*time.Millisecond); err != nil || payment.Status != api.StatusApproved {
+		t.Errorf("GetPayment = %+v, %v, expected the status approved", payment, err)
 	}
 }

@@ -27,17 +27,21 @@ func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duratio
 		}
 		return &request
 	}
-	if wait > 0 && c.transport.tryAcquirePoll() {
-		defer c.transport.releasePoll()
-	} else if wait > 0 {
-		payment, err := fetch(ctx, c, newRequest(0), verify)
-		if err == nil && payment.Status == api.StatusPendingApproval {
-			if err := sleep(ctx, min(wait, pollWait)); err != nil {
-				return nil, err
-			}
+	wait = min(wait, api.MaxWait)
+	for deadline := time.Now().Add(wait); wait > 0; wait = time.Until(deadline) {
+		if c.transport.tryAcquirePoll() {
+			defer c.transport.releasePoll()
+			break
 		}
-		if err != nil || payment.Status != api.StatusSigning { // That status ends soon, so its poll may exceed the limit.
+		payment, err := fetch(ctx, c, newRequest(0), verify)
+		if err == nil && payment.Status == api.StatusSigning { // That status ends soon, so its poll may exceed the limit.
+			break
+		}
+		if err != nil || payment.Status != api.StatusPendingApproval {
 			return payment, err
+		}
+		if err := sleep(ctx, min(time.Until(deadline), pollWait)); err != nil {
+			return nil, err
 		}
 	}
 	return fetchLongPoll(ctx, c, wait, newRequest, verify, func(payment *api.Payment) bool {
