@@ -95,3 +95,29 @@ func (l *Ledger) FindLastEvaluationTime(index uint64) (logTime int64) {
 	}
 	return logTime
 }
+
+// FindFirstRefusalTime returns a lower bound on the log time of each refusal in an entry after index. minTime must be
+// at most the log time at index. GetError reports a failed read.
+func (l *Ledger) FindFirstRefusalTime(index, minTime uint64) uint64 {
+	logTime := l.head.Time + 1
+	for number := uint32(1); number <= l.businessCount; number++ {
+		l.TrimCaches()
+		b := l.loadBusinessByNumber(number)
+		if b == nil {
+			break
+		}
+		for event := l.loadUnsignedSince(b, b.lastUnsigned, minTime); event != nil; event = l.loadUnsignedSince(b, event.links.inBusiness, minTime) {
+			if event.isRefusal() && event.Payment.mayBeRefusedAfter(index) {
+				logTime = min(logTime, event.Time)
+			}
+		}
+	}
+	return uint64(logTime)
+}
+
+// mayBeRefusedAfter reports whether r's refusal can be in an entry after index. Only an evaluation stores its index.
+func (r *PaymentRecord) mayBeRefusedAfter(index uint64) bool {
+	laterCodes := []api.ReasonCode{api.ReasonApprovalRejected, api.ReasonCanceled, api.ReasonExpired, api.ReasonSignerDisagreement}
+	//guard:reject I10 TestFirstRefusalTimeExcludesOnlyEarlierEvaluations
+	return r.EvaluationIndex > index || slices.Contains(laterCodes, r.Refusal.Code)
+}

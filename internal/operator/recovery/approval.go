@@ -166,9 +166,9 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime
 	plan.Shard, plan.Source, plan.Index, plan.Term = logs[0].Shard, uint64(chosen.Source), chosen.Index, chosen.Term
 	source = findSourceLog(logs, plan)
 	plan.Time, plan.BaseIndex = chosen.Time, source.BaseIndex
-	divergenceTime := findDivergenceTime(source, survivors, plan.Fork, banned)
-	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), divergenceTime)
-	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, divergenceTime)
+	lossTime, refusalTime := findDivergenceTimes(source, survivors, plan.Fork, banned)
+	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), lossTime)
+	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, refusalTime)
 	for _, log := range logs {
 		if plan.BaseIndex > 0 && log.CommitIndex >= plan.BaseIndex && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
@@ -177,20 +177,20 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime
 	return plan, nil
 }
 
-// findDivergenceTime returns a lower bound on the log time of source's first committed entry that a log with
-// signatures may lack, or zero if there is none. forkPlan may be nil.
-func findDivergenceTime(source *Log, survivors []replica.Survivor, forkPlan *ForkPlan, banned cluster.OperatorSet) uint64 {
+// findDivergenceTimes returns the times of a wire.Divergence for source's committed entries that a log with
+// signatures may lack, or zeros if there are none. forkPlan may be nil.
+func findDivergenceTimes(source *Log, survivors []replica.Survivor, forkPlan *ForkPlan, banned cluster.OperatorSet) (lossTime, refusalTime uint64) {
 	switch {
 	// Only the lost freeze of an earlier recovery had that recovery's times.
 	case source.IsRecoveryUnfinished || forkPlan == nil && slices.ContainsFunc(survivors, source.convert().LacksTermOf):
-		return earliestLogTime
+		return earliestLogTime, earliestLogTime
 	// A ban shows a fork that no report describes.
 	case forkPlan == nil && banned != 0:
-		return earliestLogTime
+		return earliestLogTime, earliestLogTime
 	case forkPlan != nil && forkPlan.MayLosePayments:
-		return forkPlan.Time
+		return forkPlan.Time, max(forkPlan.Time, source.ForkRefusalTime)
 	}
-	return 0
+	return 0, 0
 }
 
 func findSourceLog(logs []Log, plan Plan) *Log {

@@ -110,13 +110,18 @@ func (a *appliedLog) compareHead(head Head) ComparedHead {
 	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
 }
 
-// readStamp returns the stamp of the stored entry at index, or zero if it has none.
-func (a *appliedLog) readStamp(index uint64) uint64 {
+// readPayload returns nil if the stored entry at index is not for the ledger.
+func (a *appliedLog) readPayload(index uint64) []byte {
 	entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
 	if a.err = cmp.Or(a.err, err); err != nil {
-		return 0
+		return nil
 	}
-	stamp, _ := wire.ReadStamp(replica.GetPayload(entries[0]))
+	return replica.GetPayload(entries[0])
+}
+
+// readStamp returns the stamp of the stored entry at index, or zero if it has none.
+func (a *appliedLog) readStamp(index uint64) uint64 {
+	stamp, _ := wire.ReadStamp(a.readPayload(index))
 	return uint64(stamp)
 }
 
@@ -130,15 +135,29 @@ func (a *appliedLog) findUncommittedTime() uint64 {
 	return 0
 }
 
-// findForkTime returns a positive lower bound on the log time of the first entry that other lacks.
-func (a *appliedLog) findForkTime(other Log) uint64 {
-	commonIndex := a.findCommonIndex(other.Heads)
+// findForkTime returns a positive lower bound on the log time at commonIndex.
+func (a *appliedLog) findForkTime(commonIndex uint64) uint64 {
 	for index := commonIndex; index > a.stored.BaseIndex; index-- {
 		if stamp := a.readStamp(index); stamp != 0 {
 			return stamp
 		}
 	}
 	return max(uint64(a.FindLastEvaluationTime(commonIndex)), earliestLogTime)
+}
+
+// findForkRefusalTime returns a lower bound on the log time of this log's refusals after commonIndex. forkTime is the
+// result of findForkTime.
+func (a *appliedLog) findForkRefusalTime(commonIndex, forkTime uint64) uint64 {
+	if forkTime == earliestLogTime {
+		return forkTime
+	}
+	refusalTime := a.FindFirstRefusalTime(commonIndex, forkTime)
+	for index := commonIndex + 1; index > a.stored.BaseIndex && index <= a.GetHead().Index; index++ {
+		if a.readPayload(index) != nil {
+			return max(refusalTime, a.readStamp(index))
+		}
+	}
+	return refusalTime
 }
 
 // findCommonIndex returns the highest index of the heads that are on the log, or zero.
@@ -214,6 +233,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 			described.Heads = append(described.Heads, head)
 		}
 	}
+	var commonIndexes []uint64
 	for _, other := range others {
 		for _, head := range []Head{other.getHead(), other.Certified, other.Signed} {
 			if head.Index != 0 {
@@ -221,8 +241,13 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 			}
 		}
 		if !described.findComparison(other.getHead()).IsOnLog {
-			described.ForkTime = selectEarlierTime(described.ForkTime, applied.findForkTime(other))
+			commonIndexes = append(commonIndexes, applied.findCommonIndex(other.Heads))
 		}
+	}
+	if len(commonIndexes) > 0 {
+		commonIndex := slices.Min(commonIndexes)
+		described.ForkTime = applied.findForkTime(commonIndex)
+		described.ForkRefusalTime = applied.findForkRefusalTime(commonIndex, described.ForkTime)
 	}
 	return cmp.Or(applied.err, applied.GetError())
 }

@@ -74,14 +74,14 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 	}
 }
 
-// An entry's stamp is its character.
+// An entry's stamp is its character. No entry holds a refusal.
 func TestForkPlanDivergesAtTheLastCommonHead(t *testing.T) {
 	p, reports := newParticipants(), []*Report(nil)
 	for range 2 {
 		reports = inspectLogs(t, p, "abcdeh abcdeh abcdeh abcfg abcdg", reports)
 	}
-	if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'c' || plan.RefusalTime != 'c' {
-		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, 'c')
+	if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'c' || plan.RefusalTime != 'h'+1 {
+		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d and %d", plan.LossTime, plan.RefusalTime, 'c', 'h'+1)
 	}
 }
 
@@ -122,8 +122,8 @@ func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
 		for range 2 {
 			reports = inspectLogs(t, p, strings.Repeat(kept, 3)+strings.Repeat(dropped, 2), reports)
 		}
-		if plan := approve(t, p[0], reports...).Plans[0]; plan.RefusalTime != 'e' {
-			t.Errorf("RefusalTime = %d after a fork of %d entries, expected %d", plan.RefusalTime, forkLength, 'e')
+		if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'e' {
+			t.Errorf("LossTime = %d after a fork of %d entries, expected %d", plan.LossTime, forkLength, 'e')
 		}
 	}
 }

@@ -61,8 +61,10 @@ type Log struct {
 	// Signed is the head at the result of ledger.FindLastSignedIndex.
 	Signed   Head           `json:"signed"`
 	Compared []ComparedHead `json:"compared,omitempty"`
-	// ForkTime is the earliest result of findForkTime for the compared logs whose heads are not on this one, or zero.
-	ForkTime uint64 `json:"fork_time,omitempty"`
+	// ForkTime and ForkRefusalTime are the results of findForkTime and findForkRefusalTime for the earliest fork from
+	// a compared log, or zero.
+	ForkTime        uint64 `json:"fork_time,omitempty"`
+	ForkRefusalTime uint64 `json:"fork_refusal_time,omitempty"`
 
 	// isRestored is that of the log's report.
 	isRestored bool

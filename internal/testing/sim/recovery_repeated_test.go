@@ -279,29 +279,36 @@ func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 		r.forkLog(r.nodes)
 		plan, _ := r.applyPlan()
 		expected := uint64(r.signedTimes[common.requestID].UnixMilli())
-		r.require(plan.BaseIndex > 0 && plan.RefusalTime == expected, "BaseIndex = %d and RefusalTime = %d, expected %d", plan.BaseIndex, plan.RefusalTime, expected)
+		r.require(plan.BaseIndex > 0 && plan.LossTime == expected && !plan.HasUnknownStart(), "plan = %+v, expected a BaseIndex and LossTime %d", plan, expected)
 	})
 }
 
-// A plan's RefusalTime is inclusive, and can be the log time of a refusal that both sides of the fork have.
+func (r *repeatedRecoveryRun) requireRefusal(p *payment) {
+	listed := must(readList(r.scenario, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
+		return lister.ListPayments(api.PaymentFilter{RequestID: p.requestID}, "", 1)
+	})).Items[0]
+	r.require(listed.Status == api.StatusRefused, "payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
+}
+
 func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		r := newRepeatedRecoveryRun(s, t.TempDir())
-		_, common := r.newPaymentPair()
-		r.sendPayment(common, api.StatusRefused)
-		for _, n := range r.nodes {
-			n.archiveLog(0, must(n.storage.disks[0].Log().Load()).LastIndex)
-		}
-		r.runFor(time.Second)
-		r.forkLog(r.nodes)
-		r.recoverShard(false)
-		listed := must(readList(s, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
-			return lister.ListPayments(api.PaymentFilter{RequestID: common.requestID}, "", 1)
-		})).Items[0]
-		var violation error
-		if listed.Status != api.StatusRefused {
-			violation = fmt.Errorf("payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
+	t.Parallel()
+	for name, isArchived := range map[string]bool{"stored": false, "archived": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				r := newRepeatedRecoveryRun(s, t.TempDir())
+				_, common := r.newPaymentPair()
+				r.sendPayment(common, api.StatusRefused)
+				for _, n := range r.nodes {
+					if isArchived {
+						n.archiveLog(0, must(n.storage.disks[0].Log().Load()).LastIndex)
+					}
+				}
+				r.runFor(time.Second)
+				r.forkLog(r.nodes)
+				r.recoverShard(false)
+				r.requireRefusal(common)
+				mustSucceed(r.checkSignedPayments())
+			})
+		})
+	}
 }

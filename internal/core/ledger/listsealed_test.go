@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// All entries but an expiry's have the log time of the common refusal.
+func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
+	for name, refusePayment := range map[string]func(*fixture){
+		"evaluation":   func(f *fixture) { f.reserve("later", 1_000_000) },
+		"rejection":    func(f *fixture) { f.decide(approver1, "pending", api.DecisionReject) },
+		"cancellation": func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/pending", nil) },
+		"freeze":       func(f *fixture) { f.call(admin1, "POST", "/freeze", nil) },
+		"expiry":       func(f *fixture) { f.advance(48 * time.Hour) },
+	} {
+		f := newFixture(t)
+		f.reserve("pending", 300)
+		f.expect(f.reserve("common", 1_000_000), "per_payment_limit_exceeded")
+		index, minTime := f.head.Index, uint64(f.head.Time)
+		expectEqual(t, "time without a later refusal", f.FindFirstRefusalTime(index, minTime), minTime+1)
+		refusePayment(f)
+		expected := uint64(f.head.Time)
+		f.advance(time.Second)
+		f.reserve("last", 1_000_000)
+		expectEqual(t, "time of the "+name, f.FindFirstRefusalTime(index, minTime), expected)
+	}
+}
+
+// The state does not hold the index of a rejection's entry.
+func TestFirstRefusalTimeExcludesAnEarlierRejection(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("rejected", 300)
+	f.advance(time.Second)
+	f.expect(f.decide(approver1, "rejected", api.DecisionReject), "approval_rejected")
+	var violation error
+	if actual := f.FindFirstRefusalTime(f.head.Index, uint64(f.FindLastEvaluationTime(f.head.Index))); actual <= uint64(f.head.Time) {
+		violation = fmt.Errorf("FindFirstRefusalTime = %d, expected more than %d", actual, f.head.Time)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
