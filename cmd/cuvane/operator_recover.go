@@ -80,6 +80,7 @@ func newRecoverApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve REPORT...", Short: "Sign the plan that follows from all reports", Args: cobra.MinimumNArgs(1)}
 	outputFile := command.Flags().StringP("output", "o", "", "the approval's `file`")
 	bannedNumbers := command.Flags().IntSlice("ban", nil, "the `operator` that forked the log; its reports must be left out")
+	previousFiles := command.Flags().StringArray("previous", nil, "an approval `file` of an earlier recovery that no report shows; repeatable")
 	requireFlags(command, "output")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
 		var banned cluster.OperatorSet
@@ -93,14 +94,12 @@ func newRecoverApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := recovery.CheckReportTimes(reports, *outputFile); err != nil {
-			return err
-		}
-		approval, err := participant.Approve(reports, banned)
+		previous, err := recovery.ReadFiles[recovery.Approval](*previousFiles)
 		if err != nil {
 			return err
 		}
-		if err := recovery.WriteFile(*outputFile, approval); err != nil {
+		approval, err := participant.WriteApproval(*outputFile, reports, banned, previous)
+		if err != nil {
 			return err
 		}
 		printPlans(command.OutOrStdout(), approval)
@@ -111,8 +110,11 @@ func newRecoverApproveCommand() *cobra.Command {
 
 func printPlans(output io.Writer, approval *recovery.Approval) {
 	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
-	var unknownStartShards []cluster.Shard
+	var unknownStartShards, missedRecoveryShards []cluster.Shard
 	for _, plan := range approval.Plans {
+		if plan.HasMissedRecovery {
+			missedRecoveryShards = append(missedRecoveryShards, plan.Shard)
+		}
 		if plan.HasUnknownStart() {
 			unknownStartShards = append(unknownStartShards, plan.Shard)
 		}
@@ -128,6 +130,9 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 		if needsCopy[source] {
 			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", source)
 		}
+	}
+	if len(missedRecoveryShards) > 0 {
+		fmt.Fprintf(output, "The logs of shards %v lack an earlier recovery, so their loss starts no later than that recovery's.\n", missedRecoveryShards)
 	}
 	if len(unknownStartShards) > 0 {
 		fmt.Fprintf(output, "The start of the loss is unknown in shards %v: every earlier refusal becomes outcome_unknown and counts against the caps.\n", unknownStartShards)

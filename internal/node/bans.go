@@ -36,14 +36,22 @@ func loadBans(keyFile, anchorFile string, fail func(error)) (*peers.Bans, error)
 		for operator := range operators.All() {
 			content = fmt.Appendln(content, operator)
 		}
-		err := writeFileDurably(path, content)
-		if err == nil {
-			return
-		}
-		if fallbackError := writeFileDurably(fallbackPath, content); fallbackError != nil {
-			fail(fmt.Errorf("store ban file: %w", errors.Join(err, fallbackError)))
+		if err := WriteSideFile(keyFile, anchorFile, banFileSuffix, content); err != nil {
+			fail(fmt.Errorf("store ban file: %w", err))
 		}
 	}), nil
+}
+
+// WriteSideFile durably writes content to keyFile+suffix or, if that fails, to anchorFile+suffix.
+func WriteSideFile(keyFile, anchorFile, suffix string, content []byte) error {
+	err := writeFileDurably(keyFile+suffix, content)
+	if err == nil {
+		return nil
+	}
+	if fallbackError := writeFileDurably(anchorFile+suffix, content); fallbackError != nil {
+		return errors.Join(err, fallbackError)
+	}
+	return nil
 }
 
 // AddBans adds operators to the ban file of a stopped node.

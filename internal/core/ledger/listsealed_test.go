@@ -6,20 +6,27 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // All entries but an expiry's have the log time of the common refusal.
 func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
+	var seal wire.Seal
 	for name, refusePayment := range map[string]func(*fixture){
 		"evaluation":   func(f *fixture) { f.reserve("later", 1_000_000) },
 		"rejection":    func(f *fixture) { f.decide(approver1, "pending", api.DecisionReject) },
 		"cancellation": func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/pending", nil) },
-		"freeze":       func(f *fixture) { f.call(admin1, "POST", "/freeze", nil) },
-		"expiry":       func(f *fixture) { f.advance(48 * time.Hour) },
+		"abort":        func(f *fixture) { f.apply(wire.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
+		"second evaluation": func(f *fixture) {
+			f.call(admin1, "POST", "/freeze", nil)
+			f.apply(wire.AppendSeal(nil, seal))
+		},
+		"expiry": func(f *fixture) { f.advance(48 * time.Hour) },
 	} {
 		f := newFixture(t)
 		f.reserve("pending", 300)
+		seal = newSeal(f.reserve("signing", 1).Open)
 		f.expect(f.reserve("common", 1_000_000), "per_payment_limit_exceeded")
 		index, minTime := f.head.Index, uint64(f.head.Time)
 		expectEqual(t, "time without a later refusal", f.FindFirstRefusalTime(index, minTime), minTime+1)

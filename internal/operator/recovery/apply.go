@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,10 +51,10 @@ func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result
 	for _, operator := range approvals[0].Banned {
 		banned = banned.With(cluster.Operator(operator))
 	}
-	return result, node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, banned)
+	return result, errors.Join(node.AddBans(p.settings.KeyFile, p.settings.AnchorFile, banned), p.storeApprovals(appliedInfix, approvals[0]))
 }
 
-// ApplyToStore is Apply for opened stores, without the bans. copied may be nil.
+// ApplyToStore is Apply for opened stores, and stores neither bans nor an approval. copied may be nil.
 func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (result Result, err error) {
 	plans, err := p.combineApprovals(approvals)
 	if err != nil {

@@ -3,13 +3,9 @@ package recovery
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -63,15 +59,6 @@ func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error
 }
 
 // listDroppedPaymentFiles includes the files of earlier runs, which may have ended before their output.
-func (p *Participant) listDroppedPaymentFiles() (paths []string, err error) {
-	entries, err := os.ReadDir(p.settings.DataDir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), droppedPaymentsPrefix) {
-			paths = append(paths, filepath.Join(p.settings.DataDir, entry.Name()))
-		}
-	}
-	return paths, err
+func (p *Participant) listDroppedPaymentFiles() ([]string, error) {
+	return listFilesWithPrefix(p.settings.DataDir, droppedPaymentsPrefix)
 }

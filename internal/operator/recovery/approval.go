@@ -56,6 +56,9 @@ type Plan struct {
 	BaseIndex uint64 `json:"base_index"`
 	// CopyHeads holds, if BaseIndex is not zero, the last applied head of each log that can supply a copy.
 	CopyHeads []Head `json:"copy_heads,omitempty"`
+	Origin    Origin `json:"origin"`
+	// HasMissedRecovery says that the source's log lacks an earlier recovery, whose log may have signed payments.
+	HasMissedRecovery bool `json:"missed_recovery,omitempty"`
 	// Fork is set if the shard has forked.
 	Fork *ForkPlan `json:"fork,omitempty"`
 }
@@ -77,8 +80,14 @@ func (p Plan) buildDivergence() *wire.Divergence {
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
 // can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
-// banned holds the operators that are taken as dishonest, whose reports must be left out.
-func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*Approval, error) {
+// banned holds the operators that are taken as dishonest, whose reports must be left out. previous holds approvals of
+// earlier recoveries.
+func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, previous ...*Approval) (*Approval, error) {
+	for _, approval := range previous {
+		if err := p.checkApproval(approval); err != nil {
+			return nil, fmt.Errorf("previous approval of operator %d: %w", approval.Operator, err)
+		}
+	}
 	logs, err := p.groupLogs(reports)
 	if err != nil {
 		return nil, err
@@ -88,19 +97,20 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet) (*A
 	}
 	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	var reportTime uint64
+	previousPlans := listPreviousPlans(previous)
 	for _, report := range reports {
-		reportTime = max(reportTime, report.Time)
+		reportTime, previousPlans = max(reportTime, report.Time), append(previousPlans, report.AppliedPlans...)
 	}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
 		isForked := detectFork(logs[shard])
-		plan, err := planShard(logs[shard], isForked, banned, reportTime)
+		plan, err := planShard(logs[shard], previousPlans, isForked, banned, reportTime)
 		if isForked && err != nil {
 			return nil, err
 		} else if err != nil {
 			approval.LostShards = append(approval.LostShards, shard)
 			continue
 		}
-		if !isForked && countVoters(logs[shard], findSourceLog(logs[shard], plan)) >= cluster.Threshold {
+		if !isForked && !plan.HasMissedRecovery && countVoters(logs[shard], findSourceLog(logs[shard], plan)) >= cluster.Threshold {
 			continue
 		}
 		approval.Plans = append(approval.Plans, plan)
@@ -141,11 +151,11 @@ func CheckReportTimes(reports []*Report, approvalPath string) error {
 	if index < 0 {
 		return nil
 	}
-	return fmt.Errorf("the report of node %s predates the approval in %s: if no node has applied that approval, use it or remove it; "+
+	return fmt.Errorf("the report of node %s predates the approval in %s: if no node has applied that approval, use it or remove it and its copy beside key_file; "+
 		"otherwise run inspect on the node again, or leave the report out if the node has lost its data", reports[index].getNodeID(), approvalPath)
 }
 
-func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
+func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
 	var source *Log
 	if isForked {
 		if source, plan.Fork, err = planFork(logs, banned); err != nil {
@@ -163,12 +173,24 @@ func planShard(logs []Log, isForked bool, banned cluster.OperatorSet, reportTime
 	if err != nil {
 		return Plan{}, err
 	}
-	plan.Shard, plan.Source, plan.Index, plan.Term = logs[0].Shard, uint64(chosen.Source), chosen.Index, chosen.Term
+	plan.Shard, plan.Source, plan.Index = logs[0].Shard, uint64(chosen.Source), chosen.Index
 	source = findSourceLog(logs, plan)
-	plan.Time, plan.BaseIndex = chosen.Time, source.BaseIndex
+	missed, withMissed := source.selectMissedPlans(previous), slices.Clone(survivors)
+	for _, earlier := range missed {
+		withMissed = append(withMissed, replica.Survivor{Term: earlier.Term, EpochTime: earlier.Time})
+	}
+	if chosen, err = replica.PlanRecovery(withMissed, reportTime); err != nil {
+		return Plan{}, err
+	}
+	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
+	plan.Origin, plan.HasMissedRecovery = Origin{source.getHead().Hash, source.Epoch, source.EpochTime}, len(missed) > 0
+	if isForked && plan.HasMissedRecovery {
+		plan.Fork.MayLosePayments = true
+	}
 	lossTime, refusalTime := findDivergenceTimes(source, survivors, plan.Fork, banned)
-	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), lossTime)
-	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, refusalTime)
+	missedLossTime, missedRefusalTime := source.findMissedTimes(missed)
+	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), selectEarlierTime(lossTime, missedLossTime))
+	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, selectEarlierTime(refusalTime, missedRefusalTime))
 	for _, log := range logs {
 		if plan.BaseIndex > 0 && log.CommitIndex >= plan.BaseIndex && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
@@ -232,7 +254,7 @@ func (p *Participant) combineApprovals(approvals []*Approval) (map[cluster.Shard
 			return nil, fmt.Errorf("approval of operator %d: %w", approval.Operator, err)
 		}
 		if !reflect.DeepEqual(approval.Plans, approvals[0].Plans) || !slices.Equal(approval.Banned, approvals[0].Banned) {
-			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports and bans", approvals[0].Operator, approval.Operator)
+			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports, bans and previous approvals", approvals[0].Operator, approval.Operator)
 		}
 		operators = operators.With(approval.Operator)
 		for i, plan := range approval.Plans {

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -158,14 +159,22 @@ func ReadFiles[T Report | Approval](paths []string) ([]*T, error) {
 // WriteFile atomically writes a report or an approval. It replaces no content of another kind, because
 // a mistyped path could name the key file.
 func WriteFile[T Report | Approval](path string, value *T) error {
-	if info, err := os.Stat(path); err == nil && info.Size() > 0 && !isRecoveryFile(path) {
-		return fmt.Errorf("%s already exists with other content: remove it or choose another path", path)
+	if err := checkOutputPath(path); err != nil {
+		return err
 	}
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+func checkOutputPath(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 && !isRecoveryFile(path) {
+		return fmt.Errorf("%s already exists with other content: remove it or choose another path", path)
+	}
+	_, err := os.Stat(filepath.Dir(path))
+	return err
 }
 
 func isRecoveryFile(path string) bool {

@@ -3,7 +3,6 @@ package recovery
 import (
 	"crypto/ed25519"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"reflect"
@@ -16,7 +15,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func newParticipants() (participants []*Participant) {
@@ -109,18 +107,6 @@ func TestApproveRejectsOldAndReusedReports(t *testing.T) {
 	if actual := approve(t, p[1], reports[0], emptyReport).Plans[0].Time; actual != emptyReport.Time {
 		t.Errorf("the plan has time %d, expected %d", actual, emptyReport.Time)
 	}
-}
-
-// The approver no longer has the first approval.
-func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
-	p := newParticipants()
-	first := approve(t, p[1], newReport(p[0], 9)).Plans[0]
-	p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
-	var violation error
-	if second := approve(t, p[1], newReport(p[0], 9)).Plans[0]; second.Time <= first.Time {
-		violation = fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // FuzzFiles requires that no file but a signed one changes a plan.

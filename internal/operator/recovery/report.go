@@ -23,9 +23,11 @@ type Report struct {
 	// Time is the Unix time of the inspection, in milliseconds.
 	Time uint64 `json:"time"`
 	// IsRestored says that the data has no anchor. It may lack acknowledged entries, so none of its logs is a voter.
-	IsRestored bool   `json:"restored"`
-	Logs       []Log  `json:"logs"`
-	Signature  []byte `json:"signature"`
+	IsRestored bool  `json:"restored"`
+	Logs       []Log `json:"logs"`
+	// AppliedPlans holds the plans of the earlier recoveries that the node has stored as applied.
+	AppliedPlans []PreviousPlan `json:"applied_plans,omitempty"`
+	Signature    []byte         `json:"signature"`
 }
 
 // Log is a replica.Survivor with its shard and its heads.
@@ -88,22 +90,27 @@ func (l *Log) convert() replica.Survivor {
 // Inspect describes the logs in the node's data directory, and compares them with the heads in earlier, the reports of
 // a first run. It changes only a log with damaged entries, at which the node would fail when others replay it.
 func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
+	paths, listErr := p.listStoredApprovals(appliedInfix)
+	applied, err := p.readOwnApprovals(paths...)
+	if err := cmp.Or(listErr, err); err != nil {
+		return nil, err
+	}
 	err = p.useStore(storage.OpenExisting, func(store Store) (err error) {
-		report, err = p.InspectStore(store, earlier)
+		report, err = p.InspectStore(store, earlier, applied...)
 		return err
 	})
 	return report, err
 }
 
-// InspectStore is Inspect for an opened store.
-func (p *Participant) InspectStore(store Store, earlier []*Report) (*Report, error) {
+// InspectStore is Inspect for an opened store. applied holds the approvals of earlier recoveries.
+func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*Approval) (*Report, error) {
 	others, err := p.groupLogs(earlier)
 	if err != nil {
 		return nil, err
 	}
 	report := &Report{
 		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
-		Time: uint64(p.now().UnixMilli()),
+		Time: uint64(p.now().UnixMilli()), AppliedPlans: listPreviousPlans(applied),
 	}
 	for _, shard := range store.ListShards() {
 		described, err := p.inspectShard(store, shard, others[shard])

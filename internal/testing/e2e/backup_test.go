@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 )
 
@@ -56,4 +57,53 @@ func TestRecoveryFromBackups(t *testing.T) {
 	f.startNodes(all...)
 	f.reconcileBusinesses()
 	f.expectEventsAfterLostCursor()
+}
+
+// Node 4, which has the newer backup, neither approves nor applies the first recovery. No approver keeps its --output.
+func TestRecoveryFromANewerBackupAccountsForALostRecovery(t *testing.T) {
+	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
+	saveBackup := func(index int) {
+		f.waitUntilApplied()
+		f.check(errors.Join(f.Stop(index), os.CopyFS(f.getPath(fmt.Sprint("backup-", index)), os.DirFS(f.nodes[index-1].DataDir))))
+		f.startNodes(index)
+	}
+	restoreBackup := func(index int) {
+		for i, node := range f.nodes {
+			f.wipeNode(i + 1)
+			f.check(os.Remove(node.AnchorFile))
+		}
+		f.check(os.Rename(f.getPath(fmt.Sprint("backup-", index)), f.nodes[index-1].DataDir))
+	}
+	saveBackup(5)
+	must(f.admin.FreezeBusiness(f.Context(), f.businesses[0]))
+	_, err := f.wallets[0].Pay(t.Context(), "repeated", newIntent(api.Dollar), builder)
+	f.expectRefusal(err, api.ReasonBusinessFrozen)
+	f.runAdminCommand(f.businesses[0], "is in force", "unfreeze", "--all", "--yes")
+	saveBackup(4)
+
+	restoreBackup(5)
+	approvals := f.approveRecovery("continue from the log of node 5.1", 5)
+	f.runRecoveryStep(0, "4 continue their shard", "apply", 5, approvals...)
+	f.startNodes(all...)
+	f.reconcileBusinesses()
+	firstFreeze := must(review.FindRecoveryFreeze(f.Context(), f.admin, f.businesses[0]))
+	f.runAdminCommand(f.businesses[0], "is in force", "unfreeze", "--all", "--yes")
+	must(f.wallets[0].Pay(t.Context(), "repeated", newIntent(api.Dollar), builder))
+
+	restoreBackup(4)
+	report, previous := f.getPath("report-4.json"), f.getPath("previous.json")
+	f.runRecoveryStep(0, "with 4 logs", "inspect", 4, "--output", report)
+	for i, approval := range approvals {
+		f.check(os.Rename(approval, previous))
+		f.runRecoveryStep(1, "with --previous", "approve", i+1, "--output", approval, report)
+		f.runRecoveryStep(0, "lack an earlier recovery", "approve", i+1, "--output", approval, "--previous", previous, report)
+	}
+	f.runRecoveryStep(0, "4 continue their shard", "apply", 4, approvals...)
+	f.startNodes(all...)
+	f.reconcileBusinesses()
+	_, err = f.wallets[0].Pay(t.Context(), "repeated", newIntent(api.Dollar), builder)
+	f.expectUnknownOutcome(0, err)
+	if actual := must(review.FindRecoveryFreeze(f.Context(), f.admin, f.businesses[0])).LostSince; !actual.Equal(firstFreeze.LostSince) {
+		t.Errorf("lost_since is %s, expected %s", actual, firstFreeze.LostSince)
+	}
 }

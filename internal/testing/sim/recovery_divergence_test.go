@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/operator/recovery"
 )
 
 // The isolated leader has appended two payments, of which the daily cap allows one. The others sign the second, and are then lost.
@@ -48,12 +49,17 @@ func TestReplicaOfALostRecoveryStopsNoPayment(t *testing.T) {
 	t.Parallel()
 	for _, usesOlderBackup := range []bool{false, true} {
 		for _, paymentCount := range []int{1, 20} {
-			t.Run(fmt.Sprint(usesOlderBackup, paymentCount), func(t *testing.T) { runReturnAfterTwoRecoveries(t, usesOlderBackup, paymentCount) })
+			t.Run(fmt.Sprint(usesOlderBackup, paymentCount), func(t *testing.T) { runReturnAfterTwoRecoveries(t, usesOlderBackup, false, paymentCount) })
 		}
 	}
 }
 
-func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup bool, paymentCount int) {
+func TestReplicaOfALostRecoveryWithTheSameReportsStopsNoPayment(t *testing.T) {
+	runReturnAfterTwoRecoveries(t, false, true, 20)
+}
+
+// With reusesReports, the second recovery is planned from the first one's reports and approvals.
+func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup, reusesReports bool, paymentCount int) {
 	t.Helper()
 	runScript(t, func(s *scenario) {
 		s.wallet = s.addWallet(1000 * paymentAmount)
@@ -64,6 +70,8 @@ func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup bool, paymentCoun
 		s.runFor(time.Second)
 		s.killAll()
 		backup := source.disks.clone()
+		var reports []*recovery.Report
+		var approvals []*recovery.Approval
 		recoverFromBackup := func(operators cluster.OperatorSet) {
 			s.killAll()
 			s.monitor.references = nil
@@ -71,7 +79,10 @@ func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup bool, paymentCoun
 				n.storage.wipe()
 			}
 			source.disks, source.trust = backup.clone(), disk.TrustRestored
-			approvals := s.approvePlans(s.inspectNodes(nil)[:4])
+			if reports == nil || !reusesReports {
+				reports, approvals = s.inspectNodes(nil)[:4], nil
+			}
+			approvals = s.approvePlans(reports, approvals...)
 			must(s.nodes[0].newParticipant().ApplyToStore(stoppedStore{source}, nil, approvals))
 			s.startInOrder(s.listNodes(operators)...)
 			s.waitForRecovery(operators)

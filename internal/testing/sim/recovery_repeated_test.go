@@ -48,6 +48,8 @@ type repeatedRecoveryRun struct {
 	signedTimes map[string]time.Time
 	// eventLists holds the result of each read of all events. Each of their sequence numbers is some consumer's cursor.
 	eventLists [][]api.Event
+	// appliedApprovals stands for the files that recovery.Participant.Apply stores.
+	appliedApprovals []*recovery.Approval
 }
 
 func newRepeatedRecoveryRun(s *scenario, dataDirectory string) *repeatedRecoveryRun {
@@ -132,8 +134,8 @@ func (r *repeatedRecoveryRun) forkLog(nodes []*node) {
 func (r *repeatedRecoveryRun) applyPlan() (plan recovery.Plan, source *node) {
 	r.killAll()
 	r.runFor(time.Second)
-	approvals := r.approvePlans(r.inspectNodes(r.inspectNodes(nil)))
-	plan = approvals[0].Plans[0]
+	approvals := r.approvePlans(r.inspectNodes(r.inspectNodes(nil), r.appliedApprovals...))
+	plan, r.appliedApprovals = approvals[0].Plans[0], append(r.appliedApprovals, approvals[0])
 	for _, n := range r.nodes {
 		must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, nil, approvals))
 		if n.id == plan.GetSourceNode() {
@@ -244,26 +246,85 @@ func TestRandomRepeatedRecoveries(t *testing.T) {
 	}
 }
 
-// Nothing in the newer backup shows that a recovery from the older one has signed a payment.
+// recoverFromBackup loses all data, and restores backup on the first node.
+func (r *repeatedRecoveryRun) recoverFromBackup(backup diskImage) {
+	wipeNodes(r.nodes...)
+	r.nodes[0].storage.disks, r.nodes[0].storage.trust = backup.clone(), disk.TrustRestored
+	r.recoverShard(false)
+}
+
+// signAfterRecovery signs a payment on a log that is recovered from an older backup. It returns a backup that refuses it.
+func (r *repeatedRecoveryRun) signAfterRecovery() (newerBackup diskImage) {
+	valid, invalid := r.newPaymentPair()
+	r.runFor(time.Second)
+	olderBackup := r.nodes[0].storage.disks.clone()
+	r.sendPayment(invalid, api.StatusRefused)
+	r.sendPayment(r.newValidPayment(), api.StatusSigned)
+	newerBackup = r.nodes[0].storage.disks.clone()
+	r.recoverFromBackup(olderBackup)
+	r.reconcileBusiness()
+	r.sendPayment(valid, api.StatusSigned)
+	return newerBackup
+}
+
 func TestRecoveryFromANewerBackupRefusesNoSignedPayment(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		r, source := newRepeatedRecoveryRun(s, t.TempDir()), s.nodes[0].storage
-		recoverFromBackup := func(backup diskImage) {
-			wipeNodes(r.nodes...)
-			source.disks, source.trust = backup, disk.TrustRestored
-			r.recoverShard(false)
-		}
-		valid, invalid := r.newPaymentPair()
-		r.runFor(time.Second)
-		olderBackup := source.disks.clone()
-		r.sendPayment(invalid, api.StatusRefused)
-		r.sendPayment(r.newValidPayment(), api.StatusSigned)
-		newerBackup := source.disks.clone()
-		recoverFromBackup(olderBackup)
-		r.reconcileBusiness()
-		r.sendPayment(valid, api.StatusSigned)
-		recoverFromBackup(newerBackup)
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		r.recoverFromBackup(r.signAfterRecovery())
+		mustSucceed(r.checkSignedPayments())
+	})
+}
+
+// Nothing in the newer backup shows that a recovery from the older one has signed a payment.
+func TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		newerBackup := r.signAfterRecovery()
+		r.appliedApprovals = nil
+		r.recoverFromBackup(newerBackup)
 		knownbug.ExpectFailure(t, r.checkSignedPayments())
+	})
+}
+
+// The original machines return after the recovered log is lost, and advance their log time past its payment.
+func TestLostSincePrecedesThePaymentsOfALostRecovery(t *testing.T) {
+	t.Parallel()
+	for _, survivorCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				r := newRepeatedRecoveryRun(s, t.TempDir())
+				r.runFor(time.Second)
+				r.killAll()
+				var originals []diskImage
+				for _, n := range r.nodes {
+					originals = append(originals, n.storage.disks.clone())
+				}
+				r.recoverFromBackup(originals[0])
+				r.reconcileBusiness()
+				r.sendPayment(r.newValidPayment(), api.StatusSigned)
+				r.killAll()
+				for i, n := range r.nodes {
+					n.storage.restore(originals[i])
+				}
+				r.startInOrder(r.nodes...)
+				r.sendPayment(r.newValidPayment(), api.StatusSigned)
+				wipeNodes(r.nodes[survivorCount:]...)
+				r.recoverShard(false)
+				mustSucceed(r.checkSignedPayments())
+			})
+		})
+	}
+}
+
+func TestSecondRecoveryFromOneBackupKeepsItsLastRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		_, common := r.newPaymentPair()
+		r.sendPayment(common, api.StatusRefused)
+		backup := r.nodes[0].storage.disks.clone()
+		r.recoverFromBackup(backup)
+		r.recoverFromBackup(backup)
+		r.requireRefusal(common)
 	})
 }
 

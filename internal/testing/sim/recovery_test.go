@@ -65,16 +65,16 @@ func (w *world) killAll() {
 	}
 }
 
-func (w *world) inspectNodes(earlier []*recovery.Report) (reports []*recovery.Report) {
+func (w *world) inspectNodes(earlier []*recovery.Report, applied ...*recovery.Approval) (reports []*recovery.Report) {
 	for _, n := range w.nodes {
-		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, earlier)))
+		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, earlier, applied...)))
 	}
 	return reports
 }
 
-func (w *world) approvePlans(reports []*recovery.Report) (approvals []*recovery.Approval) {
+func (w *world) approvePlans(reports []*recovery.Report, previous ...*recovery.Approval) (approvals []*recovery.Approval) {
 	for _, n := range w.nodes[:cluster.Threshold] {
-		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0)))
+		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0, previous...)))
 	}
 	return approvals
 }

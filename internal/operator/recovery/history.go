@@ -1,0 +1,185 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node"
+)
+
+// Data from before a recovery does not show that the recovered log has existed. So approvals are stored beside the
+// key file, which outlives a data directory. Any two quorums of approvers share an operator, and WriteApproval makes it
+// refuse a plan that ignores its earlier one.
+
+// The name of a stored approval is that of the key file or the anchor file, one of these infixes, and an identifier.
+// Only applied approvals go into reports, because operators may discard a plan that they have approved.
+const (
+	approvedInfix = ".approved-"
+	appliedInfix  = ".applied-"
+)
+
+// PreviousPlan is the part of a Plan that a later recovery needs if its source lacks the recovered log.
+type PreviousPlan struct {
+	Shard       cluster.Shard `json:"shard"`
+	Term        uint64        `json:"term"`
+	Time        uint64        `json:"time"`
+	LossTime    uint64        `json:"loss_time"`
+	RefusalTime uint64        `json:"refusal_time,omitempty"`
+	ForkTime    uint64        `json:"fork_time,omitempty"`
+	Origin      Origin        `json:"origin"`
+}
+
+// Origin identifies the committed log that a plan continues.
+type Origin struct {
+	// Hash is that of the last applied head.
+	Hash      []byte `json:"hash,omitempty"`
+	Epoch     uint64 `json:"epoch,omitempty"`
+	EpochTime uint64 `json:"epoch_time,omitempty"`
+}
+
+func listPreviousPlans(approvals []*Approval) (plans []PreviousPlan) {
+	for _, approval := range approvals {
+		for _, plan := range approval.Plans {
+			forkTime := cmp.Or(plan.Fork, &ForkPlan{}).Time
+			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.RefusalTime, forkTime, plan.Origin})
+		}
+	}
+	return plans
+}
+
+// selectMissedPlans returns the plans of l's shard that are later than l's latest recovery. That recovery has
+// accounted for the earlier ones.
+func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan) {
+	for _, plan := range previous {
+		//guard:reject I3 sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment expect=reads as refused
+		if plan.Shard == l.Shard && plan.Time > l.EpochTime {
+			missed = append(missed, plan)
+		}
+	}
+	return missed
+}
+
+// findMissedTimes returns the times of a wire.Divergence between l and the logs that the missed plans have
+// recovered or replaced, or zeros if missed is empty.
+func (l *Log) findMissedTimes(missed []PreviousPlan) (lossTime, refusalTime uint64) {
+	for _, plan := range missed {
+		startTime := selectEarlierTime(plan.LossTime, plan.ForkTime)
+		hasSameEpoch := plan.Origin.Epoch == l.Epoch && plan.Origin.EpochTime == l.EpochTime
+		// A recovery whose plan is unknown separates the two logs.
+		if !hasSameEpoch && !slices.ContainsFunc(missed, func(other PreviousPlan) bool { return other.Time == plan.Origin.EpochTime }) {
+			startTime = earliestLogTime
+		}
+		lossTime, refusalTime = selectEarlierTime(lossTime, startTime), selectEarlierTime(refusalTime, plan.RefusalTime)
+		// With equal hashes, the recovered log has every committed refusal of l.
+		if len(plan.Origin.Hash) == 0 || !bytes.Equal(plan.Origin.Hash, l.getHead().Hash) {
+			refusalTime = selectEarlierTime(refusalTime, startTime)
+		}
+	}
+	return lossTime, refusalTime
+}
+
+// WriteApproval stores the result of Approve, and writes it to outputPath. previous holds approvals of earlier
+// recoveries. It fails if a stored approval, or the one at outputPath, would lead to other plans.
+func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned cluster.OperatorSet, previous []*Approval) (*Approval, error) {
+	if err := cmp.Or(checkOutputPath(outputPath), CheckReportTimes(reports, outputPath)); err != nil {
+		return nil, err
+	}
+	approval, approveErr := p.Approve(reports, banned, previous...)
+	paths, err := p.listStoredApprovals(approvedInfix, appliedInfix)
+	if err != nil {
+		return nil, err
+	}
+	if isRecoveryFile(outputPath) {
+		paths = append(paths, outputPath)
+	}
+	var ignoredPaths []string
+	for _, path := range paths {
+		stored, err := p.readOwnApprovals(path)
+		if err != nil {
+			return nil, err
+		}
+		extended, err := p.Approve(reports, banned, slices.Concat(previous, stored)...)
+		//guard:reject I10 only=DeepEqual TestSecondRecoveryWithinAnHourGetsALaterTime
+		if err == nil && (approveErr != nil || !reflect.DeepEqual(extended.Plans, approval.Plans)) {
+			ignoredPaths = append(ignoredPaths, path)
+		}
+	}
+	if len(ignoredPaths) > 0 {
+		return nil, fmt.Errorf("no report shows the recovery in %s, whose log may have signed payments: send each such file to all operators, "+
+			"and have them approve with --previous FILE; remove it instead only if no node has applied it", strings.Join(ignoredPaths, " and "))
+	}
+	if approveErr != nil {
+		return nil, approveErr
+	}
+	if err := cmp.Or(p.storeApprovals(appliedInfix, previous...), p.storeApprovals(approvedInfix, approval)); err != nil {
+		return nil, err
+	}
+	return approval, WriteFile(outputPath, approval)
+}
+
+func (p *Participant) storeApprovals(infix string, approvals ...*Approval) error {
+	for _, approval := range approvals {
+		data, err := json.Marshal(approval)
+		if err != nil {
+			return err
+		}
+		suffix := fmt.Sprintf("%s%d-%.4x.json", infix, approval.Plans[0].Time, approval.Signature)
+		if err := node.WriteSideFile(p.settings.KeyFile, p.settings.AnchorFile, suffix, data); err != nil {
+			return fmt.Errorf("store the approval beside key_file or anchor_file: %w", err)
+		}
+	}
+	return nil
+}
+
+func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ error) {
+	for _, infix := range infixes {
+		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
+			found, err := listFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
+			// node.WriteSideFile never succeeds in a directory that it cannot open.
+			if err != nil && !errors.Is(err, fs.ErrPermission) {
+				return nil, err
+			}
+			paths = append(paths, found...)
+		}
+	}
+	return paths, nil
+}
+
+// readOwnApprovals skips the files of other clusters and formats.
+func (p *Participant) readOwnApprovals(paths ...string) (own []*Approval, _ error) {
+	approvals, err := ReadFiles[Approval](paths)
+	for i, approval := range approvals {
+		if approval.header != p.newHeader(approvalFormat) {
+			continue
+		}
+		if err := p.checkApproval(approval); err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[i], err)
+		}
+		own = append(own, approval)
+	}
+	return own, err
+}
+
+// listFilesWithPrefix returns no path if directory does not exist.
+func listFilesWithPrefix(directory, prefix string) (paths []string, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
+}

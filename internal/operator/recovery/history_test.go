@@ -1,0 +1,165 @@
+package recovery
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+func newParticipantsWithDirectories(t *testing.T) []*Participant {
+	t.Helper()
+	participants := newParticipants()
+	for _, p := range participants {
+		directory := t.TempDir()
+		p.settings = &config.Node{
+			KeyFile: filepath.Join(directory, "operator.key"), AnchorFile: filepath.Join(directory, "anchor"), DataDir: filepath.Join(directory, "data"),
+		}
+	}
+	return participants
+}
+
+// writeApproval uses a new output file.
+func writeApproval(t *testing.T, p *Participant, reports []*Report, previous ...*Approval) *Approval {
+	t.Helper()
+	approval, err := p.WriteApproval(filepath.Join(t.TempDir(), "approval.json"), reports, 0, previous)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return approval
+}
+
+func expectIgnoredApproval(t *testing.T, p *Participant, expectedPath string, reports ...*Report) {
+	t.Helper()
+	if _, err := p.WriteApproval(filepath.Join(t.TempDir(), "approval.json"), reports, 0, nil); !strings.Contains(fmt.Sprint(err), "the recovery in "+expectedPath) {
+		t.Fatalf("WriteApproval = %v, expected an error that names %s", err, expectedPath)
+	}
+}
+
+func TestSecondRecoveryWithinAnHourGetsALaterTime(t *testing.T) {
+	for _, hasSlowClock := range []bool{false, true} {
+		p := newParticipantsWithDirectories(t)
+		reports := []*Report{newReport(p[0], 9)}
+		first := writeApproval(t, p[1], reports)
+		if hasSlowClock {
+			p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
+			reports[0] = newReport(p[0], 9)
+		}
+		expectIgnoredApproval(t, p[1], p[1].settings.KeyFile+approvedInfix, reports...)
+		if second := writeApproval(t, p[1], reports, first).Plans[0]; second.Time <= first.Plans[0].Time || second.Term <= first.Plans[0].Term {
+			t.Errorf("the second plan is %+v, expected a later time and term than in %+v", second, first.Plans[0])
+		}
+	}
+}
+
+func TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime(t *testing.T) {
+	p := newParticipants()
+	first := approve(t, p[1], newReport(p[0], 9)).Plans[0]
+	p[0].now = func() time.Time { return time.Now().Add(-maxNewestReportAge / 2) }
+	var violation error
+	if second := approve(t, p[1], newReport(p[0], 9)).Plans[0]; second.Time <= first.Time {
+		violation = fmt.Errorf("the second plan has time %d, expected more than %d", second.Time, first.Time)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The key file's directory is not writable.
+func TestIntactVotersThatMissedARecoveryNeedAnother(t *testing.T) {
+	p := newParticipantsWithDirectories(t)
+	p[1].settings.KeyFile = filepath.Join(t.TempDir(), "missing", "operator.key")
+	first := writeApproval(t, p[1], []*Report{newReport(p[0], 9)})
+	reports := []*Report{newReport(p[2], 9, 9, 9), newReport(p[3], 9, 9, 9), newReport(p[4], 9, 9, 9)}
+	expectIgnoredApproval(t, p[1], p[1].settings.AnchorFile+approvedInfix, reports...)
+	if plans := writeApproval(t, p[1], reports, first).Plans; len(plans) != 1 || !plans[0].HasMissedRecovery {
+		t.Errorf("plans = %+v, expected one with HasMissedRecovery", plans)
+	}
+}
+
+func TestApprovalAtTheOutputPathCountsAsStored(t *testing.T) {
+	p, path := newParticipantsWithDirectories(t), filepath.Join(t.TempDir(), "approval.json")
+	if err := WriteFile(path, approve(t, p[1], newReport(p[0], 9))); err != nil {
+		t.Fatal(err)
+	}
+	p[0].now = func() time.Time { return time.Now().Add(time.Second) }
+	if _, err := p[1].WriteApproval(path, []*Report{newReport(p[0], 9)}, 0, nil); !strings.Contains(fmt.Sprint(err), "the recovery in "+path) {
+		t.Errorf("WriteApproval = %v, expected an error that names %s", err, path)
+	}
+}
+
+func TestReportOfAnEmptyNodeHoldsOnlyAppliedPlans(t *testing.T) {
+	p := newParticipantsWithDirectories(t)
+	reports := inspectLogs(t, p, "ab", nil)
+	approvals := []*Approval{writeApproval(t, p[1], reports), writeApproval(t, p[2], reports), writeApproval(t, p[3], reports)}
+	before, beforeErr := p[1].Inspect(nil)
+	_, applyErr := p[1].Apply(approvals, "")
+	after, afterErr := p[1].Inspect(nil)
+	if err := errors.Join(beforeErr, applyErr, afterErr); err != nil || len(before.AppliedPlans) > 0 {
+		t.Fatalf("the report before Apply is %+v with error %v, expected no AppliedPlans", before, err)
+	}
+	if plan := writeApproval(t, p[2], append(inspectLogs(t, p, "abcd", nil), after)).Plans[0]; plan.LossTime != 'b' || plan.RefusalTime != 'b' {
+		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, 'b')
+	}
+}
+
+func TestRemovedApprovalHasNoEffect(t *testing.T) {
+	p := newParticipantsWithDirectories(t)
+	reports := inspectLogs(t, p, "ab", nil)
+	_, approveErr := p[1].WriteApproval(filepath.Join(t.TempDir(), "approval.json"), reports, cluster.NewOperatorSet(5), nil)
+	paths, listErr := p[1].listStoredApprovals(approvedInfix)
+	if err := errors.Join(approveErr, listErr, os.Remove(paths[0])); err != nil {
+		t.Fatal(err)
+	}
+	if plan := writeApproval(t, p[1], reports).Plans[0]; plan.HasMissedRecovery || plan.HasUnknownStart() {
+		t.Errorf("plan = %+v, expected a known start and no missed recovery", plan)
+	}
+}
+
+// The second recovery continues the first one's log.
+func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
+	p := newParticipants()
+	newEpochReport := func(description string, epoch Plan) *Report {
+		report := inspectLogs(t, p, description, nil)[0]
+		report.Logs[0].Epoch, report.Logs[0].EpochTime = epoch.Index, epoch.Time
+		report.Signature = ed25519.Sign(p[0].keys.Identity, report.buildStatement())
+		return report
+	}
+	first := approve(t, p[0], newEpochReport("ab", Plan{}))
+	second := approve(t, p[0], newEpochReport("abm", first.Plans[0]))
+	for _, test := range []struct {
+		log      string
+		epoch    Plan
+		previous []*Approval
+		expected [2]uint64
+	}{
+		{"abcd", Plan{}, []*Approval{first, second}, [2]uint64{'b', 'b'}},
+		{"abcd", Plan{}, []*Approval{second}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"ab", Plan{}, []*Approval{first}, [2]uint64{'b', 0}},
+		{"abmn", first.Plans[0], []*Approval{first, second}, [2]uint64{'m', 'm'}},
+		{"abmx", second.Plans[0], []*Approval{first, second}, [2]uint64{'x', 0}},
+	} {
+		approval, err := p[0].Approve([]*Report{newEpochReport(test.log, test.epoch)}, 0, test.previous...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := [2]uint64{approval.Plans[0].LossTime, approval.Plans[0].RefusalTime}; actual != test.expected {
+			t.Errorf("log %q after %d approvals: LossTime and RefusalTime are %v, expected %v", test.log, len(test.previous), actual, test.expected)
+		}
+	}
+}
+
+func TestForkPlanFreezesAfterAMissedRecovery(t *testing.T) {
+	const logs = "a2 a2 a2 a2 a3"
+	p := newParticipantsWithDirectories(t)
+	missed := approve(t, p[0], inspectLogs(t, p, "a", nil)...)
+	if plan := writeApproval(t, p[0], inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil)), missed).Plans[0]; !plan.Fork.MayLosePayments {
+		t.Errorf("fork plan = %+v, expected MayLosePayments", plan.Fork)
+	}
+}
