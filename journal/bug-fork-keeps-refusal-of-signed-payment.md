@@ -10,7 +10,6 @@
 
 **Cost.** With an unknown start, every refusal of the shard is superseded, [in steps](bug-recovery-entry-is-unbounded.md). They [count against the caps](bug-lost-cap-increase-exceeds-cap.md).
 
-**Still open.** A recovery from a newer backup cannot know of a lost recovery from an older one. It would have to supersede every refusal in every recovery.
+**A missed case** was a [lost recovery from an older backup](bug-recovery-ignores-lost-recovery.md).
 
 **Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap`.
-`sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment` is expected to fail.

@@ -11,6 +11,6 @@ and the CLI prints the earliest one since the business was last unfrozen.
 
 **Cost.** A new field in the API, and a longer period to compare.
 
-**Still open.** If a recovered log is lost entirely, and data from before that recovery is used again, nothing shows that the log existed.
+**A missed case** was a [recovered log that is lost entirely](bug-recovery-ignores-lost-recovery.md).
 
 **Tests.** `sim.TestRandomRepeatedRecoveries`, `recovery.TestLossTimeIsThatOfTheLastCommittedEntryUnlessAnOperatorIsBanned`, `ledger.TestEachRecoveryFreezeShowsItsLossTime`.

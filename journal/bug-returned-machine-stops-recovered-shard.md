@@ -20,8 +20,11 @@ The returning certificate is of an earlier epoch and only raises `head_conflict`
 **A missed case,** found by a model that tested repeated recoveries: a slow clock or a reused report gave the second plan no later time. `approve` now refuses every report
 that is older than the approval it replaces, and needs one from the last hour. So the three operators must approve within that hour.
 
-**Still open.** Two recoveries within about an hour can be misordered, if no report has the first one's log and no approver has its approval.
+**Within that hour,** two recoveries could still get one time and term. A plan now exceeds both values of each [stored approval](bug-recovery-ignores-lost-recovery.md) that its source lacks.
+
+**Still open.** They can be misordered if no reporter or approver has the first one's log or a stored approval. Only the clocks can then order them.
 Letting each approver sign its own time was rejected: a dishonest source could then give one plan two epochs.
 
 **Tests.** `sim.TestReplicaOfALostRecoveryStopsNoPayment`, `recovery.TestPlanTimeFollowsReportsAndEarlierRecoveries`, `recovery.TestApproveRejectsOldAndReusedReports`.
-`recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` is expected to fail.
+For the last case, `recovery.TestSecondRecoveryWithinAnHourGetsALaterTime` and `sim.TestReplicaOfALostRecoveryWithTheSameReportsStopsNoPayment`.
+`recovery.TestSecondRecoveryWithoutStoredApprovalsGetsALaterTime` is expected to fail.

@@ -23,7 +23,7 @@ func init() {
   1. Run inspect on each node that still has data, and send its report to all operators.
      After a fork, run inspect again, with all those reports as its arguments.
   2. Three operators run approve on the same reports, and send their approvals to all.
-  3. Run apply on each node that has data, and start all nodes.
+  3. Run apply on each node, and start all nodes.
 
 If payments or policy changes may be missing afterwards, every business in the recovered
 shard is frozen until its admins lift that. Data without a report must never be started again.`,
