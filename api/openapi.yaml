@@ -86,6 +86,8 @@ paths:
       description: >
         A platform key sends version 1, and admins send each later one. The version must be the
         current one plus one; sending the current policy again is a 200.
+      parameters:
+        - $ref: "#/components/parameters/freeze_id"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BusinessPolicy"}}}
@@ -326,6 +328,7 @@ paths:
       summary: Replace a wallet's policy (admins)
       description: After the 200, no later request is signed under an older version.
       parameters:
+        - $ref: "#/components/parameters/freeze_id"
         - name: policy_schema
           in: query
           description: The set of policy keys that the client knows. 2 adds the daily fee caps. Removing a key of a later set is a 400.
@@ -589,6 +592,11 @@ components:
         With a body above 16 KiB, also send that hash in the optional header `Cuvane-Body-Hash`.
 
   parameters:
+    freeze_id:
+      name: freeze_id
+      in: query
+      description: The `freeze_id` of a 409. For 5 minutes after a repeated freeze, an edit that lifts it needs this.
+      schema: {$ref: "#/components/schemas/Hash"}
     business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     requestID: {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
@@ -695,6 +703,8 @@ components:
           enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
+        freeze_id: {$ref: "#/components/schemas/Hash"}
+        freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze. The time since the repeated freeze that `freeze_id` names.}
         unsubmitted: {type: boolean, description: For `overloaded`. No copy of this HTTP request was submitted to the log.}
 
     Cluster:

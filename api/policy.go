@@ -10,6 +10,10 @@ const (
 	PolicySchemaVersion   = 2
 )
 
+// FreezeIDParameter is the query parameter in which a policy edit names the Problem.FreezeID of the repeated freeze
+// that it lifts. It proves that the edit was signed after that freeze.
+const FreezeIDParameter = "freeze_id"
+
 // BusinessPolicy governs a business and all its wallets. A nil cap means no cap.
 type BusinessPolicy struct {
 	Version uint64 `json:"version"`

@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -22,7 +25,36 @@ const (
 // A nil error acknowledges the change: no later payment is signed under an older version.
 func (c *Client) PutBusiness(ctx context.Context, business string, policy api.BusinessPolicy) (*api.BusinessPolicy, error) {
 	request := c.newCall(http.MethodPut, businessPath, business).withBody(policy, api.MaxBodySize)
-	return fetch[api.BusinessPolicy](ctx, c, request, nil)
+	return putPolicy[api.BusinessPolicy](ctx, c, request, url.Values{})
+}
+
+// putPolicy sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's
+// ID, but only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
+func putPolicy[P any](ctx context.Context, c *Client, request *call, query url.Values) (*P, error) {
+	startedAt := time.Now()
+	request.observeProblem = func(problem *api.Problem) {
+		elapsed := max(time.Since(startedAt), time.Since(startedAt.Round(0))) // The monotonic clock stops while the machine is suspended.
+		if problem.FreezeAgeMilliseconds > elapsed.Milliseconds() {
+			query.Set(api.FreezeIDParameter, problem.FreezeID.String())
+		}
+	}
+	sendEdit := func() (*P, error) {
+		edit := *request
+		if len(query) > 0 {
+			edit.target += "?" + query.Encode()
+		}
+		return fetch[P](ctx, c, &edit, nil)
+	}
+	policy, firstErr := sendEdit()
+	isUnknown := errors.Is(firstErr, ErrOutcomeUnknown)
+	if !query.Has(api.FreezeIDParameter) || !isUnknown && getProblemCode(firstErr) == "" {
+		return policy, firstErr
+	}
+	policy, err := sendEdit()
+	if isUnknown && getProblemCode(err) != "" {
+		err = newUnknownOutcomeError(err)
+	}
+	return policy, err
 }
 
 // GetBusiness returns a business's policy.
@@ -81,8 +113,7 @@ func (c *Client) GetWallet(ctx context.Context, business, wallet string) (*api.W
 // A nil error acknowledges the change: no later payment is signed under an older version.
 func (c *Client) PutWalletPolicy(ctx context.Context, business, wallet string, policy api.WalletPolicy) (*api.WalletPolicy, error) {
 	request := c.newCall(http.MethodPut, walletPath+"/policy", business, wallet).withBody(policy, api.MaxBodySize)
-	request.target += fmt.Sprintf("?%s=%v", api.PolicySchemaParameter, api.PolicySchemaVersion)
-	return fetch[api.WalletPolicy](ctx, c, request, nil)
+	return putPolicy[api.WalletPolicy](ctx, c, request, url.Values{api.PolicySchemaParameter: {strconv.Itoa(api.PolicySchemaVersion)}})
 }
 
 // FreezeWallet stops a wallet's payments. One admin suffices; lifting the freeze is a

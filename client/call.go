@@ -50,6 +50,8 @@ type call struct {
 	retry *call
 	// latestTimestamp is that of an earlier request, perhaps from another clock, which this one must follow.
 	latestTimestamp int64
+	// observeProblem, unless nil, gets each rejection as it arrives, on the caller's goroutine.
+	observeProblem func(*api.Problem)
 	// err is the first invalid argument. Such a call is never sent.
 	err error
 }

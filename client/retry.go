@@ -286,7 +286,9 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if e.rejection == nil {
 			e.timer.Reset(rejectionTimeout)
 		}
-		e.rejection = problem
+		if e.rejection = problem; e.request.observeProblem != nil {
+			e.request.observeProblem(problem)
+		}
 		e.stopWaitingForBudget()
 		e.addCredit(finished)
 		return false

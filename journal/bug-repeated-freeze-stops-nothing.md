@@ -15,10 +15,8 @@ current one. Otherwise it deletes the pending edits that would lift it, and stor
 withdrawals, and stores a policy each time. A version whenever an unfreeze is pending has the first flaw too, because the thief can propose
 one.
 
-**Cost.** A delayed unfreeze is recognized by its timestamp, which must exceed the freeze's and, from another admin, its log time. With
-wrong clocks, lifting can wait for the difference. An unfreeze that is still in transit passes if its sender's clock is ahead by more than
-the time since it was signed. Votes that the ledger has are voided whatever the clocks. Each freeze stores 50 bytes for its receipt and
-against replays, as before.
+**Cost.** Each freeze stores 50 bytes for its receipt and against replays, as before. The timestamps missed an unfreeze from a fast clock,
+and [were replaced](bug-delayed-unfreeze.md).
 
 **Tests.** `ledger.TestFreezeOfAFrozenTargetEndsWithdrawals`, the other tests of its file, and
 `audit.TestVerifyAcceptsFreezesOfAClosedWallet`.

@@ -9,6 +9,6 @@
 **Fix.** It says how many seconds to wait. The SDKs deliberately do not sign again with a future timestamp: a dishonest node could ask for
 such a vote, and use it to lift a later freeze.
 
-**Cost.** None. The wait remains, and is at most the difference between the clocks.
+**Cost.** None. Since [a later fix](bug-delayed-unfreeze.md), only clients without `freeze_id` wait.
 
-**Tests.** `ledger.TestFreezeFromAFastClockNamesTheWaitToLiftIt`.
+**Tests.** `ledger.TestUnfreezeWithoutAFreezeIDWaitsForTheClockSkew`.

@@ -153,7 +153,7 @@ func TestReplaysHaveNoEffect(t *testing.T) {
 	early.Version = 4
 	earlyRequest := f.sign(admin1, "PUT", "/wallets/w/policy", early)
 	f.expect(f.submit(earlyRequest), "version_conflict")
-	f.editWallet(func(p *api.WalletPolicy) { p.Frozen = false })
+	f.expect(f.submit(f.signUnfreeze(admin1, "/wallets/w/freeze")), "ok")
 	for _, request := range []*wire.Request{freeze, redundantFreeze, earlyRequest} {
 		f.expect(f.submit(request), "version_conflict")
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"crypto/sha256"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -53,10 +55,9 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 		l.commitChange(b, c)
 		return
 	}
-	renewal, key := l.loadFreezeRenewal(b, request.Wallet, version)
-	renewal = freezeRenewal{version, max(renewal.maxTimestamp, request.Timestamp), l.head.Time, request.Key}
+	renewal := freezeRenewal{version, l.head.Time, sha256.Sum256(request.Signature[:])}
 	//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
-	l.set(l.copyIndexKey(key), renewal.append(nil))
+	l.set(l.makeFreezeRenewalKey(b, request.Wallet), renewal.append(nil))
 	proposalCount := len(b.proposals)
 	//guard:effect I5 TestRenewedFreezeVoidsPendingVotesToLiftIt
 	l.removeProposals(b, func(p *proposal) bool { return p.kind == kind && p.wallet == request.Wallet && !p.isFrozenPolicy })
@@ -65,47 +66,45 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 	}
 }
 
-// A freezeRenewal summarizes the freezes that renewed one version of a policy.
+// A freezeRenewal is the latest freeze that renewed a version of a policy.
 type freezeRenewal struct {
 	version uint64
-	// maxTimestamp is the highest of their request timestamps.
-	maxTimestamp int64
-	// logTime and sender are those of the last one.
 	logTime int64
-	sender  api.Key
+	// id is the hash of the freeze's signature, which only its sender can know in advance.
+	id api.Hash
 }
 
 func (r *freezeRenewal) append(data []byte) []byte {
-	return append(appendUvarints(data, r.version, uint64(r.maxTimestamp), uint64(r.logTime)), r.sender[:]...)
+	return append(appendUvarints(data, r.version, uint64(r.logTime)), r.id[:]...)
 }
 
 func (r *freezeRenewal) read(d *wire.Decoder) {
-	r.version, r.maxTimestamp, r.logTime = d.ReadUvarint(), int64(d.ReadUvarint()), int64(d.ReadUvarint())
-	d.ReadFixed(r.sender[:])
+	r.version, r.logTime = d.ReadUvarint(), int64(d.ReadUvarint())
+	d.ReadFixed(r.id[:])
 }
 
-// loadFreezeRenewal returns the renewal of the given version of a wallet's policy, or of b's if walletID is
-// empty. It is zero if there is none.
-func (l *Ledger) loadFreezeRenewal(b *business, walletID string, version uint64) (renewal freezeRenewal, key indexKey) {
-	key = makeWalletIndexKey(prefixFreezeRenewal, walletKey{b.number, walletID}, "")
-	if l.decode(l.copyIndexKey(key), renewal.read); renewal.version != version {
-		return freezeRenewal{}, key
-	}
-	return renewal, key
+// makeFreezeRenewalKey returns the key for a wallet's policy, or for b's if walletID is empty.
+func (l *Ledger) makeFreezeRenewalKey(b *business, walletID string) []byte {
+	return l.copyIndexKey(makeWalletIndexKey(prefixFreezeRenewal, walletKey{b.number, walletID}, ""))
 }
 
-// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that came after it was
-// signed. Another admin's edit is also compared with log time, because the freezer's clock may be behind.
+// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that may have come after it
+// was signed. The edit is provably later if it has the freeze's ID, or a timestamp that no accepted clock showed then.
 func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVersion uint64) *api.Problem {
-	renewal, _ := l.loadFreezeRenewal(b, request.Wallet, currentVersion)
-	frozenAt := renewal.maxTimestamp
-	if request.Key != renewal.sender {
-		frozenAt = max(frozenAt, renewal.logTime)
-	}
-	if isFrozenPolicy(request) || request.Timestamp > frozenAt {
+	var renewal freezeRenewal
+	l.decode(l.makeFreezeRenewalKey(b, request.Wallet), renewal.read)
+	maxTimestamp := renewal.logTime + api.MaxClockSkew.Milliseconds()
+	if renewal.version != currentVersion || isFrozenPolicy(request) || request.Timestamp > maxTimestamp {
 		return nil
 	}
-	return api.NewProblem(api.ProblemVersionConflict,
-		"%s is %d, but an admin repeated the freeze at %d: to lift it, wait %d s and send the change again",
-		api.HeaderTimestamp, request.Timestamp, frozenAt, (frozenAt-request.Timestamp)/1000+1)
+	//guard:require I5 TestDelayedVoteDoesNotLiftARenewedFreeze
+	if request.HasFreezeID(renewal.id) {
+		return nil
+	}
+	age := l.head.Time - renewal.logTime
+	problem := api.NewProblem(api.ProblemVersionConflict,
+		"an admin repeated the freeze %d ms ago, perhaps after this change began: to lift it, send the change again; a client that does not send the query %s must first wait %d s",
+		age, api.FreezeIDParameter, (maxTimestamp-request.Timestamp)/1000+1)
+	problem.FreezeID, problem.FreezeAgeMilliseconds = renewal.id, age
+	return problem
 }

@@ -11,16 +11,24 @@ import (
 
 var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
 
-// signUnfreeze returns a vote to lift the freeze that freezePath makes.
+// signUnfreeze returns a vote to lift the freeze that freezePath makes. It has the ID of the latest renewal, if any.
 func (f *fixture) signUnfreeze(caller actor, freezePath string) *wire.Request {
+	vote := f.signUnfreezeWithQuery(caller, freezePath, "")
+	if problem := f.checkChange(vote).problem; problem != nil && problem.FreezeID != (api.Hash{}) {
+		return f.signUnfreezeWithQuery(caller, freezePath, "?freeze_id="+problem.FreezeID.String())
+	}
+	return vote
+}
+
+func (f *fixture) signUnfreezeWithQuery(caller actor, freezePath, query string) *wire.Request {
 	if freezePath == "/freeze" {
 		document := *must(f.GetBusiness(admin1.key, "acme", f.now))
 		document.Version, document.Frozen = document.Version+1, false
-		return f.sign(caller, "PUT", "", document)
+		return f.sign(caller, "PUT", query, document)
 	}
 	document := f.getWallet("w").Policy
 	document.Version, document.Frozen = document.Version+1, false
-	return f.sign(caller, "PUT", "/wallets/w/policy", document)
+	return f.sign(caller, "PUT", "/wallets/w/policy"+query, document)
 }
 
 func TestFreezeOfAFrozenTargetEndsWithdrawals(t *testing.T) {
@@ -72,30 +80,46 @@ func TestDelayedVoteDoesNotLiftARenewedFreeze(t *testing.T) {
 	}
 }
 
+func TestDelayedVoteFromAFastClockDoesNotLiftARenewedFreeze(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		for range 2 { // The second vote has the ID of the first renewal.
+			f.timestamp += 4 * time.Minute.Milliseconds()
+			delayedVote := f.signUnfreeze(admin1, path)
+			f.timestamp -= 4 * time.Minute.Milliseconds()
+			f.expect(f.call(admin2, "POST", path, nil), "ok")
+			f.advance(6 * time.Minute)
+			f.expect(f.submit(delayedVote), "version_conflict")
+			f.expect(f.call(admin2, "POST", path, nil), "ok")
+		}
+	}
+}
+
 func TestFreezeFromASlowClockStopsADelayedVote(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	slowFreeze, slowUnfreeze := f.sign(admin2, "POST", "/freeze", nil), f.signUnfreeze(admin2, "/freeze")
+	slowFreeze := f.sign(admin2, "POST", "/freeze", nil)
 	f.advance(time.Minute)
 	delayedVote := f.signUnfreeze(admin1, "/freeze")
 	f.advance(time.Second)
 	f.expect(f.submit(slowFreeze), "ok")
 	f.expect(f.submit(delayedVote), "version_conflict")
-	f.expect(f.submit(slowUnfreeze), "ok")
+	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
 }
 
-func TestFreezeFromAFastClockNamesTheWaitToLiftIt(t *testing.T) {
+func TestUnfreezeWithoutAFreezeIDWaitsForTheClockSkew(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	f.timestamp = f.now + 90_500
-	fastFreeze := f.sign(admin2, "POST", "/freeze", nil)
-	f.timestamp = f.now
-	f.expect(f.submit(fastFreeze), "ok")
-	if detail := f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "version_conflict").Problem.Detail; !strings.Contains(detail, "wait 91 s") {
-		t.Errorf("the detail is %q, expected a wait of 91 s", detail)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	f.advance(209_500 * time.Millisecond)
+	problem := f.expect(f.submit(f.signUnfreezeWithQuery(admin1, "/freeze", "")), "version_conflict").Problem
+	if !strings.Contains(problem.Detail, "wait 91 s") {
+		t.Errorf("the detail is %q, expected a wait of 91 s", problem.Detail)
 	}
+	expectEqual(t, "age", problem.FreezeAgeMilliseconds, 209_500)
 	f.advance(91 * time.Second)
-	f.expect(f.submit(f.signUnfreeze(admin1, "/freeze")), "ok")
+	f.expect(f.submit(f.signUnfreezeWithQuery(admin1, "/freeze", "")), "ok")
 }
 
 func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {

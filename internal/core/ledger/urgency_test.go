@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -72,8 +73,10 @@ func TestRemovalThatLiftsAFreezeHasAQuota(t *testing.T) {
 	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyRemoval), UrgentChangeBytes)
 	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyUnfreeze), UrgentChangeBytes-2*recordOverhead)
 	for _, expected := range []string{"pending", "quota_exceeded"} {
-		f.expect(f.call(admin1, "POST", "/wallets/w/freeze", nil), "ok")
-		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents, p.Frozen = listKeys(agent2), false }), expected)
+		freeze := f.sign(admin1, "POST", "/wallets/w/freeze", nil)
+		document := *f.expect(f.submit(freeze), "ok").WalletPolicy
+		document.Version, document.Agents, document.Frozen = document.Version+1, listKeys(agent2), false
+		f.expect(f.call(admin1, "PUT", fmt.Sprintf("/wallets/w/policy?freeze_id=%x", sha256.Sum256(freeze.Signature[:])), document), expected)
 	}
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "pending")
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -221,17 +222,31 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 	}
 }
 
-// GetPolicySchema returns the query parameter api.PolicySchemaParameter, or 1 unless it is a number. Verdicts
-// depend on the result, so it does not use url.ParseQuery, whose limits vary with the Go release and GODEBUG.
-func (r *Request) GetPolicySchema() int {
+// listQueryValues returns the values of a query parameter, without unescaping them. Verdicts depend on the
+// result, so it does not use url.ParseQuery, whose limits vary with the Go release and GODEBUG.
+func (r *Request) listQueryValues(name string) (values []string) {
 	_, query, _ := strings.Cut(r.target, "?")
 	for parameter := range strings.SplitSeq(query, "&") {
-		name, value, _ := strings.Cut(parameter, "=")
-		if schema, err := strconv.ParseUint(value, 10, 16); name == api.PolicySchemaParameter && err == nil {
+		if value, found := strings.CutPrefix(parameter, name+"="); found {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// GetPolicySchema returns the query parameter api.PolicySchemaParameter, or 1 unless it is a number.
+func (r *Request) GetPolicySchema() int {
+	for _, value := range r.listQueryValues(api.PolicySchemaParameter) {
+		if schema, err := strconv.ParseUint(value, 10, 16); err == nil {
 			return int(schema)
 		}
 	}
 	return 1
+}
+
+// HasFreezeID reports whether the query parameter api.FreezeIDParameter is id.
+func (r *Request) HasFreezeID(id api.Hash) bool {
+	return slices.Contains(r.listQueryValues(api.FreezeIDParameter), id.String())
 }
 
 // IsCanonical reports whether r is a payment whose fields determine its target and body.

@@ -98,6 +98,10 @@ func newProblemResponse(problem *api.Problem) response {
 	if problem.LatestTimestamp != 0 {
 		body = strconv.AppendInt(append(body, `,"latest_timestamp":`...), problem.LatestTimestamp, 10)
 	}
+	if problem.FreezeID != (api.Hash{}) {
+		body = appendString(body, `,"freeze_id":`, problem.FreezeID.String())
+		body = strconv.AppendInt(append(body, `,"freeze_age_ms":`...), problem.FreezeAgeMilliseconds, 10)
+	}
 	if problem.IsUnsubmitted {
 		body = append(body, `,"unsubmitted":true`...)
 	}

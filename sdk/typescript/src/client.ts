@@ -89,7 +89,7 @@ export class Client {
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
   putBusiness(business: string, policy: BusinessPolicy, options?: CallOptions): Promise<BusinessPolicy> {
-    return this.#connection.request("PUT", [business], { ...options, body: policy });
+    return this.#connection.putPolicy([business], { ...options, body: policy });
   }
 
   getBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
@@ -146,7 +146,7 @@ export class Client {
     policy: WalletPolicy,
     options?: CallOptions,
   ): Promise<WalletPolicy> {
-    return this.#connection.request("PUT", [business, wallet], {
+    return this.#connection.putPolicy([business, wallet], {
       ...options,
       suffix: "/policy",
       query: { policy_schema: POLICY_SCHEMA_VERSION },

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "lossless-json";
 
 import { NodeDiscovery } from "./discovery.js";
-import { formatValue, PendingChangeError } from "./errors.js";
+import { formatValue, OutcomeUnknownError, PendingChangeError, ProblemError } from "./errors.js";
 import { executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
@@ -70,6 +70,7 @@ export interface RequestOptions<T> extends WaitOptions {
   needsSealReceipt?: boolean;
   /** What a PUT submits. Its answer omits it. */
   transaction?: string;
+  observeProblem?: (problem: ProblemError) => void;
   /** Throws if an answer is invalid, which sends the call on to another node. */
   verify?: (answer: T) => void;
 }
@@ -148,6 +149,32 @@ export class Connection {
     }
   }
 
+  /**
+   * Sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's ID, but
+   * only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
+   */
+  async putPolicy<T>(resource: Resource, options: RequestOptions<T>): Promise<T> {
+    const [startedAt, wallStartedAt] = [performance.now(), Date.now()];
+    const query = { ...options.query };
+    const observeProblem = ({ freeze_id: id, freeze_age_ms: ageMs = 0 }: ProblemError): void => {
+      // The monotonic clock stops while the machine is suspended.
+      if (ageMs > Math.max(performance.now() - startedAt, Date.now() - wallStartedAt)) {
+        query.freeze_id = id;
+      }
+    };
+    try {
+      return await this.request("PUT", resource, { ...options, observeProblem });
+    } catch (firstError) {
+      if (query.freeze_id === undefined || firstError instanceof PendingChangeError) {
+        throw firstError;
+      }
+      return this.request("PUT", resource, { ...options, query }).catch((error: unknown) => {
+        const isUnknown = firstError instanceof OutcomeUnknownError && error instanceof ProblemError;
+        throw isUnknown ? new OutcomeUnknownError(error) : error;
+      });
+    }
+  }
+
   async request<T>(method: HttpRequest["method"], resource: Resource, options: RequestOptions<T>): Promise<T> {
     const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
     const query = formatQuery({ ...options.query, wait: waitMs > 0 ? `${waitMs}ms` : undefined });
@@ -165,6 +192,7 @@ export class Connection {
       holdMs: options.holdMs ?? waitMs,
       isMutation,
       resolvesConflict: options.resolvesConflict,
+      observeProblem: options.observeProblem,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request, options) },
       accept: (response, { "Cuvane-Signature": signature = "" }) => {

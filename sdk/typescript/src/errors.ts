@@ -140,6 +140,8 @@ export class ProblemError extends Error implements Problem {
   readonly code: ProblemCode;
   readonly detail: string;
   readonly latest_timestamp?: number;
+  readonly freeze_id?: string;
+  readonly freeze_age_ms?: number;
   readonly unsubmitted?: boolean;
 
   constructor(problem: Problem) {
@@ -148,6 +150,8 @@ export class ProblemError extends Error implements Problem {
     this.code = problem.code;
     this.detail = problem.detail;
     this.latest_timestamp = problem.latest_timestamp;
+    this.freeze_id = problem.freeze_id;
+    this.freeze_age_ms = problem.freeze_age_ms;
     this.unsubmitted = problem.unsubmitted;
   }
 }

@@ -50,6 +50,8 @@ export interface Call<T> extends HttpRequest {
   mayHaveLargeResponse?: boolean;
   /** The target of a long poll's later attempts. It has no wait, so its answer comes, and earns its credit, at once. */
   retryTarget?: string;
+  /** Gets each rejection as it arrives. */
+  observeProblem?: (problem: ProblemError) => void;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
   accept: (response: HttpResponse, requestHeaders: Record<string, string>) => T;
 }
@@ -305,6 +307,7 @@ class Execution<T> {
         this.#attemptTimer = setTimeout(() => this.#reportRejection(problem), REJECTION_TIMEOUT_MS);
       }
       this.#rejection = problem;
+      this.call.observeProblem?.(problem);
       this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#addCredit(attempt);
     }

@@ -282,6 +282,10 @@ export interface Problem {
   detail: string;
   /** Unix milliseconds. Accompanies the conflict of a decision with a later one. */
   latest_timestamp?: number;
+  /** Accompanies the conflict of an unfreeze with a repeated freeze. */
+  freeze_id?: string;
+  /** The time since that freeze. */
+  freeze_age_ms?: number;
   /** Accompanies `overloaded` if no copy of this HTTP request was submitted to the log. */
   unsubmitted?: boolean;
 }

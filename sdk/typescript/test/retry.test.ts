@@ -333,3 +333,18 @@ test("payments complete, each once, while two nodes are killed", async () => {
   await restarted.pay("order-40", INTENT, builder);
   assert.equal(await getSignedTotal(fixture), "41.000000");
 });
+
+test("an unfreeze lifts a repeated freeze only if that is older than the call", async (context) => {
+  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
+  const frozen = await admin.freezeBusiness(business);
+  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
+    agent.withKey(adminKey).putBusiness(business, { ...frozen, version: frozen.version + 1, frozen: false });
+  proxies.intercept = async ({ forward }) => {
+    proxies.intercept = (request) => request.forward();
+    await admin.freezeBusiness(business);
+    return forward();
+  };
+  await assert.rejects(liftFreeze(), { code: "version_conflict" });
+  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
+  assert.equal((await liftFreeze()).frozen, false);
+});
