@@ -18,6 +18,10 @@ const (
 // memory can authenticate the sender before it reads a large body.
 const HeaderBodyHash = "Cuvane-Body-Hash"
 
+// HeaderDeadline optionally holds the cluster's time, in Unix milliseconds, after which the leader must not start
+// this copy of a request. The signature does not cover it.
+const HeaderDeadline = "Cuvane-Deadline"
+
 // HeaderLeader is set on a forwarded response to the URL of the node that answered it.
 const HeaderLeader = "Cuvane-Leader"
 

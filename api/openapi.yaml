@@ -705,7 +705,8 @@ components:
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
         freeze_id: {$ref: "#/components/schemas/Hash"}
         freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze. The time since the repeated freeze that `freeze_id` names.}
-        unsubmitted: {type: boolean, description: For `overloaded`. No copy of this HTTP request was submitted to the log.}
+        cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds.}
+        unsubmitted: {type: boolean, description: For `overloaded` and with `cluster_time`. No copy of this HTTP request was submitted to the log.}
 
     Cluster:
       type: object

@@ -25,7 +25,7 @@ const (
 	// should wait. Nothing was recorded, so the request is not refused for good.
 	ProblemQuotaExceeded ProblemCode = "quota_exceeded"
 	// ProblemIncompleteRequest and ProblemHeadersTooLarge mean that this copy of the request did not arrive
-	// as its sender signed it. Nothing was recorded, so another copy can take effect.
+	// in time and as its sender signed it. Nothing was recorded, so another copy can take effect.
 	ProblemIncompleteRequest ProblemCode = "incomplete_request"
 	ProblemHeadersTooLarge   ProblemCode = "headers_too_large"
 )
@@ -57,7 +57,9 @@ type Problem struct {
 	// the time since that freeze. See FreezeIDParameter.
 	FreezeID              Hash  `json:"freeze_id,omitzero"`
 	FreezeAgeMilliseconds int64 `json:"freeze_age_ms,omitzero"`
-	// IsUnsubmitted accompanies ProblemOverloaded if no copy of this HTTP request was submitted to the log.
+	// ClusterTime, in Unix milliseconds, accompanies ProblemIncompleteRequest if HeaderDeadline has passed.
+	ClusterTime int64 `json:"cluster_time,omitzero"`
+	// IsUnsubmitted accompanies ClusterTime or ProblemOverloaded if no copy of this HTTP request was submitted to the log.
 	// It says nothing about other attempts with the same signature.
 	IsUnsubmitted bool `json:"unsubmitted,omitzero"`
 	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.

@@ -44,8 +44,8 @@ func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
 	}
 }
 
-func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
-	f := newFixture(t)
+// checkPaymentAfterPause returns an error if a request that the client has abandoned gets its transaction signed.
+func (f *fixture) checkPaymentAfterPause(t *testing.T) error {
 	f.agent.SetBlockhashLifetime(8 * time.Second)
 	var buildCount atomic.Int64
 	var abandoned atomic.Pointer[http.Header]
@@ -55,7 +55,7 @@ func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
 		if buildCount.Load() != 1 || request.Method != http.MethodPut {
 			return forward()
 		}
-		abandoned.Store(new(request.Header.Clone()))
+		abandoned.CompareAndSwap(nil, new(request.Header.Clone()))
 		return reply{status: http.StatusGatewayTimeout}
 	})
 	builder := client.SolanaTransfer{GetBlockhash: func(ctx context.Context) ([32]byte, error) {
@@ -67,9 +67,37 @@ func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
 		}
 		return [32]byte{byte(buildCount.Add(1))}, nil
 	}}
-	var violation error
 	if bytes.Equal(must(f.wallet.Pay(t.Context(), "order", newIntent(1), builder)).Transaction, stale) {
-		violation = errors.New("the abandoned transaction is signed instead of the fresh one")
+		return errors.New("the abandoned transaction is signed instead of the fresh one")
 	}
-	knownbug.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
+	if err := newFixture(t).checkPaymentAfterPause(t); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause(t *testing.T) {
+	f := newFixture(t)
+	f.agent.SetClusterTime(time.Now().Add(time.Minute))
+	knownbug.ExpectFailure(t, f.checkPaymentAfterPause(t))
+}
+
+func TestSlowClockMissesOneDeadline(t *testing.T) {
+	f := newFixture(t)
+	f.agent.SetClusterTime(time.Now().Add(-time.Minute))
+	var missCount atomic.Int64
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		answer := forward()
+		if answer.status == http.StatusRequestTimeout {
+			missCount.Add(1)
+		}
+		return answer
+	})
+	must(f.wallet.Pay(t.Context(), "first", newIntent(1), transfer))
+	if must(f.wallet.Pay(t.Context(), "second", newIntent(1), transfer)); missCount.Load() != 1 {
+		t.Errorf("%d attempts missed their deadline, expected 1", missCount.Load())
+	}
 }

@@ -70,6 +70,7 @@ type session struct {
 	router                 *router
 	hedgeDelay, timeout    time.Duration
 	blockhashLifetime      time.Duration
+	clusterClock           clusterClock
 	mayHaveChangedState    atomic.Bool
 	eventPages, auditPages pageSizer
 	// background is the context of the reads that no caller waits for. refreshedAt is the start of the latest periodic one.

@@ -220,6 +220,9 @@ func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Head
 			return e.downloads.recordProgress(a.node, size, time.Now())
 		}
 	}
+	if a.request.transaction != nil {
+		header = e.client.clusterClock.addDeadline(header)
+	}
 	a.response, a.err = e.client.sendWithProgress(ctx, a.node.url, a.request, header, reportProgress)
 	e.downloads.recordEnd(a.node)
 	e.finished <- a
@@ -268,6 +271,9 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		err = fmt.Errorf("%s: %w", finished.node.url, err)
 	}
 	problem, _ := errors.AsType[*api.Problem](err)
+	if problem != nil && problem.ClusterTime != 0 {
+		e.client.clusterClock.recordTime(problem.ClusterTime)
+	}
 	switch {
 	case problem == nil || isNodeFailure(problem.Status):
 		if !errors.Is(err, context.Canceled) {

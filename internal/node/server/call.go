@@ -24,6 +24,8 @@ type call struct {
 	hasAuthenticatedSender bool
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool
+	// clientDeadline is the value of api.HeaderDeadline, or zero. Unlike deadline, it counts the time in a paused node's socket.
+	clientDeadline int64
 
 	routeIndex                  int
 	business, wallet, requestID string

@@ -68,7 +68,25 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 	return wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 }
 
+// checkClientDeadline returns a problem if the caller has abandoned c. Its transaction may have expired since, and
+// would take the request ID from a fresh one.
+func (s *Server) checkClientDeadline(c *call) *api.Problem {
+	if c.clientDeadline == 0 {
+		return nil
+	}
+	now, _ := s.config.Backend.GetClusterTime()
+	if now <= c.clientDeadline {
+		return nil
+	}
+	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is before the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
+	problem.ClusterTime, problem.IsUnsubmitted = now, true
+	return problem
+}
+
 func (s *Server) submit(c *call) response {
+	if problem := s.checkClientDeadline(c); problem != nil {
+		return newProblemResponse(problem)
+	}
 	request, err := s.parseCommand(c)
 	if err != nil {
 		return s.rejectUnverified(c, err)

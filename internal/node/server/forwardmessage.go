@@ -46,7 +46,7 @@ func readDuration(d *wire.Decoder, limit time.Duration) time.Duration {
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
 	message = wire.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
 	message = wire.AppendBool(wire.AppendBool(message, c.requiresReceipt), c.hasAuthenticatedSender)
-	message = appendDuration(appendDuration(message, timeout), c.hold)
+	message = binary.AppendVarint(appendDuration(appendDuration(message, timeout), c.hold), c.clientDeadline)
 	message = wire.AppendBytes(wire.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
 	return wire.AppendBytes(binary.AppendVarint(message, c.timestamp), c.body)
@@ -55,7 +55,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
 	mayRelay, c.requiresReceipt, c.hasAuthenticatedSender = d.ReadBool(), d.ReadBool(), d.ReadBool()
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, maxHold+callTimeout)))
-	c.hold = readDuration(d, maxHold)
+	c.hold, c.clientDeadline = readDuration(d, maxHold), d.ReadVarint()
 	c.method, c.target = d.ReadString(), d.ReadString()
 	d.ReadFixed(c.key[:])
 	d.ReadFixed(c.signature[:])

@@ -41,6 +41,7 @@ func (s *Server) serveHTTP2(stream *http2server.Stream) {
 			timestamp:       []byte(stream.GetHeader(api.HeaderTimestamp)),
 			signature:       []byte(stream.GetHeader(api.HeaderSignature)),
 			bodyHash:        []byte(stream.GetHeader(api.HeaderBodyHash)),
+			deadline:        []byte(stream.GetHeader(api.HeaderDeadline)),
 			connection:      stream.Socket.(*tls.Conn).NetConn(),
 			requiresReceipt: stream.GetHeader(api.HeaderRequireReceipt) == "true",
 		})

@@ -20,6 +20,8 @@ type httpRequest struct {
 	// key, timestamp, signature and bodyHash are the values of the authentication headers.
 	key, timestamp, signature, bodyHash []byte
 	requiresReceipt                     bool
+	// deadline is the value of api.HeaderDeadline.
+	deadline []byte
 	// contentLength is negative if it is unknown.
 	contentLength int
 	body          io.Reader
@@ -51,9 +53,16 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	if problem := s.parseCredentials(c, request); problem != nil {
 		return newProblemResponse(problem)
 	}
+	var deadlineErr error
+	if len(request.deadline) > 0 {
+		c.clientDeadline, deadlineErr = strconv.ParseInt(string(request.deadline), 10, 64)
+	}
 	switch problem := s.readBody(c, request); {
 	case problem != nil:
 		return newProblemResponse(problem)
+	case deadlineErr != nil: // A 400 would promise that no copy takes effect, and the header is not signed.
+		return newProblemResponse(api.NewProblem(api.ProblemIncompleteRequest,
+			"header %s %.40q must be Unix time in milliseconds", api.HeaderDeadline, string(request.deadline)))
 	case idErr != nil:
 		return s.rejectUnverified(c, newInvalidRequest(idErr))
 	case len(c.target) > wire.MaxTargetSize:

@@ -85,7 +85,7 @@ func (r *response) deniesEffect() bool {
 
 func (r *response) isUnsubmitted() bool {
 	var problem api.Problem
-	return r.status == http.StatusTooManyRequests && json.Unmarshal(r.body, &problem) == nil && problem.IsUnsubmitted
+	return (r.status == http.StatusTooManyRequests || r.status == http.StatusRequestTimeout) && json.Unmarshal(r.body, &problem) == nil && problem.IsUnsubmitted
 }
 
 func newInvalidRequest(err error) *api.Problem {
@@ -101,6 +101,9 @@ func newProblemResponse(problem *api.Problem) response {
 	if problem.FreezeID != (api.Hash{}) {
 		body = appendString(body, `,"freeze_id":`, problem.FreezeID.String())
 		body = strconv.AppendInt(append(body, `,"freeze_age_ms":`...), problem.FreezeAgeMilliseconds, 10)
+	}
+	if problem.ClusterTime != 0 {
+		body = strconv.AppendInt(append(body, `,"cluster_time":`...), problem.ClusterTime, 10)
 	}
 	if problem.IsUnsubmitted {
 		body = append(body, `,"unsubmitted":true`...)

@@ -192,6 +192,7 @@ export class Connection {
       holdMs: options.holdMs ?? waitMs,
       isMutation,
       resolvesConflict: options.resolvesConflict,
+      needsDeadline: options.transaction !== undefined,
       observeProblem: options.observeProblem,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request, options) },

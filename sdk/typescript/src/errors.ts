@@ -142,6 +142,7 @@ export class ProblemError extends Error implements Problem {
   readonly latest_timestamp?: number;
   readonly freeze_id?: string;
   readonly freeze_age_ms?: number;
+  readonly cluster_time?: number;
   readonly unsubmitted?: boolean;
 
   constructor(problem: Problem) {
@@ -152,6 +153,7 @@ export class ProblemError extends Error implements Problem {
     this.latest_timestamp = problem.latest_timestamp;
     this.freeze_id = problem.freeze_id;
     this.freeze_age_ms = problem.freeze_age_ms;
+    this.cluster_time = problem.cluster_time;
     this.unsubmitted = problem.unsubmitted;
   }
 }

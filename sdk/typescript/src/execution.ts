@@ -13,6 +13,7 @@ import { getCheckIntervalMs, probeNode } from "./liveness.js";
 import { InvalidReceiptError } from "./receipt.js";
 import type { ClusterNode, Router } from "./router.js";
 import {
+  ATTEMPT_TIMEOUT_MS,
   getAllowanceMs,
   hasLargeBody,
   isConnectError,
@@ -37,6 +38,8 @@ export interface Session {
   router: Router;
   hedgeDelayMs: number;
   timeoutMs: number;
+  /** Converts `performance.now()` to the cluster's time. It is absent until a node reports a missed deadline. */
+  clusterTimeOffsetMs?: number;
 }
 
 export interface Call<T> extends HttpRequest {
@@ -50,6 +53,8 @@ export interface Call<T> extends HttpRequest {
   mayHaveLargeResponse?: boolean;
   /** The target of a long poll's later attempts. It has no wait, so its answer comes, and earns its credit, at once. */
   retryTarget?: string;
+  /** Marks a submission, which must not start after its attempt was abandoned: its bytes may have expired. */
+  needsDeadline?: boolean;
   /** Gets each rejection as it arrives. */
   observeProblem?: (problem: ProblemError) => void;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
@@ -62,6 +67,10 @@ interface Attempt {
   /** Granted the attempt, unless that is the first. */
   budget?: RetryBudget;
   startedAt: number;
+}
+
+function estimateClusterTime({ clusterTimeOffsetMs }: Session): number {
+  return clusterTimeOffsetMs === undefined ? Date.now() : Math.round(performance.now() + clusterTimeOffsetMs);
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
@@ -240,7 +249,9 @@ class Execution<T> {
       }
     };
     const { transport, router } = this.session;
-    const headers = this.#headers;
+    const headers = this.call.needsDeadline
+      ? { ...this.#headers, "Cuvane-Deadline": String(estimateClusterTime(this.session) + ATTEMPT_TIMEOUT_MS) }
+      : this.#headers;
     try {
       const response = await transport.send(
         node.url,
@@ -284,6 +295,9 @@ class Execution<T> {
     const { node } = attempt;
     this.#running.delete(node);
     this.#downloads.recordEnd(node);
+    if (error instanceof ProblemError && Number.isSafeInteger(error.cluster_time)) {
+      this.session.clusterTimeOffsetMs = Number(error.cluster_time) - performance.now();
+    }
     const problem =
       error instanceof ProblemError && error.status < 500 && !TRANSPORT_FAILURE_STATUSES.includes(error.status)
         ? error
@@ -298,7 +312,7 @@ class Execution<T> {
         this.#attemptClass = problem === undefined ? "unavailable" : "overloaded";
       }
       this.#isOverloaded ||= problem !== undefined;
-      this.#mayHaveApplied ||= !isConnectError(error) && problem?.unsubmitted !== true;
+      this.#mayHaveApplied ||= !isConnectError(error) && !(error instanceof ProblemError && error.unsubmitted === true);
       this.#hasUnprovenVerdict ||= error instanceof InvalidReceiptError;
       this.#lastError = `${node.url}: ${getErrorMessage(error)}`;
     } else {

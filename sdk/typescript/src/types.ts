@@ -286,6 +286,8 @@ export interface Problem {
   freeze_id?: string;
   /** The time since that freeze. */
   freeze_age_ms?: number;
-  /** Accompanies `overloaded` if no copy of this HTTP request was submitted to the log. */
+  /** Unix milliseconds. Accompanies `incomplete_request` if the request's deadline has passed. */
+  cluster_time?: number;
+  /** Accompanies `cluster_time` or `overloaded` if no copy of this HTTP request was submitted to the log. */
   unsubmitted?: boolean;
 }

@@ -287,6 +287,38 @@ test("an outage that outlasts a blockhash leads to fresh bytes", async (context)
   assert.equal((await wallet.pay("order-1", INTENT, createTransferBuilder({ getBlockhash }))).status, "signed");
 });
 
+test("an unfreeze lifts a repeated freeze only if that is older than the call", async (context) => {
+  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
+  const frozen = await admin.freezeBusiness(business);
+  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
+    agent.withKey(adminKey).putBusiness(business, { ...frozen, version: frozen.version + 1, frozen: false });
+  proxies.intercept = async ({ forward }) => {
+    proxies.intercept = (request) => request.forward();
+    await admin.freezeBusiness(business);
+    return forward();
+  };
+  await assert.rejects(liftFreeze(), { code: "version_conflict" });
+  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
+  assert.equal((await liftFreeze()).frozen, false);
+});
+
+test("a submission has a deadline, which a slow clock misses only once", async (context) => {
+  const { wallet, proxies } = await createProxiedFixture(context);
+  const getTime = Date.now.bind(Date);
+  context.mock.method(Date, "now", () => getTime() - 120_000);
+  const statuses: number[] = [];
+  proxies.intercept = async ({ method, forward }) => {
+    const reply = await forward();
+    if (method === "PUT") {
+      statuses.push(reply.status);
+    }
+    return reply;
+  };
+  await wallet.pay("order-1", INTENT, builder);
+  await wallet.pay("order-2", INTENT, builder);
+  assert.equal(statuses.filter((status) => status === 408).length, 1);
+});
+
 test("an address needs the signatures of three different operators", async (context) => {
   const { agent, business, wallet, proxies } = await createProxiedFixture(context);
   const selectSignatures = ({ address_proof: proof }: WalletDetails, indexes: number[]): Partial<WalletDetails> => ({
@@ -332,19 +364,4 @@ test("payments complete, each once, while two nodes are killed", async () => {
   }
   await restarted.pay("order-40", INTENT, builder);
   assert.equal(await getSignedTotal(fixture), "41.000000");
-});
-
-test("an unfreeze lifts a repeated freeze only if that is older than the call", async (context) => {
-  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
-  const frozen = await admin.freezeBusiness(business);
-  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
-    agent.withKey(adminKey).putBusiness(business, { ...frozen, version: frozen.version + 1, frozen: false });
-  proxies.intercept = async ({ forward }) => {
-    proxies.intercept = (request) => request.forward();
-    await admin.freezeBusiness(business);
-    return forward();
-  };
-  await assert.rejects(liftFreeze(), { code: "version_conflict" });
-  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
-  assert.equal((await liftFreeze()).frozen, false);
 });
