@@ -55,7 +55,7 @@ func (f *fixture) checkPaymentAfterPause(t *testing.T) error {
 		if buildCount.Load() != 1 || request.Method != http.MethodPut {
 			return forward()
 		}
-		abandoned.CompareAndSwap(nil, new(request.Header.Clone()))
+		abandoned.Store(new(request.Header.Clone()))
 		return reply{status: http.StatusGatewayTimeout}
 	})
 	builder := client.SolanaTransfer{GetBlockhash: func(ctx context.Context) ([32]byte, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"strconv"
@@ -20,12 +21,15 @@ func (c *clusterClock) recordTime(unixMilliseconds int64) {
 }
 
 // addDeadline returns a copy of header with the time at which an attempt that starts now is abandoned.
-func (c *clusterClock) addDeadline(header http.Header) http.Header {
-	now := time.Now()
+func (c *clusterClock) addDeadline(ctx context.Context, header http.Header) http.Header {
+	deadline := time.Now().Add(attemptTimeout)
+	if limit, hasLimit := ctx.Deadline(); hasLimit && limit.Before(deadline) {
+		deadline = limit
+	}
 	if sample := c.sample.Load(); sample != nil {
-		now = sample.clusterTime.Add(now.Sub(sample.receivedAt))
+		deadline = sample.clusterTime.Add(deadline.Sub(sample.receivedAt))
 	}
 	header = maps.Clone(header)
-	header.Set(api.HeaderDeadline, strconv.FormatInt(now.Add(attemptTimeout).UnixMilli(), 10))
+	header.Set(api.HeaderDeadline, strconv.FormatInt(deadline.UnixMilli(), 10))
 	return header
 }

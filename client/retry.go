@@ -221,7 +221,7 @@ func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Head
 		}
 	}
 	if a.request.transaction != nil {
-		header = e.client.clusterClock.addDeadline(header)
+		header = e.client.clusterClock.addDeadline(ctx, header)
 	}
 	a.response, a.err = e.client.sendWithProgress(ctx, a.node.url, a.request, header, reportProgress)
 	e.downloads.recordEnd(a.node)

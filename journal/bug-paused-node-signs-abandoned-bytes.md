@@ -1,11 +1,19 @@
-# A paused node signs abandoned Solana bytes (open)
+# A paused node signed abandoned Solana bytes
 
 **Found by** a model that tested outages. After nodes were paused for 70 s, `pay` returned a signed transaction with an expired blockhash.
 Its request ID and budget were used up.
 
-**Cause.** Inferred: the first PUT waits in the node's socket, and its timestamp stays valid for 5 minutes. It precedes the fresh bytes.
+**Cause.** The first PUT waits in a node's socket, and its timestamp stays valid for 5 minutes. It precedes the fresh bytes.
 
-**Why it is open.** No fix was tried. A node cannot read a blockhash's age, so the signed request needs an expiry, which changes the request
-and log formats. Backdating the timestamp instead would fail clients with slow clocks, and the order of decisions.
+**Fix.** Each attempt of a submission has the header `Cuvane-Deadline`: the time at which the SDK abandons it, at most 5 s later. The header is
+forwarded with the call, and the leader answers 408 after that time. The answer has the cluster's time, which a client with a slow clock then uses.
 
-**Test.** `client.TestAbandonedBytesAreNotSignedAfterAPause` is expected to fail.
+**Rejected designs.** A signed expiry changes the log's compact form. A shorter validity of timestamps fails earlier clients with slow clocks.
+
+**Still open.** Earlier clients send no deadline, and that of a fast clock is late by as much. Bytes that were sealed just before the pause
+come back expired too. No fix is possible for those, because a request ID has one signature.
+
+**Cost.** A header for each attempt, and a field in peer protocol 9. A client whose clock is over 5 s behind loses its first attempts.
+
+**Tests.** `client.TestAbandonedBytesAreNotSignedAfterAPause`, `client.TestSlowClockMissesOneDeadline`, and TypeScript's "a submission has a
+deadline, which a slow clock misses only once". `client.TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause` is expected to fail.

@@ -75,10 +75,10 @@ func (s *Server) checkClientDeadline(c *call) *api.Problem {
 		return nil
 	}
 	now, _ := s.config.Backend.GetClusterTime()
-	if now <= c.clientDeadline {
+	if now < c.clientDeadline {
 		return nil
 	}
-	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is before the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
+	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is not after the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
 	problem.ClusterTime, problem.IsUnsubmitted = now, true
 	return problem
 }
