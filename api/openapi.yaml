@@ -590,6 +590,7 @@ components:
         The Ed25519 signature, in hex, of six lines joined by a line feed: `cuvane-v1`, the cluster ID,
         the method, the path and query as sent, the timestamp, and the hex SHA-256 of the body.
         With a body above 16 KiB, also send that hash in the optional header `Cuvane-Body-Hash`.
+        A command that reaches its leader after the optional header `Cuvane-Deadline`, the cluster's time in Unix milliseconds, gets 408.
 
   parameters:
     freeze_id:
