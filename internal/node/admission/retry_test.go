@@ -14,8 +14,11 @@ import (
 // measureWaitsAfterOutage offers 60% of the capacity, and in the first second also the backlog of a 5 s outage.
 // Clients retry when they are told to, and shedding a call costs a fifth of serving it. The result holds the
 // longest wait of each second's calls.
-func measureWaitsAfterOutage(t *testing.T) (longestWaits [40]time.Duration) {
-	const steadyRate, outageSeconds = modelCapacity * 6 / 10, 5
+func measureWaitsAfterOutage(t *testing.T) [40]time.Duration {
+	return measureWaitsAtRate(t, modelCapacity*6/10, 5)
+}
+
+func measureWaitsAtRate(t *testing.T, steadyRate, outageSeconds int) (longestWaits [40]time.Duration) {
 	runModel(t, 10*time.Millisecond, func(_ *testing.T, m *model) {
 		m.queue.config.RetryInterval = serviceTime
 		random := rand.New(rand.NewPCG(1, 0))
@@ -63,6 +66,19 @@ func TestBacklogOfAnOutageIsServedWithinTwoSeconds(t *testing.T) {
 	var violation error
 	if waits := measureWaitsAfterOutage(t); slices.Max(waits[:]) > 2*time.Second {
 		violation = fmt.Errorf("a call waited for %v after the outage", slices.Max(waits[:]))
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The load leaves too little capacity for the backlog of a short fault and the retries.
+func TestShortFaultNearTheCapacityDelaysNoCallBeyondTwoSeconds(t *testing.T) {
+	const steadyRate = modelCapacity * 95 / 100
+	if waits := measureWaitsAtRate(t, steadyRate, 0); slices.Max(waits[:]) > 100*time.Millisecond {
+		t.Fatalf("a call waited for %v without a fault", slices.Max(waits[:]))
+	}
+	var violation error
+	if waits := measureWaitsAtRate(t, steadyRate, 2); slices.Max(waits[1:]) > 2*time.Second {
+		violation = fmt.Errorf("a call that began after the fault waited for %v", slices.Max(waits[1:]))
 	}
 	knownbug.ExpectFailure(t, violation)
 }
