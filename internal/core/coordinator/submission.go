@@ -145,6 +145,9 @@ func (c *Coordinator) precheckSubmissions() error {
 			return err
 		case !isDone:
 			c.admit(submission)
+		case outcome.Problem != nil && outcome.Problem.Code == api.ProblemOverloaded:
+			// That answer promises nothing, and a barrier would wait for the sealed payments that may be its cause.
+			c.deliver(submission, outcome)
 		//guard:require I5 sim.TestDeposedLeaderDoesNotAnswerFromItsOldState
 		case submission.hasPassedBarrier || outcome.Open != nil || outcome.Payment != nil && outcome.Payment.Status.IsFinal():
 			// A final payment never changes, so even a deposed leader may return it.
