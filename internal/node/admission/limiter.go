@@ -13,6 +13,18 @@ const heldToFreeRatio = 16
 // shed, so one sender's could otherwise shed all other calls.
 const limitToReserveRatio = 8
 
+// Sender identifies the tenant and the member as which the source of a call has authenticated. Zero means none.
+type Sender uint64
+
+const senderMemberBits = 16
+
+// NewSender returns a Sender that is not zero, from hashes of a tenant and of its member.
+func NewSender(tenant uint64, member uint16) Sender {
+	return Sender((tenant|1)<<senderMemberBits | uint64(member))
+}
+
+func (s Sender) getTenant() uint64 { return uint64(s >> senderMemberBits) }
+
 // Limiter bounds the total cost of the calls that a process holds, whatever they wait for. It never makes a call
 // wait, and its decisions depend only on the calls that it holds now. Its methods are safe for concurrent use.
 type Limiter struct {
@@ -24,6 +36,8 @@ type Limiter struct {
 	cost    int
 	// tenantCosts and memberCosts have no zero values.
 	tenantCosts, memberCosts map[uint64]int
+	// senderTenantCosts and senderCosts are their counterparts for the calls that have a Sender.
+	senderTenantCosts, senderCosts map[uint64]int
 	// reserveCosts holds the part of each tenant's cost that is charged to the reserve, and totalReserveCost their sum.
 	reserveCosts     map[uint64]int
 	totalReserveCost int
@@ -34,6 +48,7 @@ func NewLimiter(getLimit func() int, retryInterval time.Duration) *Limiter {
 	return &Limiter{
 		getLimit: getLimit, retryInterval: retryInterval, retries: newRetrySchedule(),
 		tenantCosts: make(map[uint64]int), memberCosts: make(map[uint64]int), reserveCosts: make(map[uint64]int),
+		senderTenantCosts: make(map[uint64]int), senderCosts: make(map[uint64]int),
 	}
 }
 
@@ -51,7 +66,9 @@ func (l *Limiter) TryAcquire(request Request) (retryDelay time.Duration, isAcqui
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tenantAllowance := heldToFreeRatio*(limit-l.cost) - l.tenantCosts[request.Tenant]
-	if request.IsEssential || l.memberCosts[request.hashMember()] < tenantAllowance {
+	// Of the senders that name one member, the heaviest stops first, and leaves room for the others.
+	senderCost := (l.senderTenantCosts[request.Sender.getTenant()] + l.senderCosts[uint64(request.Sender)]) / 2
+	if request.IsEssential || l.memberCosts[request.hashMember()]+senderCost < tenantAllowance {
 		l.addCost(&request, request.Cost)
 		return 0, true
 	}
@@ -84,6 +101,10 @@ func (l *Limiter) addCost(request *Request, cost int) {
 	l.cost += cost
 	addMapCost(l.tenantCosts, request.Tenant, cost)
 	addMapCost(l.memberCosts, request.hashMember(), cost)
+	if request.Sender != 0 {
+		addMapCost(l.senderTenantCosts, request.Sender.getTenant(), cost)
+		addMapCost(l.senderCosts, uint64(request.Sender), cost)
+	}
 }
 
 func addMapCost(costs map[uint64]int, key uint64, cost int) {

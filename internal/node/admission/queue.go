@@ -53,6 +53,8 @@ type Config struct {
 type Request struct {
 	// Tenant identifies a business, and Member a wallet or a key within it.
 	Tenant, Member uint64
+	// Sender is the source of a call whose Tenant and Member are not verified yet. Only a Limiter uses it.
+	Sender Sender
 	// Hash is the same for a call and its retries. Only a queue with Config.GetMinWindow needs it.
 	Hash uint64
 	// Cost is positive, and has the unit of the window.

@@ -113,6 +113,7 @@ type connection struct {
 	group            *group
 	groupElement     *list.Element
 	isAuthenticated  atomic.Bool
+	sender           atomic.Uint64
 	isIdle           atomic.Bool
 	hasHandshakeSlot atomic.Bool
 	// hasCostHandshake says that the server has computed a handshake for the connection, or is about to.

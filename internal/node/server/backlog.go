@@ -1,9 +1,13 @@
 package server
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/admission"
+	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
 // maxBacklogTime is the cost of the payments, for each core and chain, that a node holds beyond its window. Those are
@@ -11,12 +15,20 @@ import (
 // no priorities, so a larger backlog delays every step of consensus and signing until the calls time out.
 const maxBacklogTime = 600 * time.Millisecond
 
+// authenticateConnection records that the key of c has a role. The sender's hashes are equal on all nodes, so
+// that a leader sees one sender, whichever nodes forward its calls.
+func authenticateConnection(connection net.Conn, c *call) {
+	business, wallet := sha256.Sum256([]byte(c.business)), sha256.Sum256([]byte(c.wallet))
+	connlimit.SetSender(connection, uint64(admission.NewSender(binary.BigEndian.Uint64(business[:]), binary.BigEndian.Uint16(wallet[:]))))
+	connlimit.MarkAuthenticated(connection)
+}
+
 // chooseLimiter returns the limiter of a payment's chain, and the payment's request to it.
 func (s *Server) chooseLimiter(c *call) (*admission.Limiter, admission.Request) {
 	queue, cost := s.chooseQueue(c)
 	request := newAdmissionRequest(c, cost)
 	request.IsEssential = s.queues.acceptedPayments.Contains(request.Hash)
-	if !c.hasAuthenticatedSender { // Anyone can name a business, so these calls together get only one share.
+	if request.Sender = c.sender; c.sender == 0 { // Anyone can name a business, so these calls together get only one share.
 		request.Tenant, request.Member = rolelessTenant, request.Tenant
 	}
 	if queue == s.queues.basePayments {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -85,7 +84,7 @@ func TestNodeWithoutALeaderHoldsABoundedBacklog(t *testing.T) {
 		"a Base payment":             isHeld("PUT", target, baseBody),
 		"another business's payment": isHeld("PUT", strings.Replace(target, "acme", "other", 1), solanaBody),
 		"a freeze":                   isHeld("POST", "/v1/businesses/acme/wallets/travel/freeze", ""),
-		"an authenticated payment":   !s.tryShed(&call{business: "acme", wallet: "travel", target: target, hasAuthenticatedSender: true}),
+		"an authenticated payment":   !s.tryShed(&call{business: "acme", wallet: "travel", target: target, sender: admission.NewSender(1, 1)}),
 	} {
 		if !isAccepted {
 			t.Errorf("%s was shed", name)
@@ -174,12 +173,18 @@ func TestForwardedBurstShedsNoOtherWallet(t *testing.T) {
 			return isAcquired
 		}
 		newPayment := func(walletPath string, isAuthenticated bool) *call {
-			return &call{method: "PUT", target: "/v1/businesses/" + walletPath + "/payments/order", hasAuthenticatedSender: isAuthenticated}
+			c := &call{method: "PUT", target: "/v1/businesses/" + walletPath + "/payments/order"}
+			if isAuthenticated {
+				c.sender = admission.NewSender(1, 1)
+			}
+			return c
 		}
 		forwardCall := func(c *call) *call {
 			decoder, received := wire.NewDecoder(appendCall(nil, 1, false, callTimeout, c)), new(call)
 			readMessageHeader(&decoder)
-			readCall(&decoder, received)
+			if readCall(&decoder, received); received.sender != c.sender {
+				t.Fatalf("the forwarded sender is %d, expected %d", received.sender, c.sender)
+			}
 			return received
 		}
 		for index := range 2 * maxBacklogCount {
@@ -198,8 +203,8 @@ func TestForwardedBurstShedsNoOtherWallet(t *testing.T) {
 	}
 }
 
-// acceptAuthenticatedConnection returns a connection in the state that a completed call of any business leaves.
-func acceptAuthenticatedConnection(t *testing.T) net.Conn {
+// acceptAuthenticatedConnection returns a connection in the state that completed leaves.
+func acceptAuthenticatedConnection(t *testing.T, completed *call) net.Conn {
 	listener, err := connlimit.Listen("127.0.0.1:0", 1, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -215,38 +220,80 @@ func acceptAuthenticatedConnection(t *testing.T) net.Conn {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = accepted.Close() })
-	connlimit.MarkAuthenticated(accepted)
+	authenticateConnection(accepted, completed)
 	return accepted
 }
 
-// A node charges a payment to its backlog before any node has checked the payment's signature or role.
-func TestRolelessCallsUseNoBacklogOfTheNamedWallet(t *testing.T) {
-	const target, body = "/v1/businesses/acme/wallets/travel/payments/order", `{"intent":{"payee":"1"}}`
+// checkPaymentsAfterFlood fills a node's backlog from flooding with payments of getWalletPath(index). It returns
+// an error unless the node then accepts 20 payments of acme/wallets/travel from connection.
+func checkPaymentsAfterFlood(flooding, connection net.Conn, getWalletPath func(index int) string) error {
+	const body = `{"intent":{"payee":"1"}}`
 	backend := leaderlessBackend{waiting: make(chan struct{}), isolated: make(chan struct{})}
 	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: backend, Logger: slog.New(slog.DiscardHandler)})
 	s.queues.initialize(backend, 1)
-	s.queues.shedding = newActivity(time.Hour)
-	connection := acceptAuthenticatedConnection(t)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer close(backend.isolated)
-	for range maxBacklogCount {
+	isHeld := func(connection net.Conn, walletPath string) bool {
 		answered := make(chan struct{})
 		calls.Go(func() {
 			defer close(answered)
 			s.handle(new(call), &httpRequest{
-				method: "PUT", target: target, contentLength: len(body), body: strings.NewReader(body), connection: connection,
-				key: []byte(strings.Repeat("0", 64)), signature: []byte(strings.Repeat("0", 128)), timestamp: []byte("0"),
+				method: "PUT", target: "/v1/businesses/" + walletPath + "/payments/order", contentLength: len(body), body: strings.NewReader(body),
+				key: []byte(strings.Repeat("0", 64)), signature: []byte(strings.Repeat("0", 128)), timestamp: []byte("0"), connection: connection,
 			})
 		})
 		select {
 		case <-backend.waiting:
+			return true
 		case <-answered:
+			return false
 		}
 	}
-	var violation error
-	if s.tryShed(&call{business: "acme", wallet: "travel", target: target + "-2", hasAuthenticatedSender: true}) {
-		violation = errors.New("the wallet's only payment was shed")
+	for index := range 2 * maxBacklogCount {
+		isHeld(flooding, getWalletPath(index))
 	}
-	knownbug.ExpectFailure(t, violation)
+	for index := range 20 {
+		if !isHeld(connection, getTravelWalletPath(index)) {
+			return fmt.Errorf("the wallet's payment %d was shed", index)
+		}
+	}
+	return nil
+}
+
+func getTravelWalletPath(int) string { return "acme/wallets/travel" }
+
+func getUnknownBusinessPath(index int) string { return fmt.Sprint(index, "/wallets/travel") }
+
+// A node charges a payment to its backlog before any node has checked the payment's signature or role.
+func TestRolelessCallsUseNoBacklogOfTheNamedWallet(t *testing.T) {
+	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
+	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
+		for name, getWalletPath := range map[string]func(int) string{
+			"the wallet":      getTravelWalletPath,
+			"many wallets":    func(index int) string { return fmt.Sprint("acme/wallets/", index) },
+			"many businesses": getUnknownBusinessPath,
+		} {
+			if err := checkPaymentsAfterFlood(acceptAuthenticatedConnection(t, sender), connection, getWalletPath); err != nil {
+				t.Errorf("a key of %s/%s names %s: %v", sender.business, sender.wallet, name, err)
+			}
+		}
+	}
+}
+
+// A proxy's connection has one sender for all its clients.
+func TestFloodOnASharedConnectionShedsNoPaymentOfTheNamedWallet(t *testing.T) {
+	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
+	knownbug.ExpectFailure(t, checkPaymentsAfterFlood(connection, connection, getTravelWalletPath))
+}
+
+// The second half of the flood takes the room that the first has left, while the node still holds the first.
+func TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet(t *testing.T) {
+	flooding, connection := acceptAuthenticatedConnection(t, &call{business: "other"}), acceptAuthenticatedConnection(t, &call{business: "acme"})
+	knownbug.ExpectFailure(t, checkPaymentsAfterFlood(flooding, connection, func(index int) string {
+		if index < maxBacklogCount {
+			return getTravelWalletPath(index)
+		}
+		return getUnknownBusinessPath(index)
+	}))
 }

@@ -19,9 +19,9 @@ type call struct {
 	body           []byte
 	// isVerified says that this node has found the signature valid.
 	isVerified bool
-	// hasAuthenticatedSender says that the call came on a client's connection that has carried an accepted call.
+	// sender identifies the business and the wallet of the latest accepted call on the client's connection, if any.
 	// A forwarding node reports it, so it must affect only the shares of the backlog.
-	hasAuthenticatedSender bool
+	sender admission.Sender
 	// requiresReceipt is the value of api.HeaderRequireReceipt, which the signature does not cover.
 	requiresReceipt bool
 	// clientDeadline is the value of api.HeaderDeadline, or zero. Unlike deadline, it counts the time in a paused node's socket.

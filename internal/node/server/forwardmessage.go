@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/node/admission"
 )
 
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
@@ -45,7 +46,7 @@ func readDuration(d *wire.Decoder, limit time.Duration) time.Duration {
 // it on, once.
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
 	message = wire.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
-	message = wire.AppendBool(wire.AppendBool(message, c.requiresReceipt), c.hasAuthenticatedSender)
+	message = binary.AppendUvarint(wire.AppendBool(message, c.requiresReceipt), uint64(c.sender))
 	message = binary.AppendVarint(appendDuration(appendDuration(message, timeout), c.hold), c.clientDeadline)
 	message = wire.AppendBytes(wire.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
@@ -53,7 +54,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 }
 
 func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
-	mayRelay, c.requiresReceipt, c.hasAuthenticatedSender = d.ReadBool(), d.ReadBool(), d.ReadBool()
+	mayRelay, c.requiresReceipt, c.sender = d.ReadBool(), d.ReadBool(), admission.Sender(d.ReadUvarint())
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, maxHold+callTimeout)))
 	c.hold, c.clientDeadline = readDuration(d, maxHold), d.ReadVarint()
 	c.method, c.target = d.ReadString(), d.ReadString()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 )
@@ -65,7 +66,7 @@ func (s *Server) rejectHTTP2(stream *http2server.Stream, body []byte) *http2serv
 	defer c.release()
 	c.method, c.target, c.body = stream.Method, stream.Target, body
 	if secure, isTLS := stream.Socket.(*tls.Conn); isTLS {
-		c.hasAuthenticatedSender = connlimit.IsAuthenticated(secure.NetConn())
+		c.sender = admission.Sender(connlimit.GetSender(secure.NetConn()))
 	}
 	if c.resolve(s.config.Manifest) != nil || c.hasLargeBody() || !s.tryShed(c) {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
+	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
 
@@ -34,7 +35,7 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 	start := time.Now()
 	answer := s.memory.reserveResponse(c, s.answerRequest(c, request))
 	if c.business != "" && answer.isCompleted() {
-		connlimit.MarkAuthenticated(request.connection)
+		authenticateConnection(request.connection, c)
 	}
 	s.metrics.record(c.routeIndex, answer.status, time.Since(start))
 	return answer
@@ -42,7 +43,7 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 
 func (s *Server) answerRequest(c *call, request *httpRequest) response {
 	c.method, c.target, c.requiresReceipt = request.method, request.target, request.requiresReceipt
-	c.hasAuthenticatedSender = connlimit.IsAuthenticated(request.connection)
+	c.sender = admission.Sender(connlimit.GetSender(request.connection))
 	idErr := c.resolve(s.config.Manifest)
 	if c.routeIndex == unknownRoute {
 		return newProblemResponse(api.NewProblem(api.ProblemNotFound, "%.16q on path %.200q is not a call of this API", c.method, c.target))
@@ -158,7 +159,7 @@ func (s *Server) reserveBody(c *call, request *httpRequest, size int) bool {
 	if connlimit.IsAuthenticated(request.connection) || !s.isSignedByChangeSender(c, request.bodyHash) {
 		return false
 	}
-	connlimit.MarkAuthenticated(request.connection)
+	authenticateConnection(request.connection, c)
 	return s.memory.reserveBody(c, request.connection, size)
 }
 
