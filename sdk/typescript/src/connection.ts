@@ -124,17 +124,25 @@ export class Connection {
   /** Reads a payment. Without room for a long poll, it waits without a connection. */
   async fetchPayment(resource: Resource, options: RequestOptions<Payment>): Promise<Payment> {
     const { transport } = this.session;
-    const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
-    if (waitMs > 0 && transport.tryAcquirePoll()) {
-      return this.#pollPayment(resource, options).finally(() => transport.releasePoll());
-    }
-    const payment = await this.#pollPayment(resource, { ...options, waitMs: 0 });
-    if (waitMs > 0 && payment.status === "pending_approval") {
+    let waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
+    const deadline = performance.now() + waitMs;
+    const getRemainingMs = (): number => Math.max(Math.floor(deadline - performance.now()), 0);
+    for (; waitMs > 0; waitMs = getRemainingMs()) {
+      if (transport.tryAcquirePoll()) {
+        return this.#pollPayment(resource, { ...options, waitMs }).finally(() => transport.releasePoll());
+      }
+      const payment = await this.#pollPayment(resource, { ...options, waitMs: 0 });
+      if (payment.status === "signing") {
+        break; // That status ends soon, so its poll may exceed the limit.
+      }
+      if (payment.status !== "pending_approval") {
+        return payment;
+      }
       const { signal } = options;
-      await sleep(Math.min(waitMs, POLL_WAIT_MS), undefined, { signal }).catch(() => signal?.throwIfAborted());
+      const delayMs = Math.min(getRemainingMs(), POLL_WAIT_MS);
+      await sleep(delayMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
     }
-    // That status ends soon, so its poll may exceed the limit.
-    return waitMs > 0 && payment.status === "signing" ? this.#pollPayment(resource, options) : payment;
+    return this.#pollPayment(resource, { ...options, waitMs });
   }
 
   /** Polls again if an answer comes before `waitMs`, as after a retry, and has no news. */

@@ -153,6 +153,12 @@ test("polls leave HTTP/1.1 connections for other calls", { timeout: 55_000 }, as
     }
   });
   assert([...paths].filter((path) => path.includes("?wait=")).length < 1024);
+
+  // A call without room for a poll reads the payment again after its wait.
+  const statuses = ["pending_approval"];
+  proxies.intercept = ({ path = "" }) =>
+    path.endsWith("/last") ? { status: 200, body: JSON.stringify({ status: statuses.pop() ?? "approved" }) } : "hang";
+  assert.equal((await agent.getPayment(business, wallet.id, "last", { waitMs: 100 })).status, "approved");
 });
 
 test("an error while a payment waits for approvers is an unknown outcome, and pay resumes it", async (context) => {
