@@ -707,6 +707,7 @@ components:
         freeze_id: {$ref: "#/components/schemas/Hash"}
         freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze. The time since the repeated freeze that `freeze_id` names.}
         cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds.}
+        executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         unsubmitted: {type: boolean, description: For `overloaded` and with `cluster_time`. No copy of this HTTP request was submitted to the log.}
 
     Cluster:

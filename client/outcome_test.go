@@ -124,3 +124,17 @@ func TestWithdrawalReportsItsStoredVerdictInsteadOfInvalidBytes(t *testing.T) {
 		t.Errorf("Withdraw = %v, expected the signed payment", err)
 	}
 }
+
+func TestEditThatAProxyResendsIsNotReportedAsRejected(t *testing.T) {
+	f := newFixture(t)
+	var hasResent atomic.Bool
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if request.Method == http.MethodPut && !hasResent.Swap(true) {
+			forward()
+			must(f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(3)))
+		}
+		return forward()
+	})
+	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
+	expectOnlyUnknownOutcome(t, "an edit that took effect", err)
+}

@@ -295,6 +295,9 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if e.rejection = problem; e.request.observeProblem != nil {
 			e.request.observeProblem(problem)
 		}
+		if problem.IsExecuted { // A proxy may have sent the request more than once.
+			e.mayHaveApplied = true
+		}
 		e.stopWaitingForBudget()
 		e.addCredit(finished)
 		return false

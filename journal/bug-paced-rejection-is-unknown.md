@@ -11,7 +11,7 @@ enough to be relayed, so for a large body the node collects every copy's reply.
 A rejection that the ledger remembers would be no evidence: it stops later copies, but an earlier one may have taken effect.
 
 **Follow-up.** A model that tested the fix let nginx resend an edit that had taken effect. The copy was paced, and got `unsubmitted`. A leader now omits that for signatures
-that it has admitted (`server.TestResentEditIsNotReportedAsUnsubmitted`). A new leader does not know them, and a resending proxy could always hide an effect from its client.
+that it has admitted (`server.TestResentEditIsNotReportedAsUnsubmitted`). A new leader [finds them in the ledger](bug-resent-request-looks-rejected.md).
 
 **Cost.** One more field in problems. After a lost copy, a large change gets its 429 or 503 only after up to 2 s. Other 429s still make a
 rejection an unknown outcome.

@@ -209,7 +209,7 @@ func (l *Ledger) applyRequest(request *wire.Request) answer {
 	if request.Kind == wire.SignWithdrawal {
 		return l.applyWithdrawalTransaction(request)
 	}
-	return l.applyChange(request, makeIndexKey(prefixAdminRequest, append(signingText, request.Key[:]...)))
+	return l.applyChange(request, makeAdminRequestKey(signingText, request.Key))
 }
 
 func (l *Ledger) applyCompactPayment(command *wire.CompactPayment) {

@@ -110,7 +110,7 @@ func (s *Server) submit(c *call) response {
 func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 	switch {
 	case outcome.Problem != nil:
-		return newProblemResponse(outcome.Problem)
+		return s.describeProblem(c, outcome.Problem)
 	case outcome.Payment != nil && (c.routeIndex == paymentRoute || c.getRoute().path == withdrawalTransactionPath):
 		return s.describeSubmittedPayment(c, *s.verifyPayment(c, outcome))
 	case outcome.Payment != nil:

@@ -98,7 +98,8 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 // newPacingProblem answers a change that was shed before Backend.Submit. A proxy may have sent it before, unknown to the caller.
 func (s *Server) newPacingProblem(c *call, format string, arguments ...any) *api.Problem {
 	problem := api.NewProblem(api.ProblemOverloaded, format, arguments...)
-	problem.IsUnsubmitted = !s.admittedChanges.Contains(hashSignature(c))
+	isExecuted, err := s.hasExecuted(c) // An earlier leader may have admitted it.
+	problem.IsUnsubmitted = err == nil && !isExecuted && !s.admittedChanges.Contains(hashSignature(c))
 	return problem
 }
 

@@ -105,6 +105,9 @@ func newProblemResponse(problem *api.Problem) response {
 	if problem.ClusterTime != 0 {
 		body = strconv.AppendInt(append(body, `,"cluster_time":`...), problem.ClusterTime, 10)
 	}
+	if problem.IsExecuted {
+		body = append(body, `,"executed":true`...)
+	}
 	if problem.IsUnsubmitted {
 		body = append(body, `,"unsubmitted":true`...)
 	}

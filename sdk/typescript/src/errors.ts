@@ -143,6 +143,7 @@ export class ProblemError extends Error implements Problem {
   readonly freeze_id?: string;
   readonly freeze_age_ms?: number;
   readonly cluster_time?: number;
+  readonly executed?: boolean;
   readonly unsubmitted?: boolean;
 
   constructor(problem: Problem) {
@@ -154,6 +155,7 @@ export class ProblemError extends Error implements Problem {
     this.freeze_id = problem.freeze_id;
     this.freeze_age_ms = problem.freeze_age_ms;
     this.cluster_time = problem.cluster_time;
+    this.executed = problem.executed;
     this.unsubmitted = problem.unsubmitted;
   }
 }

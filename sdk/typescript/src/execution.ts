@@ -321,6 +321,7 @@ class Execution<T> {
         this.#attemptTimer = setTimeout(() => this.#reportRejection(problem), REJECTION_TIMEOUT_MS);
       }
       this.#rejection = problem;
+      this.#mayHaveApplied ||= problem.executed === true; // A proxy may have sent the request more than once.
       this.call.observeProblem?.(problem);
       this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#addCredit(attempt);

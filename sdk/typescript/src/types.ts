@@ -290,4 +290,6 @@ export interface Problem {
   cluster_time?: number;
   /** Accompanies `cluster_time` or `overloaded` if no copy of this HTTP request was submitted to the log. */
   unsubmitted?: boolean;
+  /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */
+  executed?: boolean;
 }

@@ -208,6 +208,16 @@ for (const [unsubmitted, expectedName] of [
   });
 }
 
+test("the rejection of a request that a proxy had sent before throws OutcomeUnknownError", async () => {
+  const body = JSON.stringify({ status: 409, code: "version_conflict", executed: true });
+  const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 409, body });
+  const transport = Object.assign(new Transport(undefined), { send });
+  const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+  const route = { shard: 0, signRequest: () => ({}) };
+  const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
+  await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: "OutcomeUnknownError" });
+});
+
 test("over HTTP/1.1, long polls leave a failed node without a burst of connections", async (context) => {
   let [runningCount, maxRunningCount] = [0, 0];
   const send: Transport["send"] = async (_url, { target }) => {

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
+)
+
+// HasExecuted reports whether the state shows that a copy of request took effect or was counted as a vote. request
+// must have a valid signature, and may be unparsed. A withdrawal's record has no request signature, so its submitter's
+// key stands for that.
+func (l *Ledger) HasExecuted(request *wire.Request) (bool, error) {
+	l.TrimCaches()
+	isExecuted := l.hasExecuted(request)
+	return isExecuted, l.err
+}
+
+func (l *Ledger) hasExecuted(request *wire.Request) bool {
+	if request.Kind != wire.DecidePayment && request.Kind != wire.CancelPayment && request.Kind != wire.SignWithdrawal {
+		_, isStored := l.get(l.copyIndexKey(makeAdminRequestKey(request.AppendSigningText(nil, l.clusterID), request.Key)))
+		// Entry version 1 also stores rejected edits under that key.
+		return isStored && l.version >= wire.EntryVersion2 || l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
+	}
+	b := l.loadBusiness(request.Business)
+	w := l.loadWallet(b, request.Wallet)
+	if w == nil {
+		return false
+	}
+	p := l.findPayment(b, w, makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID))
+	if p == nil {
+		return false
+	}
+	r := &p.record
+	if request.Kind == wire.SignWithdrawal { // A current admin's copy gets the payment, so its problem is about other bytes.
+		return r.Withdrawal != nil && r.Submitter == request.Key && !b.hasRole(request.Key, roleAdmin)
+	}
+	return slices.ContainsFunc(slices.Concat(r.Approvals, r.Veto, r.Retractions, r.RetractedApprovals), func(call wire.SignedCall) bool {
+		return call.Key == request.Key && call.Signature == request.Signature
+	})
+}
+
+// makeAdminRequestKey appends to signingText.
+func makeAdminRequestKey(signingText []byte, caller api.Key) indexKey {
+	return makeIndexKey(prefixAdminRequest, append(signingText, caller[:]...))
+}
