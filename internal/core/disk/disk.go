@@ -68,6 +68,9 @@ type LogState struct {
 	// The log holds the entries in (BaseIndex, LastIndex]. BaseTerm is the term of the entry at
 	// BaseIndex, which is zero unless older entries were archived or came as a checkpoint.
 	BaseIndex, BaseTerm, LastIndex uint64
+	// IsIncomplete says that damage may have cost the log synced writes, and that BaseTerm is only a lower bound. No replica
+	// runs on such a log. A recovery can continue from it, and its write of entries clears the field.
+	IsIncomplete bool `json:",omitzero"`
 }
 
 // Log is a replica's durable Raft log.

@@ -32,7 +32,7 @@ func (s *LogState) Apply(write LogWrite) error {
 				return fmt.Errorf("%w: entry has index %d, expected %d", ErrOutOfRange, index, expected)
 			}
 		}
-		s.LastIndex = firstIndex + uint64(len(write.Entries)) - 1
+		s.LastIndex, s.IsIncomplete = firstIndex+uint64(len(write.Entries))-1, false
 	}
 	if write.HardState != (HardState{}) {
 		s.HardState = write.HardState

@@ -31,8 +31,10 @@ type Survivor struct {
 	BaseIndex uint64
 	// Epoch and EpochTime are those of Status.
 	Epoch, EpochTime uint64
-	// IsMember says that the replica's own membership counts it as a voter.
+	// IsMember says that the replica's own membership counts it as a voter, and that its log is complete.
 	IsMember bool
+	// IsIncomplete is that of disk.LogState.
+	IsIncomplete bool
 	// IsRecoveryUnfinished says that the replica has the term of a recovery, but not the entry after that recovery's. Its commit
 	// index may then cover entries that only that recovery has committed.
 	IsRecoveryUnfinished bool
@@ -117,13 +119,15 @@ func InspectLog(log disk.Log) (Survivor, error) {
 		return Survivor{}, err
 	}
 	previousTerm, err := store.Term(max(store.lastIndex, store.baseIndex+1) - 1)
-	if err != nil {
+	state, loadErr := log.Load()
+	if err := errors.Join(err, loadErr); err != nil {
 		return Survivor{}, err
 	}
 	return Survivor{
 		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
 		Epoch: stored.membership.recoveryIndex, EpochTime: stored.membership.recoveryTime,
-		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id), HostState: stored.hostState,
+		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id) && !state.IsIncomplete,
+		IsIncomplete: state.IsIncomplete, HostState: stored.hostState,
 		IsRecoveryUnfinished: isRecoveryBetween(previousTerm, store.hardState.Term) || stored.membership.recoveryIndex >= max(store.lastIndex, 1),
 	}, nil
 }

@@ -64,7 +64,7 @@ func (s *Store) checkOrigin(states *stateStore, hasAnchor bool) (result error) {
 		//guard:reject I8 TestDataOfAnotherClusterIsRefusedUnchanged
 		case origin == disk.OriginOtherCluster:
 			result = fmt.Errorf("%w: the signatures or hashes of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
-		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting:
+		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting && s.options.Mode != OpenAndRepair:
 			result = fmt.Errorf("%w, or does not show its cluster: it has no anchor and no business, and the log of shard %d starts after index %d; empty the directory",
 				ErrOtherCluster, log.Shard, log.BaseIndex)
 		}
@@ -90,12 +90,12 @@ func (s *Store) checkLogContinuesState(log *catalogLog, state *shardState) error
 	if pinnedIndex, _ := binary.Uvarint(pin); pinnedIndex < log.BaseIndex {
 		return newCorruptionError("state of shard %d covers index %d, but its log starts after %d", log.Shard, pinnedIndex, log.BaseIndex)
 	}
-	if s.options.ReadAppliedIndex == nil {
+	if s.options.ReadAppliedIndex == nil || s.hasLostRecords {
 		return nil
 	}
 	appliedIndex, err := s.options.ReadAppliedIndex(state)
 	if err == nil && appliedIndex > log.LastIndex {
-		return newCorruptionError("state of shard %d covers index %d, but its log ends at %d", log.Shard, appliedIndex, log.LastIndex)
+		return newCorruptionError("%w: state of shard %d covers index %d, but its log ends at %d", errLostRecords, log.Shard, appliedIndex, log.LastIndex)
 	}
 	return err
 }

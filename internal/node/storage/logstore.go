@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -92,7 +93,7 @@ func (l *logStore) load() (err error) {
 	}
 	for i := max(firstSegment, 0); i < len(l.segmentStarts); i++ {
 		if start := l.segmentStarts[i]; i > firstSegment && start != l.catalog.EndPosition {
-			return newCorruptionError("records in %s end at position %d, but the next segment starts at %d", l.directory, l.catalog.EndPosition, start)
+			return newCorruptionError("%w: those in %s end at position %d, but the next segment starts at %d", errLostRecords, l.directory, l.catalog.EndPosition, start)
 		}
 		if err := l.replaySegment(l.segmentStarts[i]); err != nil {
 			return err
@@ -139,7 +140,7 @@ func (l *logStore) replaySegment(start uint64) error {
 	}
 	c := l.catalog
 	if uint64(len(data)) < c.EndPosition-start {
-		return newCorruptionError("%s has %d bytes, expected at least %d", path, len(data), c.EndPosition-start)
+		return newCorruptionError("%w: %s has %d bytes, expected at least %d", errLostRecords, path, len(data), c.EndPosition-start)
 	}
 	for {
 		replayed, size := decodeRecord(data[c.EndPosition-start:], c.EndPosition)
@@ -188,8 +189,9 @@ func (l *logStore) syncTail(syncedPosition uint64) error {
 		return err
 	}
 	tail := make([]byte, l.catalog.EndPosition-position)
-	if _, err = file.ReadAt(tail, int64(position-start)); err == nil {
-		_, err = file.WriteAt(tail, int64(position-start))
+	size, err := file.ReadAt(tail, int64(position-start))
+	if err == nil || errors.Is(err, io.EOF) { // OpenAndRepair accepts a truncated segment.
+		_, err = file.WriteAt(tail[:size], int64(position-start))
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -42,12 +42,18 @@ const (
 	OpenOrCreate
 	// OpenExisting never does.
 	OpenExisting
+	// OpenAndRepair is OpenExisting for a recovery. It reads all logs, and reduces each damaged one to the intact entries
+	// that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex.
+	OpenAndRepair
 )
 
 // ErrNoStore is the result of OpenExisting if there is neither data nor an anchor.
 var ErrNoStore = errors.New("it holds no replica")
 
-var errAnchorMismatch = errors.New("the data does not match the anchor")
+var (
+	errAnchorMismatch = errors.New("the data does not match the anchor")
+	errLostRecords    = errors.New("log records are missing")
+)
 
 // Options configures Open.
 type Options struct {
@@ -215,7 +221,19 @@ func (s *Store) create() error {
 
 // loadShards opens the existing data, upgrades it to formatVersion, and returns the state of each shard.
 func (s *Store) loadShards(found *anchor) (map[cluster.Shard]*shardState, error) {
-	if err := s.load(found); err != nil {
+	err := s.load(found)
+	// Without one of these errors, an invalid record is an interrupted write, after which nothing was acknowledged.
+	if s.options.Mode == OpenAndRepair && (errors.Is(err, errLostRecords) || errors.Is(err, errAnchorMismatch)) {
+		s.hasLostRecords = true
+		err = s.load(found)
+	}
+	if err == nil && s.options.Mode == OpenAndRepair {
+		err = s.repairLogs()
+	}
+	if err == nil {
+		err = s.states.deleteOrphans(s.logs.catalog.Logs)
+	}
+	if err != nil {
 		return nil, err
 	}
 	states, isUsed := map[cluster.Shard]*shardState{}, map[string]bool{}
@@ -255,9 +273,15 @@ func (s *Store) upgradeFormat(states map[cluster.Shard]*shardState) error {
 
 // load opens the existing data and compares it with found, which may be nil.
 func (s *Store) load(found *anchor) error {
-	loadErr := s.logs.load()
+	hasGap, loadErr := false, s.logs.load()
 	if loadErr == nil && s.options.Mode == OpenOrReplace {
-		loadErr = s.logs.checkNewestSegment()
+		loadErr = errors.Join(s.logs.checkNewestSegment(), s.logs.checkLogsComplete())
+	}
+	// Without an anchor nothing shows that an invalid record was never acknowledged.
+	mayHaveGap := s.hasLostRecords || s.options.Mode == OpenAndRepair && found == nil
+	if mayHaveGap && (loadErr == nil || errors.Is(loadErr, errLostRecords)) {
+		hasGap, loadErr = s.logs.replayPastDamage()
+		s.hasLostRecords = s.hasLostRecords || hasGap
 	}
 	if err := s.checkClusterID(); err != nil {
 		return err
@@ -285,7 +309,7 @@ func (s *Store) load(found *anchor) error {
 	if found.storeID != loaded.StoreID {
 		return newCorruptionError("%w: it has store ID %x, but the anchor has %x", errAnchorMismatch, loaded.StoreID, found.storeID)
 	}
-	if found.sequence > loaded.EndPosition {
+	if found.sequence > loaded.EndPosition && !hasGap {
 		return newCorruptionError("%w: its log ends at position %d, but the anchor has %d", errAnchorMismatch, loaded.EndPosition, found.sequence)
 	}
 	if err := s.loadStates(); err != nil {
@@ -300,7 +324,7 @@ func (s *Store) load(found *anchor) error {
 	default:
 		s.trust = disk.TrustUnproven
 	}
-	return s.logs.syncTail(found.sequence)
+	return s.logs.syncTail(min(found.sequence, loaded.EndPosition))
 }
 
 func (s *Store) loadStates() error {
@@ -311,10 +335,7 @@ func (s *Store) loadStates() error {
 	if err := s.fileSystem.RemoveAll(filepath.Join(s.directory, incomingDirectoryName)); err != nil {
 		return err
 	}
-	if err := s.openStates(true); err != nil {
-		return err
-	}
-	return s.states.deleteOrphans(s.logs.catalog.Logs)
+	return s.openStates(true)
 }
 
 func (s *Store) openStates(mustExist bool) (err error) {

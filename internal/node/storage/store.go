@@ -32,6 +32,8 @@ type Store struct {
 	trust     disk.Trust
 	failure   *failureLatch
 	locks     []io.Closer
+	// hasLostRecords says that OpenAndRepair could not replay all synced records.
+	hasLostRecords bool
 
 	logs      *logStore
 	committer *committer
@@ -203,7 +205,7 @@ func (s *Store) Close() error {
 		for _, opened := range s.shards {
 			opened.state.close()
 		}
-		// With a complete catalog, damage in the newest segment does not end the log for DiscardDamagedEntries.
+		// With a complete catalog, damage in the newest segment affects only the logs of the damaged records.
 		err := errors.Join(s.committer.close(), s.states.close(), s.logs.saveCatalog())
 		if failure := s.failure.get(); failure != nil {
 			return failure

@@ -114,7 +114,9 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 	}
 	var write disk.LogWrite
 	switch {
-	case isCopy && plan == nil:
+	case stored.IsIncomplete && plan != nil && !isPending:
+		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
+	case isCopy && plan == nil, stored.IsIncomplete && !p.isLogNeeded(plan):
 		result.SetAsideCount++
 		return func() error { return store.SetAsideShard(shard) }, nil
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):
@@ -141,6 +143,11 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 		write.Entries = append(write.Entries, freeze)
 	}
 	return func() error { return appendDurably(log, write) }, err
+}
+
+// isLogNeeded reports whether plan, which may be nil, continues from the node's log or drops it as a side of a fork.
+func (p *Participant) isLogNeeded(plan *signedPlan) bool {
+	return plan != nil && (plan.GetSourceNode() == p.node || plan.Fork != nil && !slices.Contains(plan.Fork.Kept, p.node.String()))
 }
 
 // isPlanPending reports whether plan, which may be nil, has yet to be carried out on the replica stored. The term

@@ -21,8 +21,6 @@ type memoryStore struct {
 
 func (memoryStore) ListShards() []cluster.Shard { return []cluster.Shard{0} }
 
-func (memoryStore) DiscardDamagedEntries(cluster.Shard) error { return nil }
-
 func (s memoryStore) OpenShard(cluster.Shard) (disk.Log, disk.State, error) {
 	return s.stored.Log(), s.stored.State(), nil
 }

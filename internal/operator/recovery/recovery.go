@@ -71,7 +71,6 @@ type Store interface {
 	ListShards() []cluster.Shard
 	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
 	SetAsideShard(cluster.Shard) error
-	DiscardDamagedEntries(cluster.Shard) error
 	InstallShard(cluster.Shard) (disk.Installation, error)
 }
 

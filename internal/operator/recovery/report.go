@@ -95,7 +95,7 @@ func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
 	if err := cmp.Or(listErr, err); err != nil {
 		return nil, err
 	}
-	err = p.useStore(storage.OpenExisting, func(store Store) (err error) {
+	err = p.useStore(storage.OpenAndRepair, func(store Store) (err error) {
 		report, err = p.InspectStore(store, earlier, applied...)
 		return err
 	})
@@ -126,9 +126,6 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*A
 }
 
 func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log) (Log, error) {
-	if err := store.DiscardDamagedEntries(shard); err != nil {
-		return Log{}, err
-	}
 	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return Log{}, err

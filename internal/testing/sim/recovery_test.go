@@ -31,9 +31,6 @@ func (s stoppedStore) ConfirmTrust() error {
 	return nil
 }
 
-// DiscardDamagedEntries has nothing to do, because a simulated disk has no checksums.
-func (stoppedStore) DiscardDamagedEntries(cluster.Shard) error { return nil }
-
 func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) {
 	_, state, err := s.storage.OpenShard(id)
 	return synchronousLog{s.disks[id].Log(), s.disks[id]}, state, err

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+)
+
+// damageLogEntry flips a bit of the first entry with requestID in a stopped node's log.
+func (f *fixture) damageLogEntry(index int, requestID string) {
+	f.Helper()
+	for _, path := range must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))) {
+		data := must(os.ReadFile(path))
+		if offset := bytes.Index(data, []byte(requestID)); offset >= 0 {
+			data[offset] ^= 1
+			f.check(os.WriteFile(path, data, 0o600))
+			return
+		}
+	}
+	f.Fatalf("no segment of node %d has request ID %q", index, requestID)
+}
+
+// After the crash, the stored state precedes the damaged entry, unless a periodic flush came between the two.
+func TestRecoveryFromADamagedLogAfterACrash(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(2 * shardCount)
+	f.waitUntilApplied()
+	damaged := must(f.wallets[0].Pay(t.Context(), "damaged", newIntent(api.Dollar), builder))
+	f.waitUntilApplied()
+	f.check(f.Kill(5))
+	for index := 1; index <= 4; index++ {
+		f.wipeNode(index)
+		f.check(os.Remove(f.nodes[index-1].AnchorFile))
+	}
+	f.damageLogEntry(5, "damaged")
+	f.runRecoveryStep(0, "may have lost its last entries", "inspect", 5, "--output", f.getPath("report-5.json"))
+	approvals := f.approveRecovery("continue from the log of node 5.1", 5)
+	for index := 1; index <= 4; index++ {
+		f.runRecoveryStep(0, "", "apply", index, append([]string{"--copy-from", f.nodes[4].DataDir}, approvals...)...)
+	}
+	f.runRecoveryStep(0, "4 continue their shard", "apply", 5, approvals...)
+	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
+
+	if _, err := f.admin.GetPayment(t.Context(), f.businesses[0], damaged.Wallet, "damaged", 0); err == nil {
+		f.unknown[0].Store("damaged", damaged)
+	} else if events, _, err := f.admin.GetEvents(t.Context(), f.businesses[0], 0, 0); !slices.ContainsFunc(events, func(event api.Event) bool {
+		return event.Change != nil && event.Change.LostSince.Unix() > 0 && !event.Change.LostSince.After(damaged.CreatedAt)
+	}) {
+		t.Fatalf("the events are %v with error %v, expected a lost_since of at most %s", events, err, damaged.CreatedAt)
+	}
+	f.checkPayments()
+}
+
+func TestDamagedLogIsNoVoterAndIsRebuilt(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(2 * shardCount)
+	f.waitUntilApplied()
+	f.check(f.Kill(5))
+	f.payMany(shardCount)
+	f.wipeNode(1)
+	f.payMany(shardCount)
+	f.check(f.Kill(3))
+	f.check(f.Kill(4))
+	f.wipeNode(2)
+	f.damageLogEntry(5, fmt.Sprint("order-", shardCount))
+	approvals := f.approveRecovery("continue from the log of node", 3, 4, 5)
+	f.runRecoveryStep(0, "0 were set aside", "apply", 3, approvals...)
+	f.runRecoveryStep(0, "0 were set aside", "apply", 4, approvals...)
+	f.runRecoveryStep(0, "4 were set aside", "apply", 5, approvals...)
+	f.startNodes(2, 3, 4, 5)
+	f.checkPayments()
+}
