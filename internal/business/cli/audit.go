@@ -107,8 +107,13 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 			return s.printOutcome(nil, result, "The archive of shard %d leads to the export's first %d events.", result.Shard, result.BusinessHead.Count)
 		}
 		var entryCount uint64
+		var failures []error
 		for shard := range cluster.Shard(manifest.ShardCount) {
 			result, err := audit.Replay{Manifest: manifest, Directory: directory, Shard: shard}.Run(s.ctx)
+			if err != nil && s.ctx.Err() == nil {
+				failures = append(failures, err)
+				continue
+			}
 			if err == nil && result.Index > 0 {
 				entryCount += result.Index
 				err = s.printOutcome(nil, result, "Shard %d: %d entries, %d sealed payments, hash %s", shard, result.Index, result.SealedCount, result.Hash)
@@ -116,6 +121,9 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 			if err := errors.Join(err, s.output.Flush()); err != nil {
 				return err
 			}
+		}
+		if len(failures) > 0 {
+			return fmt.Errorf("the replay failed for %d of %d shards:\n%w", len(failures), manifest.ShardCount, errors.Join(failures...))
 		}
 		if entryCount == 0 {
 			return fmt.Errorf("%s holds no archive file", directory)

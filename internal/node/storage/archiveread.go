@@ -62,7 +62,9 @@ func (m *archiveMerger) readEntry(index uint64) (entry disk.Entry, err error) {
 		m.opened = append(m.opened, m.unopened[0])
 	}
 	if len(m.opened) == 0 {
-		return disk.Entry{}, fmt.Errorf("%s starts at entry %d, expected entry %d", m.unopened[0].path, m.unopened[0].firstIndex, index)
+		return disk.Entry{}, fmt.Errorf("no archive holds entries %d to %d, which precede %s: add another node's archives; "+
+			"if a recovery discarded their only copy, the shard cannot be replayed, but its exports can still be verified",
+			index, m.unopened[0].firstIndex-1, m.unopened[0].path)
 	}
 	for i, cursor := range m.opened {
 		held, err := cursor.readEntry(index)

@@ -95,3 +95,25 @@ func TestAuditReplayOfArchive(t *testing.T) {
 	f.check(os.WriteFile(first, data, 0o600))
 	f.runCommand(1, "shard 1: ", f.formatAuditArguments("replay", directory)...)
 }
+
+func TestAuditReplayNamesADiscardedStartAndChecksTheOtherShards(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(2 * shardCount)
+	f.waitUntilApplied()
+	f.check(f.Stop(1))
+	f.damageLogEntry(1, "order-1")
+	f.runRecoveryStep(0, "discarding the damaged start", "inspect", 1, "--output", f.getPath("report.json"))
+	directory, configFile := f.getPath("archive"), f.nodes[0].ConfigFile
+	settings := fmt.Appendf(nil, "archive_dir = %q\nlog_retention = \"1s\"\n", directory)
+	f.check(os.WriteFile(configFile, append(settings, must(os.ReadFile(configFile))...), 0o600))
+	f.startNodes(1)
+	f.waitUntil("each shard has an archive", func() bool {
+		return !slices.ContainsFunc([]int{0, 1, 2, 3}, func(shard int) bool {
+			return must(filepath.Glob(filepath.Join(directory, fmt.Sprintf("shard-%05d-*.archive", shard)))) == nil
+		})
+	})
+	f.check(f.Stop(1))
+	for _, expectedText := range []string{"Shard 3:", "shard 1: no archive holds entries 1 to ", "1 of 4 shards"} {
+		f.runCommand(1, expectedText, f.formatAuditArguments("replay", directory)...)
+	}
+}
