@@ -84,9 +84,9 @@ func (v *verifier) checkSealedPayment(record *ledger.PaymentRecord, payment *api
 	if business == nil || wallet == nil {
 		return fmt.Errorf("policy versions %+v were not in force at %v", record.PolicyVersion, payment.DecidedAt)
 	}
-	if payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown {
-		if record.Status != api.StatusFailed || !business.Frozen || record.Signers != 0 || len(record.Signature) > 0 {
-			return errors.New("its outcome is unknown, but it was sealed, or its business was not frozen")
+	if payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown && record.Signers == 0 {
+		if record.Status != api.StatusFailed || !business.Frozen || len(record.Signature) > 0 {
+			return errors.New("its outcome is unknown, but it has a signature, or its business was not frozen")
 		}
 		return nil
 	}

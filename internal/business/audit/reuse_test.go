@@ -128,3 +128,21 @@ func TestVerifyCountsASupersededRefusalOnlyAsFailed(t *testing.T) {
 		t.Errorf("the counts of refusals, failures and approvals are %d, expected %d", actual, expected)
 	}
 }
+
+func TestVerifyChecksADiscardedSealAsASealedPayment(t *testing.T) {
+	f := newFixture(t)
+	discardSeal := func(record *ledger.PaymentRecord) {
+		record.Status, record.Signature, record.Refusal = api.StatusFailed, nil, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
+	}
+	records := f.decodeRecords()
+	event := must(ledger.DecodeEvent(records[approvedPayment-1]))
+	discardSeal(event.Payment)
+	records[approvedPayment-1] = event.Encode()
+	if summary, err := f.verify(f.signExport(records)); err != nil || summary.FailedCount != 1 {
+		t.Errorf("Verify = %+v, %v, expected one failed payment", summary, err)
+	}
+	f.expectEditsRejected(t, map[string]func([]*ledger.Event){"0 approvers approved it": func(e []*ledger.Event) {
+		discardSeal(e[approvedPayment].Payment)
+		e[approvedPayment].Payment.Approvals = nil
+	}})
+}

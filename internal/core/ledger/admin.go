@@ -104,7 +104,7 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 	}
 	if l.version >= wire.EntryVersion3 {
 		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.endAllReservations()
+		l.endReservationsAfterLoss()
 		l.markUnfinishedWallets()
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
@@ -10,6 +11,8 @@ import (
 // a payment that they refuse. Their verdicts cannot change, because another replica may have applied them. So
 // each such refusal is superseded by a second final event, with an unknown outcome. A stored request key never
 // changes, so it still leads to the refusal, and a key with prefixSuperseded leads on from there.
+// The lost log may also have refused, or signed in another round, a payment that those entries seal. Such a seal is
+// discarded, unless the log has its signature.
 
 // The superseding events are appended in steps. A step loads at most supersessionStepSize events and businesses.
 // It looks for pendingRefusals in at most supersessionScanSize businesses, which costs one key lookup each.
@@ -44,9 +47,23 @@ func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
 		return
 	}
 	l.losses = append(l.losses, dataLoss{divergence.LossTime, l.sequenceOffset})
-	for number := uint32(1); number <= l.businessCount && divergence.RefusalTime != 0; number++ {
+	if divergence.RefusalTime == 0 {
+		return
+	}
+	//guard:effect I3 TestUncommittedSealIsNeverOpened
+	l.discardSeals(divergence.RefusalTime)
+	for number := uint32(1); number <= l.businessCount; number++ {
 		if b := l.loadBusinessByNumber(number); b != nil && l.mayHaveLostPayments(b) {
 			l.scheduleSupersession(b, divergence.RefusalTime)
+		}
+	}
+}
+
+// discardSeals gives an unknown outcome to each open payment that was sealed from startTime on.
+func (l *Ledger) discardSeals(startTime uint64) {
+	for _, p := range l.ListOpenPayments() {
+		if p.Phase == PhaseSealed && uint64(p.record.DecidedAt) >= startTime && l.mayHaveLostPayments(p.business) {
+			l.failSealedPayment(p, &policy.Refusal{Code: api.ReasonOutcomeUnknown})
 		}
 	}
 }
@@ -86,7 +103,7 @@ func (l *Ledger) loadUnsignedSince(b *business, sequence, startTime uint64) *Eve
 }
 
 // runSupersessionStep serves the businesses round-robin. previousTime is the log time before the entry with stamp. No step
-// runs in a recovery's entry, whose stamp is zero, for the reason given at endAllReservations.
+// runs in a recovery's entry, whose stamp is zero, for the reason given at endReservationsAfterLoss.
 func (l *Ledger) runSupersessionStep(previousTime, stamp int64) {
 	if stamp == 0 || previousTime/supersessionInterval == stamp/supersessionInterval {
 		return
@@ -113,6 +130,9 @@ func (l *Ledger) supersedeRefusals(b *business, pending pendingRefusals, budget 
 		}
 		if event.isRefusal() && l.findSupersedingEvent(b, pending.lastSequence, event) == 0 {
 			l.supersedeRefusal(b, pending.lastSequence, event)
+		} else if event.Payment.hasUnknownOutcome() && event.Payment.Signers != 0 {
+			//guard:effect I4 TestUncommittedSealIsNeverOpened
+			l.chargeDiscardedSeal(b, pending.lastSequence, event)
 		}
 		pending.lastSequence = event.links.inBusiness
 	}
@@ -130,17 +150,38 @@ func (l *Ledger) supersedeRefusal(b *business, sequence uint64, event *Event) {
 	p.record.EvaluationIndex, p.record.EvaluatedAt, p.record.DecidedAt = l.head.Index, l.head.Time, l.head.Time
 	l.markOutcomeUnknown(p)
 	p.record.Refusal.Detail = string(refusalCode)
-	if accepted, reason := w.chain.Check(p.transaction, w.makeTransfer(&p.record.Intent), getWidestLimits(event.Time)); reason == nil {
-		p.fee = accepted.Fee
-	}
-	l.chargeUnknownOutcome(p)
+	l.chargeRestoredPayment(p, event.Time)
 	l.finishPayment(p)
 	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
 }
 
+// chargeDiscardedSeal charges the current day once, for the same reason, unless the seal has charged that day.
+func (l *Ledger) chargeDiscardedSeal(b *business, sequence uint64, event *Event) {
+	w := l.loadWallet(b, event.Payment.Wallet)
+	if _, isCharged := l.get(l.makeSerialKey(prefixSuperseded, b.number, sequence)); w == nil || isCharged {
+		return
+	}
+	if policy.GetNextMidnight(event.Payment.DecidedAt) <= l.head.Time {
+		l.chargeRestoredPayment(l.restorePayment(b, w, event.Payment), event.Payment.DecidedAt)
+	}
+	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), nil)
+}
+
+// chargeRestoredPayment reads the fee, which a final record lacks, from p's transaction as of logTime.
+func (l *Ledger) chargeRestoredPayment(p *Payment, logTime int64) {
+	if accepted, reason := p.wallet.chain.Check(p.transaction, p.wallet.makeTransfer(&p.record.Intent), getWidestLimits(logTime)); reason == nil {
+		p.fee = accepted.Fee
+	}
+	l.chargeUnknownOutcome(p)
+}
+
+func (r *PaymentRecord) hasUnknownOutcome() bool {
+	return r.Status == api.StatusFailed && r.Refusal != nil && r.Refusal.Code == api.ReasonOutcomeUnknown
+}
+
 // SupersedesRefusal reports whether r replaces an earlier record that refused its request ID.
 func (r *PaymentRecord) SupersedesRefusal() bool {
-	return r.Status == api.StatusFailed && r.Refusal != nil && r.Refusal.Code == api.ReasonOutcomeUnknown && r.Refusal.Detail != ""
+	return r.hasUnknownOutcome() && r.Refusal.Detail != ""
 }
 
 // isRefusal accepts a nil e.

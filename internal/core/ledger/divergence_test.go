@@ -258,7 +258,7 @@ func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {
 		seal := newSeal(f.expect(f.reserve("order", 1), "signing").Open)
 		f.apply(wire.AppendSeal(nil, seal))
 		if isRecovered {
-			f.recoverWithUncommitted(f.now)
+			f.recoverWithUncommitted(f.now + 1)
 		}
 		f.apply(wire.AppendRecord(nil, newRecord(seal)))
 		events, _ := f.readEventsAfter(0)

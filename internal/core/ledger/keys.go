@@ -49,7 +49,7 @@ const (
 	prefixRequestID     = disk.FirstHashedPrefix // hash of wallet and request ID: sequence of the final payment
 	prefixPayload       = disk.LastHashedPrefix  // hash of wallet and signed payload: sequence of the sealed payment (duplicate.go)
 	prefixDelayedRecord = 'T'                    // business, minute of a seal: the latest time of a record (paymenttime.go)
-	prefixSuperseded    = 'S'                    // business, sequence of a refusal: sequence of the event that supersedes it (divergence.go)
+	prefixSuperseded    = 'S'                    // business, sequence of a refusal: sequence of the event that supersedes it; of a charged, discarded seal: empty (divergence.go)
 	prefixOpenPayment   = 'o'                    // business, payment ID: open payment
 
 	prefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings

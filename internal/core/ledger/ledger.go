@@ -156,10 +156,15 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
 			l.deriveDecisionTimes()
 			l.markUnverifiedEvents()
+			//guard:effect I3 TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment
+			l.deriveDataLosses()
 		}
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
 		l.runSupersessionStep(previousTime, stamp)
-		l.expireOverduePayments()
+		//guard:require I4 TestRestartedRecoveryChargesTheCurrentDay
+		if stamp != 0 || l.version < wire.EntryVersion3 { // See endReservationsAfterLoss.
+			l.expireOverduePayments()
+		}
 		l.expireRejections()
 		l.applyCommands(entry)
 	}

@@ -102,9 +102,12 @@ func (l *Ledger) isSealProvenBad(p *Payment, proof *wire.SignedMaskShares) bool 
 }
 
 func (l *Ledger) failPayment(p *Payment, faulty cluster.OperatorSet) {
+	l.failSealedPayment(p, &policy.Refusal{Code: api.ReasonBadShare, Detail: fmt.Sprint((faulty & cluster.AllOperators).ListNumbers())})
+}
+
+func (l *Ledger) failSealedPayment(p *Payment, reason *policy.Refusal) {
 	l.detachPayment(p)
-	detail := fmt.Sprint((faulty & cluster.AllOperators).ListNumbers())
-	p.record.Status, p.record.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonBadShare, Detail: detail}
+	p.record.Status, p.record.Refusal = api.StatusFailed, reason
 	l.finishPayment(p)
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -65,12 +66,43 @@ func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.Business
 	}
 }
 
-// endAllReservations makes every reserved payment overdue, so that the next entry ends it before any command.
-// A recovery's own entry has no stamp, and would charge the payments to the day of the last surviving entry.
-func (l *Ledger) endAllReservations() {
+// deriveDataLosses runs at the switch to entry version 3, and puts the freezes of earlier recoveries under its rules.
+func (l *Ledger) deriveDataLosses() {
+	for number := range l.businessCount {
+		if b := l.loadBusinessByNumber(number + 1); b != nil && b.policy.Frozen && l.isFrozenSinceRecovery(b) {
+			l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
+		}
+	}
+	l.endReservationsAfterLoss()
+}
+
+// isFrozenSinceRecovery reads b's policies, newest first, up to one that is not frozen.
+func (l *Ledger) isFrozenSinceRecovery(b *business) bool {
+	for sequence := b.lastChangeByKind[slices.Index(changeKinds[:], api.ChangeBusinessPolicy)]; sequence != 0; {
+		event, _ := l.loadEvent(b, sequence)
+		if event == nil {
+			break
+		}
+		if event.Change.FreezeAll != nil {
+			return true
+		}
+		if change := l.describeChange(event.Change, event.Time); change == nil || !change.BusinessPolicy.Frozen {
+			break
+		}
+		sequence = event.links.inSubset
+	}
+	return false
+}
+
+// endReservationsAfterLoss makes each reserved payment of a business with mayHaveLostPayments overdue, so that the next
+// entry with a stamp ends it before any command. A recovery's own entry has no stamp, and would charge the payments
+// to the day of the last surviving entry.
+func (l *Ledger) endReservationsAfterLoss() {
 	for _, entry := range l.deadlines {
-		entry.payment.record.ExpiresAt, entry.payment.approvalDeadline = l.head.Time, l.head.Time
-		l.markPaymentDirty(entry.payment)
+		if p := entry.payment; l.mayHaveLostPayments(p.business) {
+			p.record.ExpiresAt, p.approvalDeadline = l.head.Time, l.head.Time
+			l.markPaymentDirty(p)
+		}
 	}
 	l.updateDeadlines(nil)
 }

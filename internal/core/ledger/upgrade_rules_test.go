@@ -33,7 +33,7 @@ func TestPolicyRulesOfVersion2StartWithItsFirstEntry(t *testing.T) {
 	f.expect(f.submitInVersion1(rejected), "business_frozen")
 
 	business := *must(f.GetBusiness(admin1.key, "acme", f.now))
-	business.Version, business.AdminQuorum = business.Version+1, 3
+	business.Version, business.AdminQuorum, business.Frozen = business.Version+1, 3, false
 	sendByQuorum("", business)
 
 	f.expect(f.getPayment("pending"), "pending_approval")
