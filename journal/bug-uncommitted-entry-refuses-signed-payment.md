@@ -6,7 +6,7 @@
 After a recovery from the old leader, that payment read `refused` with `daily_cap_exceeded`, so the agent could pay again under a new request ID.
 An uncommitted freeze, cancellation, rejection or expiry had the same effect.
 
-**Cause.** `PlanRecovery` continues after the source's last entry, so its uncommitted tail gets ordinary verdicts before the freeze. `endAllReservations` reaches only payments that are still open then.
+**Cause.** `PlanRecovery` continues after the source's last entry, so its uncommitted tail gets ordinary verdicts before the freeze. `endReservationsAfterLoss` reaches only payments that are still open then.
 
 **Fix.** The source's report has the log time of its first uncommitted entry. Three operators sign it in the new command `Divergence`, which is valid only in the freeze's entry, so no leader can void refusals with it.
 That entry gives each refusal since that time a second final event, `failed` with `outcome_unknown`. Reads, retries, lists and events then show only the second. The next entry charges it, so that the charge falls on the day of the recovery.

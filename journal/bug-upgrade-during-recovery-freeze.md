@@ -1,0 +1,13 @@
+# After an upgrade during a recovery's freeze, a lost payment was signed again
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** 6bd499d recovered a shard, and the nodes were upgraded before a business had reconciled. The new steps then left a lost payment waiting for approval, and it was signed a second time.
+
+**Cause.** Only a freeze in an entry of version 3 marked the business. The changelog asked for all unfreezes before an upgrade, which operators cannot bring about.
+
+**Fix.** The switch to version 3 marks each business whose policies have been frozen ever since a recovery, and ends its reservations with an unknown outcome.
+
+**Cost.** That entry reads the latest policies of each frozen business. A payment that 6bd499d has already refused during the freeze stays refused.
+
+**Test.** `ledger.TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment`.
