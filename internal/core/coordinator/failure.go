@@ -29,7 +29,6 @@ func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signatur
 // the mask shares that job has tried are signed and agree, which replicas require as proof.
 func (c *Coordinator) proposeFailure(job *opening) bool {
 	p := job.payment
-	c.recordSuspects(job) // A suspect may withhold the signature that the proof needs.
 	failure := &wire.Failure{Payment: job.seal.Payment, Faulty: job.faulty, SignedMaskShares: *p.signedShares}
 	for excluded := range cluster.AllOperators.All() {
 		failure.Holders = p.signedShares.Holders & job.holders.Without(excluded)
@@ -46,7 +45,8 @@ func (c *Coordinator) proposeFailure(job *opening) bool {
 }
 
 // recordSuspects lowers the rank of the signers that may have spoiled the seal of job. It believes the seal's list
-// of signers only for a round of this coordinator, because an earlier leader could name any.
+// of signers only for a round of this coordinator, because an earlier leader could name any. It needs no proof
+// that the seal is bad, which the signer could withhold: any three honest mask shares open an honest seal.
 func (c *Coordinator) recordSuspects(job *opening) {
 	for operator := range job.suspects.All() {
 		c.suspectedUntil[operator-1] = c.now + suspectAvoidDuration

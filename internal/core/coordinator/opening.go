@@ -230,15 +230,20 @@ func (o *opening) finishAll() {
 	}
 }
 
-// diagnose decides whether the seal itself is bad, which takes four mask shares that agree, and if
-// so finds the signers whose shares were wrong.
+// diagnose decides whether the seal itself is bad, which takes four mask shares that agree, and finds the
+// signers whose shares were wrong. Without those four it finds only suspects.
 //
 // Two dishonest operators can shift their mask shares so that they agree with two honest ones on a wrong
 // polynomial. A signer is therefore banned only if its own mask share is among those that agree. It must also
 // have signed that share, which could otherwise belong to a seal of another fork.
 func (s *Service) diagnose(job *opening) {
 	id := job.keys.Batch.Group
-	var agreeing, openers cluster.OperatorSet
+	var agreeing, openers, decodable cluster.OperatorSet
+	for holder := range job.holders.All() {
+		if _, err := id.DecodeScalar(job.shares[holder-1]); err == nil {
+			decodable = decodable.With(holder)
+		}
+	}
 	for excluded := range cluster.AllOperators.All() {
 		if subset := job.holders.Without(excluded); mask.AreConsistent(id, subset, &job.shares) {
 			agreeing, job.isSealBad = agreeing|subset, true
@@ -246,7 +251,7 @@ func (s *Service) diagnose(job *opening) {
 		}
 	}
 	sealed := job.sealedRound
-	if !job.isSealBad || sealed == nil {
+	if sealed == nil {
 		return
 	}
 	for rank, reply := range sealed.replies {
@@ -255,6 +260,9 @@ func (s *Service) diagnose(job *opening) {
 			continue
 		}
 		operator := sealed.signers[rank].Operator()
+		if !job.isSealBad {
+			openers = selectOpeners(decodable, operator)
+		}
 		share, err := mask.Remove(id, operator, job.seal.Signers, reply.Masked, openers, &job.shares)
 		if err == nil && s.protocols[scheme.GetByChain(job.candidate.Evaluation.Chain)].isShareInvalid(sealed, rank, share, job.keys) {
 			job.suspects = job.suspects.With(operator)
@@ -269,9 +277,24 @@ func (s *Service) diagnose(job *opening) {
 	}
 }
 
+// selectOpeners returns three of holders. They include signer if possible, so that its share is judged by its own
+// mask share alone.
+func selectOpeners(holders cluster.OperatorSet, signer cluster.Operator) cluster.OperatorSet {
+	for operator := range holders.Without(signer).All() {
+		if holders.Len() > cluster.Threshold {
+			holders = holders.Without(operator)
+		}
+	}
+	return holders
+}
+
 // finish runs on the event loop and appends the record of the opening.
 func (o *opening) finish() {
 	c, p := o.coordinator, o.payment
+	if o.isRetry && o.candidate.Signature == nil {
+		//guard:effect I7 sim.TestSignerThatStallsOpeningsIsAvoidedAmongFour
+		c.recordSuspects(o)
+	}
 	switch {
 	case p.phase != phaseOpening:
 	case o.candidate.Signature != nil:

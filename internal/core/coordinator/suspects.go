@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ type suspectTracker struct {
 	// suspects is a cluster.OperatorSet that holds until the monotonic time expiresAt.
 	suspects  atomic.Uint32
 	expiresAt atomic.Int64
+	// commonSuspect is the cluster.OperatorSet of the only operator that is in all bad sets, or empty.
+	commonSuspect atomic.Uint32
 
 	mutex sync.Mutex
 	// badSets holds the sets of signers that contain a faulty one.
@@ -38,7 +41,21 @@ func (t *suspectTracker) addBadSet(signers cluster.OperatorSet, now time.Duratio
 		}
 	}
 	t.suspects.Store(uint32(best))
+	t.commonSuspect.Store(uint32(t.findCommonSuspect()))
 	t.expiresAt.Store(int64(now + suspectAvoidDuration))
+}
+
+func (t *suspectTracker) findCommonSuspect() cluster.OperatorSet {
+	common := cluster.AllOperators
+	for set, isBad := range t.badSets {
+		if isBad {
+			common &= cluster.OperatorSet(set)
+		}
+	}
+	if common.Len() > 1 {
+		return 0
+	}
+	return common
 }
 
 // computeScore orders pairs by the number of bad sets that they intersect, and then by the size of those intersections.
@@ -58,12 +75,18 @@ func (t *suspectTracker) getSuspects(now time.Duration) cluster.OperatorSet {
 	return cluster.OperatorSet(t.suspects.Load())
 }
 
-// getAvoidedSuspects returns the tracker's suspects for an ECDSA round. It returns none if another voter's log is
-// stuck, or if only a round with a suspect would have stock. unstocked is the result of View.GetUnstockedOperators.
+// getAvoidedSuspects returns the tracker's suspects for an ECDSA round. It returns at most the common suspect if another
+// voter's log is stuck, or if only a round with a suspect would have stock. unstocked is the result of View.GetUnstockedOperators.
 func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked cluster.OperatorSet) cluster.OperatorSet {
 	suspects := c.service.suspects.getSuspects(c.now)
 	if criteria.scheme != scheme.ECDSA || suspects == 0 {
 		return 0
+	}
+	common := cluster.OperatorSet(c.service.suspects.commonSuspect.Load())
+	for operator := range (cluster.AllOperators &^ suspects).All() {
+		if rank := c.getRanking().ranks[operator-1]; rank == 0 || rank&penaltySilent != 0 {
+			return cmp.Or(common, suspects) // One suspect must sign. If that fails, it becomes the common one.
+		}
 	}
 	view, others := c.service.config.Peers.GetView(), make([]cluster.NodeID, 0, cluster.OperatorCount)
 	for operator := range (cluster.AllOperators &^ suspects).All() {
@@ -71,13 +94,13 @@ func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked clu
 		peer := view.GetPeer(voter)
 		isReportDue := peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip
 		if isReportDue && c.isLagging(voter, criteria.evaluationIndex) {
-			return 0
+			return common
 		}
 		others = append(others, voter)
 	}
 	// A suspect can put another operator into unstocked, so only the others' reports about each other count.
 	if unstocked != cluster.AllOperators && !view.HaveStock(others) {
-		return 0
+		return common
 	}
 	return suspects
 }

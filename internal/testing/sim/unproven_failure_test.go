@@ -9,7 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // checkBadSignerIsAvoided stops one operator. Another sends wrong signature shares, and editShare keeps its mask
@@ -51,6 +50,51 @@ func TestBadSignerWithAnUnsignedMaskShareIsAvoidedAmongFour(t *testing.T) {
 
 func TestBadSignerWithAWrongMaskShareIsAvoidedAmongFour(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) }))
+		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) })
+		s.require(err == nil, "%v", err)
 	})
+}
+
+func TestSignerThatStallsOpeningsIsAvoidedAmongFour(t *testing.T) {
+	for _, test := range []struct {
+		chain           api.Chain
+		dropsMaskShares bool
+		maxSpoiledCount int
+	}{{api.ChainSolana, false, 1}, {api.ChainSolana, true, 1}, {api.ChainBase, false, 2}, {api.ChainBase, true, 2}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runSeeds(t, limitUnderRace(3), func(w *world) {
+				leader, followers := w.startBaseCluster(test.chain)
+				corruptShares := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
+					if reply, isReply := message.(*wire.SignReply); isReply {
+						reply.Masked[16] ^= 1
+					} else if share, isShare := message.(*wire.MaskShare); isShare {
+						share.Share[8] ^= 1
+					}
+				})
+				followers[0].isDishonest = true
+				followers[0].rewrite = func(sent *packet) []*packet {
+					if test.dropsMaskShares {
+						remaining := dropMessages[*wire.MaskShare](sent)
+						if len(remaining) == 0 {
+							return nil
+						}
+						sent = remaining[0]
+					}
+					return corruptShares(sent)
+				}
+				w.network.impair(followers[1:], w.nodes, impairment{delay: 5 * time.Millisecond}) // The dishonest signer is the closest.
+				followers[3].kill()
+				w.runFor(time.Second)
+				spoiledCount := 0
+				for range 8 {
+					if w.checkPaymentIsSigned(w.wallets[0]) != nil {
+						spoiledCount++
+					}
+				}
+				if spoiledCount == 0 || spoiledCount > test.maxSpoiledCount || leader.bans != 0 {
+					w.fail("%d payments are not signed and the bans are %05b, expected 1 to %d and no ban", spoiledCount, leader.bans, test.maxSpoiledCount)
+				}
+			})
+		})
+	}
 }
