@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
@@ -144,6 +145,9 @@ func (c *Coordinator) chooseSigners(criteria *signerCriteria, eligible cluster.O
 			rank |= penaltyUnstocked
 		}
 		failureCount := criteria.failureCounts[operator-1]
+		if criteria.scheme.IsInteractive() && c.isReportOverdue(c.status.Voters[operator-1], criteria) {
+			failureCount = max(failureCount, 1) // A round with it would wait for its log.
+		}
 		// A signer that is only distant still works, so it precedes the suspects.
 		isPreferred := suspects != 0 && !suspects.Contains(operator) && c.latencies[operator-1].getLatency(c.now) < maxTimeout
 		if c.ranking.slow.Contains(operator) && !isPreferred || rank&penaltySuspect != 0 {
@@ -183,9 +187,10 @@ func (c *Coordinator) findCompatibleRanks(id scheme.ID, ranks []uint32) []uint32
 
 // blameSigners returns the signers for which a round has timed out. One signer of an interactive scheme holds
 // up all three, so if some of those without a reply have turned slow since its start, it returns only these.
-// Otherwise it returns only those that have not reported p's evaluation as applied, if there are any.
+// Otherwise it returns those for which this node's own session waits, or else those that have not reported p's
+// evaluation as applied, if there are any.
 func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.OperatorSet, areSlow bool) {
-	var lagging cluster.OperatorSet
+	var awaited, lagging cluster.OperatorSet
 	for i, node := range r.signers {
 		if r.replies[i] != nil {
 			continue
@@ -199,13 +204,23 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 	if slow := blamed & c.getRanking().slow; slow != 0 && !r.hasSlowSigner {
 		return slow, true
 	}
-	return cmp.Or(lagging, blamed), false
+	if p.getScheme().IsInteractive() {
+		//guard:effect I7 sim.TestBaseRoundsAvoidTwoSilentSigners
+		awaited = blamed & c.service.config.FindAwaitedSigners(c.config.Shard, &r.requests[0])
+	}
+	return cmp.Or(awaited, lagging, blamed), false
 }
 
 // isLagging reports whether node is another node that has not reported index as applied.
 func (c *Coordinator) isLagging(node cluster.NodeID, index uint64) bool {
 	reported := c.service.config.Peers.GetView().FindShardStatus(node, c.config.Shard)
 	return node != c.service.config.Self && (reported == nil || reported.Applied < index)
+}
+
+// isReportOverdue reports whether node has had the time to report the payment's entry as applied, and has not.
+func (c *Coordinator) isReportOverdue(node cluster.NodeID, criteria *signerCriteria) bool {
+	peer := c.service.config.Peers.GetView().GetPeer(node)
+	return peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip && c.isLagging(node, criteria.evaluationIndex)
 }
 
 // recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all payments, and for p

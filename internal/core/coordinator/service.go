@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/latency"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -25,6 +26,8 @@ type ServiceConfig struct {
 	Pool     *Pool
 	Bans     *peers.Bans
 	Alarms   *alarm.List
+	// FindAwaitedSigners returns the operators for which this node's signer waits in an interactive round, if known.
+	FindAwaitedSigners func(cluster.Shard, *wire.SignRequest) cluster.OperatorSet
 	// Notify is called when a queue stops being empty.
 	Notify func()
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
@@ -91,9 +90,7 @@ func (c *Coordinator) getAvoidedSuspects(criteria *signerCriteria, unstocked clu
 	view, others := c.service.config.Peers.GetView(), make([]cluster.NodeID, 0, cluster.OperatorCount)
 	for operator := range (cluster.AllOperators &^ suspects).All() {
 		voter := c.status.Voters[operator-1]
-		peer := view.GetPeer(voter)
-		isReportDue := peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip
-		if isReportDue && c.isLagging(voter, criteria.evaluationIndex) {
+		if c.isReportOverdue(voter, criteria) {
 			return common
 		}
 		others = append(others, voter)

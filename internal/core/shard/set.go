@@ -105,6 +105,7 @@ func NewSet(config Config) *Set {
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
 		Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
+		FindAwaitedSigners: s.signer.FindAwaitedSigners,
 	})
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
 		Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity, Network: s.network, Notify: notify,

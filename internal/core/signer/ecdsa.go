@@ -128,6 +128,19 @@ func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, r
 	s.ecdsa.useEngine(func(engine *dkls.Engine) { engine.Cancel(id) })
 }
 
+// FindAwaitedSigners returns the operators for which this node's session waits, in an ECDSA round that it
+// coordinates. It returns none while the engine is busy, because its caller runs on an event loop.
+func (s *Signer) FindAwaitedSigners(shard cluster.Shard, request *wire.SignRequest) cluster.OperatorSet {
+	if !s.ecdsa.mutex.TryLock() {
+		return 0
+	}
+	defer s.ecdsa.mutex.Unlock()
+	if s.ecdsa.engine == nil {
+		return 0
+	}
+	return s.ecdsa.engine.FindAwaitedSigners(deriveSessionID(s.config.Self, shard, request.Payment, request.Index, request.Round))
+}
+
 func (p *ecdsaProtocol) sign(rounds []*Round) {
 	rounds = slices.Clone(rounds)
 	p.useEngine(func(engine *dkls.Engine) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // session schedules the rounds of one signing.
@@ -49,6 +51,20 @@ func (e *Engine) Cancel(id SessionID) {
 	} else {
 		e.earlyCancellations.Add(id, struct{}{})
 	}
+}
+
+// FindAwaitedSigners returns the operators whose message the next step of a session lacks, or none if it is not open.
+func (e *Engine) FindAwaitedSigners(id SessionID) (awaited cluster.OperatorSet) {
+	s := e.sessions[id]
+	if s == nil || s.isBusy {
+		return 0
+	}
+	for j, p := range s.peers {
+		if party := &s.signing.counterparties[j]; !party.hasCommits() || s.hasRevealed && party.receivedReveal == nil {
+			awaited = awaited.With(p.node.Operator())
+		}
+	}
+	return awaited
 }
 
 // newEarlyStore returns a store of input for sessions that have not started. Some never will, so a full
