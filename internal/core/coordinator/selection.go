@@ -197,7 +197,6 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 		}
 		blamed = blamed.With(node.Operator())
 		if p.getScheme().IsInteractive() && c.isLagging(node, p.evaluation.Index) {
-			//guard:effect I7 sim.TestBaseRoundsAvoidSignersWhoseLogIsStuck
 			lagging = lagging.With(node.Operator())
 		}
 	}

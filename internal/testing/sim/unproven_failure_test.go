@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // checkBadSignerIsAvoided stops one operator. Another sends wrong signature shares, and editShare keeps its mask
@@ -52,6 +53,18 @@ func TestBadSignerWithAWrongMaskShareIsAvoidedAmongFour(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) })
 		s.require(err == nil, "%v", err)
+	})
+}
+
+func TestPaymentWithAWrongMaskShareEndsAmongFour(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		firstIndex := len(s.payments)
+		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) })
+		s.require(err == nil, "%v", err)
+		if answer := s.payments[firstIndex].answer; answer == nil || !answer.Status.IsFinal() {
+			err = fmt.Errorf("the answer to the spoiled payment is %+v, expected a final one", answer)
+		}
+		knownbug.ExpectFailure(t, err)
 	})
 }
 
