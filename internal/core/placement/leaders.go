@@ -20,6 +20,11 @@ const (
 	// minPartitionReviews is the number of reviews in a row after which a leader believes that it cannot reach
 	// a voter. A lossy link is often silent for one or two.
 	minPartitionReviews = 3
+	// A payment that a transfer interrupts takes up to twelve round trips. So beyond maxBalancingRoundTrip, only a node
+	// that is slow or leads over busyRequestRate requests per second gives up shards to even out the load. Each
+	// of three operators leads that many at the designed peak.
+	maxBalancingRoundTrip = 150 * time.Millisecond
+	busyRequestRate       = 1000
 )
 
 // Leaders decides when one node gives up the leadership of a shard.
@@ -73,7 +78,17 @@ func IsUnfitLeader(view *peers.View, shard cluster.Shard, voters *[cluster.Opera
 }
 
 // nodeLoad is the load of the shards that a node holds, and of those among them that it leads.
-type nodeLoad struct{ held, led float64 }
+type nodeLoad struct {
+	held, led float64
+	// ledRequestRate is the measured part of led.
+	ledRequestRate float64
+}
+
+// addLeadership adds count times the load of leading shard.
+func (l *nodeLoad) addLeadership(shard *ledShard, count float64) {
+	l.led += count * shard.load
+	l.ledRequestRate += count * shard.requestRate
+}
 
 // A voter is a node that leads a certain shard, or could.
 type voter struct {
@@ -94,10 +109,10 @@ func (v *voter) predictLoad(ledChange float64) loadChange {
 
 // A ledShard is a shard whose leadership could move.
 type ledShard struct {
-	id         cluster.Shard
-	load       float64
-	leader     voter
-	successors []voter
+	id                cluster.Shard
+	load, requestRate float64
+	leader            voter
+	successors        []voter
 }
 
 // planTransfers plans the transfers of all nodes, and returns those of self. It first moves the shards
@@ -106,8 +121,8 @@ type ledShard struct {
 func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer, isPartitioned bool) {
 	move := func(shard *ledShard) {
 		successor := shard.chooseSuccessor()
-		shard.leader.load.led -= shard.load
-		successor.load.led += shard.load
+		shard.leader.load.addLeadership(shard, -1)
+		successor.load.addLeadership(shard, 1)
 		if shard.leader.ID == self {
 			transfers = append(transfers, Transfer{shard.id, successor.ID})
 		}
@@ -125,7 +140,7 @@ func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer,
 	for {
 		bestIndex, bestGain := -1, 0.0
 		for i, shard := range movable {
-			if gain := computeGain(shard.leader.predictLoad(-shard.load), shard.chooseSuccessor().predictLoad(shard.load), leaderMargin); gain > bestGain {
+			if gain := shard.computeTransferGain(); gain > bestGain {
 				bestIndex, bestGain = i, gain
 			}
 		}
@@ -135,6 +150,16 @@ func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer,
 		move(movable[bestIndex])
 		movable = slices.Delete(movable, bestIndex, bestIndex+1)
 	}
+}
+
+// computeTransferGain returns the result of computeGain for the best successor, or zero if that does not justify the delay.
+func (s *ledShard) computeTransferGain() float64 {
+	successor := s.chooseSuccessor()
+	isOverloaded := s.leader.weightRatio < fullShareRatio || s.leader.load.ledRequestRate > busyRequestRate
+	if successor.Status.QuorumRoundTrip > maxBalancingRoundTrip && !isOverloaded {
+		return 0
+	}
+	return computeGain(s.leader.predictLoad(-s.load), successor.predictLoad(s.load), leaderMargin)
 }
 
 func (v *voter) mustResign() bool { return v.cannotCoordinate() || v.weightRatio < evictionRatio }
@@ -158,7 +183,7 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 	}
 	for id := range cluster.Shard(view.GetShardCount()) {
 		reported := view.GetShard(id)
-		shard := &ledShard{id: id, load: estimateShardLoad(reported)}
+		shard := &ledShard{id: id, load: estimateShardLoad(reported), requestRate: float64(reported.Load)}
 		for _, node := range reported.Voters {
 			peer := view.GetPeer(node)
 			if peer == nil || !peer.IsResponsive {
@@ -169,7 +194,7 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 				reported.Signers.ExcludesLeader(node.Operator()),
 			}
 			if next.load.held += shard.load; node == reported.Leader {
-				next.load.led += shard.load
+				next.load.addLeadership(shard, 1)
 				shard.leader = next
 			} else {
 				shard.successors = append(shard.successors, next)

@@ -107,3 +107,34 @@ func TestBannedOperatorLeadsNoShard(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyOrSlowNodeTransfersToDistantSuccessors(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip        time.Duration
+		requestRate      uint64
+		weight           uint16
+		isStopping       bool
+		expectsTransfers bool
+	}{
+		"near":                 {roundTrip: 70 * time.Millisecond, requestRate: 5, weight: MaxWeight, expectsTransfers: true},
+		"distant":              {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight},
+		"distant and busy":     {roundTrip: 220 * time.Millisecond, requestRate: 50, weight: MaxWeight, expectsTransfers: true},
+		"distant and slow":     {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight / 10, expectsTransfers: true},
+		"distant and stopping": {roundTrip: 220 * time.Millisecond, requestRate: 5, weight: MaxWeight, isStopping: true, expectsTransfers: true},
+	} {
+		m := newModel(0, 1)
+		for shard := range testShardCount {
+			m.leaders[shard], m.requests[shard] = 1, test.requestRate
+		}
+		for _, node := range m.nodes {
+			node.status.QuorumRoundTrip = test.roundTrip
+		}
+		m.nodes[0].status.Weight, m.nodes[0].status.IsStopping = test.weight, test.isStopping
+		if transferCount, _ := m.runFor(4 * time.Second); (transferCount > 0) != test.expectsTransfers {
+			t.Errorf("%s: %d leaders moved", name, transferCount)
+		}
+		if transferCount, _ := m.runFor(4 * time.Second); transferCount > 0 {
+			t.Errorf("%s: %d leaders moved after 4 s", name, transferCount)
+		}
+	}
+}

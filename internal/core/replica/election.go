@@ -54,12 +54,22 @@ func (r *Replica) SetExpectedStall(stall time.Duration) { r.expectedStall = stal
 func (r *Replica) advanceTimeoutClock() bool {
 	const timeout = electionTicks * TickInterval
 	period := max(timeout, r.expectedSilence)
-	if r.leader != 0 {
-		period = max(period, r.expectedStall)
+	if r.leader != 0 && r.expectedStall > period {
+		period = max(period, r.expectedStall-r.getMinPreVoteDuration())
 	}
 	elapsed := r.timeoutClock + timeout
 	r.timeoutClock = elapsed % period
 	return elapsed >= period
+}
+
+// getMinPreVoteDuration returns how long a follower's pre-vote takes at least, or zero for a leader. Any message of the
+// leader ends the pre-vote, so a link may stall for that much longer than the follower's timeout.
+func (r *Replica) getMinPreVoteDuration() time.Duration {
+	const requiredCount = cluster.Threshold - 1
+	if ticks := r.listRoundTripTicks(); r.role != raft.StateLeader && len(ticks) >= requiredCount {
+		return time.Duration(ticks[requiredCount-1]) * TickInterval
+	}
+	return 0
 }
 
 // resetElectionTimer draws from a narrow range, because yielding settles simultaneous campaigns. The range

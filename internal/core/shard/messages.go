@@ -24,6 +24,8 @@ func (m *member) prefetchMessages(envelopes []envelope) {
 
 func (m *member) handleMessage(link peers.Link, message wire.Message) {
 	switch message := message.(type) {
+	case nil:
+		m.handleDisconnect(link.Peer)
 	case *wire.ReplicaMessage:
 		if err := m.replica.Step(m.now, link.Peer, message.Data); err != nil {
 			m.logger.Debug("dropped a replica message", "peer", link.Peer, "error", err)

@@ -36,7 +36,7 @@ func (s *Set) HandleDisconnect(link peers.Link) {
 	s.signer.HandleDisconnect(link)
 	s.Pool.HandleDisconnect(link)
 	for _, shard := range s.shards {
-		shard.postToMember(func(m *member) { m.handleDisconnect(link.Peer) })
+		shard.deliverDisconnect(link)
 	}
 }
 

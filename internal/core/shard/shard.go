@@ -49,7 +49,8 @@ func (s *Status) IsTrusted() bool {
 }
 
 type envelope struct {
-	link    peers.Link
+	link peers.Link
+	// message is nil for the end of link.
 	message wire.Message
 }
 
@@ -131,6 +132,14 @@ func (s *Shard) unlockAndSchedule() {
 func (s *Shard) deliver(link peers.Link, message wire.Message) {
 	s.mutex.Lock()
 	s.inbox.addMessage(link, message)
+	s.unlockAndSchedule()
+}
+
+// deliverDisconnect queues the end of link behind its messages, and never drops it. Calls run before the messages of
+// their pass, so after a call the last heartbeat of a crashed leader would renew its lease.
+func (s *Shard) deliverDisconnect(link peers.Link) {
+	s.mutex.Lock()
+	s.inbox.messages = append(s.inbox.messages, envelope{link: link})
 	s.unlockAndSchedule()
 }
 
