@@ -24,6 +24,9 @@ func (n coreNetwork) Send(to cluster.NodeID, shard cluster.Shard, message wire.M
 	if wire.IsBulk(message) {
 		lane = transport.LaneBulk
 	}
+	if chunk, isChunk := message.(*wire.Chunk); isChunk && chunk.IsRedundant(n.node.transport.CountQueuedBytes(to, lane)) {
+		return
+	}
 	buffer := messageBuffers.Get().(*[]byte)
 	*buffer = wire.AppendMessage((*buffer)[:0], shard, message)
 	n.node.transport.Send(to, lane, *buffer)

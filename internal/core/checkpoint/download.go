@@ -14,11 +14,11 @@ const (
 	// A chunk is requested again after a timeout between these two. It follows the duration of recent chunks,
 	// and doubles with each repetition, because the copies would otherwise fill a slow link.
 	chunkTimeout    = time.Second
-	maxChunkTimeout = 30 * time.Second
+	maxChunkTimeout = 90 * time.Second
 	// sourceTimeout is how long a source may take for a chunk before the next request goes to the other one.
 	sourceTimeout = 3 * time.Second
 	// stallTimeout ends a download that receives nothing.
-	stallTimeout = 2 * time.Minute
+	stallTimeout = 4 * time.Minute
 	// renewalInterval is below chunkTimeout, after which a source may evict an unused snapshot.
 	renewalInterval = 500 * time.Millisecond
 	// sourceCount is below cluster.Threshold, so that some attempts leave out a signer that sends false chunks.

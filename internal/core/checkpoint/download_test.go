@@ -90,6 +90,38 @@ func TestSlowLinkCarriesFewDuplicates(t *testing.T) {
 	}
 }
 
+// queuedEndpoint drops redundant chunks, as a node's network does.
+type queuedEndpoint struct {
+	endpoint
+	countQueuedBytes func() int
+}
+
+func (e queuedEndpoint) Send(to cluster.NodeID, shard cluster.Shard, message wire.Message) {
+	if chunk, isChunk := message.(*wire.Chunk); !isChunk || !chunk.IsRedundant(e.countQueuedBytes()) {
+		e.endpoint.Send(to, shard, message)
+	}
+}
+
+// Eight fetches of 1 MiB chunks at 2 Mbit/s take about 40 s for each chunk.
+func TestQueuedChunkIsNotSentAgain(t *testing.T) {
+	const chunkSize, chunkDuration = 256, 40 * time.Second
+	state := newLongState()
+	x, linkFreeAt, lastArrivals := newTransfer(chunkSize, state, state, state), time.Duration(0), map[cluster.NodeID]time.Duration{}
+	for node, source := range x.sources {
+		source.environment.Network = queuedEndpoint{endpoint{x, node}, func() int {
+			return chunkSize * int((lastArrivals[node]-x.now+chunkDuration-1)/chunkDuration)
+		}}
+	}
+	result, sentCount := x.runWithDelays(func(from cluster.NodeID) time.Duration {
+		linkFreeAt = max(linkFreeAt, x.now) + chunkDuration
+		lastArrivals[from] = linkFreeAt
+		return linkFreeAt
+	})
+	if limit := int(x.fetcher.receiver.offer.Size/chunkSize) + 3; result != Verified || sentCount > limit {
+		t.Errorf("state is %d with failure %v after %d chunks, expected Verified after at most %d", result, x.fetcher.GetFailure(), sentCount, limit)
+	}
+}
+
 func TestSlowSourceIsReplaced(t *testing.T) {
 	state := newLongState()
 	for _, delay := range []time.Duration{sourceTimeout, time.Hour} {

@@ -42,6 +42,8 @@ type snapshot struct {
 	// readers holds the operators for which a task is reading a chunk. That task owns the operator's chunkReader.
 	readers      cluster.OperatorSet
 	chunkReaders [cluster.OperatorCount]chunkReader
+	// sentEnds holds the offset after the latest chunk for each operator.
+	sentEnds [cluster.OperatorCount]uint64
 }
 
 // Source makes, signs and serves one replica's checkpoints.
@@ -187,9 +189,13 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 		s.environment.Post(func() {
 			if served.readers = served.readers.Without(from.Operator()); err != nil {
 				s.handleReadError(served, err)
-			} else {
-				s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{Index: request.Index, Offset: request.Offset, Data: chunk, Next: next})
+				return
 			}
+			end, sentEnd := request.Offset+uint64(len(chunk)), &served.sentEnds[from.Operator()-1]
+			s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{
+				Index: request.Index, Offset: request.Offset, Data: chunk, Next: next, IsRepeated: end == *sentEnd,
+			})
+			*sentEnd = end
 		})
 	})
 }

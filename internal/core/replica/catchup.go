@@ -3,7 +3,9 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // pacedLog is the library's view of the log. It paces a leader's disk reads for a follower that is behind.
@@ -33,4 +35,24 @@ func (l pacedLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 // at a time, and a distant one another for each tick of its round trip.
 func (r *Replica) isInCatchUpWindow(f *follower, index uint64) bool {
 	return index > f.match && index-f.match-1 <= maxCatchUpEntries*uint64(r.host.GetRoundTrip(f.id.Node())/TickInterval)
+}
+
+// trimRepeatedProbe removes the entries from f's outgoing append if that repeats a probe. The library repeats one
+// after each heartbeat response until it is acknowledged, so the copies would fill a slow link. If the first copy
+// was lost, the acknowledgement of an empty one makes the library send the entries again.
+func (r *Replica) trimRepeatedProbe(f *follower) {
+	m := &f.outgoing
+	if !f.needsAck || len(m.entries) == 0 {
+		return
+	}
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if ID(id) != f.id || progress.State != tracker.StateProbe {
+			return
+		}
+		if f.probeIndex == m.index+1 {
+			clear(m.entries)
+			m.entries, f.outgoingBytes = m.entries[:0], 0
+		}
+		f.probeIndex = m.index + 1
+	})
 }

@@ -30,3 +30,30 @@ func TestCatchUpWindowFollowsRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// Heartbeats are answered on the first connection, while the second one takes seconds for an append.
+func TestProbesOfASlowFollowerDoNotRepeatTheirEntries(t *testing.T) {
+	for _, isLearner := range []bool{false, true} {
+		c := newSettledCluster(t, 1, 2*time.Millisecond)
+		leader, follower := c.nodes[0], c.nodes[4]
+		follower.crash(true)
+		c.commitEntries(2*maxCatchUpEntries, 1<<10)
+		c.runFor(time.Second)
+		sentBytes := 0
+		c.intercept = func(_, to cluster.NodeID, data []byte) []byte {
+			if to == follower.id && messageKind(data[1]) == kindAppend {
+				sentBytes += len(data)
+			}
+			return data
+		}
+		c.lastArrival[link{leader.id, follower.id, true}] = c.now + 4*time.Second
+		if isLearner {
+			follower.wipe()
+		}
+		follower.start(disk.TrustProven)
+		if c.runFor(3 * time.Second); sentBytes == 0 || sentBytes > 2*maxAppendBytes {
+			c.fail("isLearner=%t: the leader sent %d bytes without an acknowledgement, expected 1 to %d", isLearner, sentBytes, 2*maxAppendBytes)
+		}
+		c.waitForConvergence()
+	}
+}

@@ -38,6 +38,8 @@ type follower struct {
 	// bulkIndex is the end of the last catch-up append. Until it is acknowledged all appends use
 	// the bulk connection, so that they stay in order.
 	bulkIndex uint64
+	// probeIndex is the first entry of the last probe that a response has caused.
+	probeIndex uint64
 	// isBehindBase says that the follower's log ends before the leader's begins.
 	isBehindBase bool
 	// needsAck is set if the next append must be acknowledged even if it is empty: it then probes
@@ -170,6 +172,7 @@ func (r *Replica) flushAppends() {
 }
 
 func (r *Replica) flushAppend(f *follower) {
+	r.trimRepeatedProbe(f)
 	m := &f.outgoing
 	m.setFlag(flagCommitOnly, len(m.entries) == 0 && !f.needsAck)
 	if f.outgoingBytes >= minBulkBytes && m.index < m.commit {

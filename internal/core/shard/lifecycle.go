@@ -24,6 +24,10 @@ const (
 	// rejoinDelay keeps a node from joining a shard again right after it has handed over the replica, while the
 	// peers' statuses still name it as the voter.
 	rejoinDelay = 2 * time.Second
+	// Before a new replica replays the log, it waits for a possible signer of a checkpoint: for connectTimeout after
+	// the node's start, and for reconnectTimeout if the connection ends during that wait.
+	connectTimeout   = time.Second
+	reconnectTimeout = 5 * time.Second
 	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
 	refetchDelay = time.Minute
 	// fetchWarningInterval is the least time between two log lines about a shard's failed fetches.
@@ -42,6 +46,8 @@ type lifecycle struct {
 	extension                   *ledger.ExtensionCheck
 	extensionIndex              uint64
 	refetchAt, nextFetchWarning time.Duration
+	// reconnectDeadlines holds the end of each operator's reconnectTimeout.
+	reconnectDeadlines [cluster.OperatorCount]time.Duration
 	// omitsLog says that the next fetch asks for the state alone. Heads cover neither terms nor Raft's own
 	// entries, so a dishonest leader can make logs differ whose states are equal.
 	omitsLog bool
@@ -126,7 +132,7 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	case s.err != nil || s.isBusy || !s.isAssigned:
 	case s.fetcher != nil:
 		return s.advanceFetch(now)
-	case m == nil && (s.isStored || s.canReplay()):
+	case m == nil && (s.isStored || s.canReplay(now)):
 		s.isStored = true
 		s.member, err = openMember(s, now)
 	case m != nil && m.status.IsHalted: // The data is the evidence of a fork, and a recovery needs it.
@@ -173,10 +179,24 @@ func (s *Shard) getTrust() disk.Trust {
 
 // canReplay reports whether a new replica should start from an empty log: because the shard's log is
 // short, or because too few other operators hold the shard to sign a checkpoint.
-func (s *Shard) canReplay() bool {
+func (s *Shard) canReplay(now time.Duration) bool {
 	reported := s.set.Peers.GetView().GetShard(s.id)
-	signers := reported.CaughtUp.Without(s.set.config.Self.Operator())
+	signers := (reported.CaughtUp | s.trackLateOperators(now)).Without(s.set.config.Self.Operator())
 	return reported.HasVoters && (reported.Applied < s.set.config.Tuning.CheckpointThreshold || signers.Len() < cluster.Threshold)
+}
+
+// trackLateOperators returns the unresponsive operators whose status may only be late, as it is on a congested link.
+func (s *Shard) trackLateOperators(now time.Duration) (late cluster.OperatorSet) {
+	view := s.set.Peers.GetView()
+	for _, peer := range view.Peers {
+		s.reconnectDeadlines[peer.ID.Operator()-1] = now + reconnectTimeout
+	}
+	for operator := range (cluster.AllOperators &^ view.GetResponsiveOperators()).All() {
+		if now < max(s.reconnectDeadlines[operator-1], connectTimeout) {
+			late = late.With(operator)
+		}
+	}
+	return late
 }
 
 func (s *Shard) startFetch(now time.Duration) error {
@@ -186,6 +206,9 @@ func (s *Shard) startFetch(now time.Duration) error {
 	//guard:reject I8 sim.TestRestartedReplicaReplaysItsLogBeforeAFetch only=initialCommit
 	if !reported.HasVoters || now < s.refetchAt || m != nil && m.status.Applied < m.initialCommit {
 		return nil
+	}
+	if m == nil && reported.CaughtUp.Without(s.set.config.Self.Operator()).Len() < cluster.Threshold {
+		return nil // A fetch would only postpone the replay if the late operators are down.
 	}
 	if s.set.fetchCount.Add(1) > maxFetches {
 		s.set.fetchCount.Add(-1)

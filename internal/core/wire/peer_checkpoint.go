@@ -119,7 +119,13 @@ type Chunk struct {
 	Next          StreamCursor
 	// IsMissing says that the sender does not have the checkpoint at Index.
 	IsMissing bool
+	// IsRepeated says that the sender has sent this chunk to the receiver's operator before. It is not encoded.
+	IsRepeated bool
 }
+
+// IsRedundant reports whether an earlier copy of m may be among the queuedBytes that wait on its link. The sender
+// then drops m, because the copies would fill a slow link. If there is no such copy, the receiver asks again.
+func (m *Chunk) IsRedundant(queuedBytes int) bool { return m.IsRepeated && queuedBytes >= len(m.Data) }
 
 func (*Chunk) getKind() messageKind { return kindChunk }
 

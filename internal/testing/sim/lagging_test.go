@@ -140,3 +140,30 @@ func TestLaggingOperatorCatchesUpAfterOneSignerHasArchived(t *testing.T) {
 		knownbug.ExpectFailure(t, s.checkPaymentIsSigned(s.wallet))
 	})
 }
+
+// A replay copies much more than a checkpoint, which on a slow link delays the statuses further.
+func TestRebuildWaitsForLateSignersInsteadOfReplayingTheLog(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ delayDuration, cutDuration time.Duration }{
+		"late status":     {delayDuration: 3 * time.Second},
+		"late connection": {cutDuration: 600 * time.Millisecond},
+		"reconnection":    {delayDuration: time.Second, cutDuration: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				rebuilt := s.nodes[4]
+				s.monitor.damaged = cluster.NewOperatorSet(5)
+				rebuilt.kill()
+				rebuilt.storage.wipe()
+				s.runFor(time.Second)
+				rebuilt.start()
+				s.network.impair(s.nodes[1:4], s.nodes[4:], impairment{delay: 5 * time.Second})
+				s.runFor(test.delayDuration)
+				s.network.impair(s.nodes[1:4], s.nodes[4:], impairment{isCut: true})
+				s.runFor(test.cutDuration)
+				s.healAll()
+				s.require(s.coverage["checkpoint installed"] == 1, "%d checkpoints were installed, expected 1", s.coverage["checkpoint installed"])
+			})
+		})
+	}
+}

@@ -1,0 +1,17 @@
+# A rebuild over a link of 2 Mbit/s never finished
+
+**Found by** a model, as a lead. Another reproduced it on real processes.
+
+**How it showed.** A node with eight shards received 103 MB in 420 s for a state of 35 MB, and caught up in none. A leader closed its link every 10 s with `the send queue is full`.
+
+| Cause | Fix |
+| --- | --- |
+| Until a follower acknowledges its first append, the Raft library repeats that after each heartbeat. That is up to 50 Mbit/s for each shard, also for a voter that has only been down. | A repeated probe has no entries. |
+| A new replica replayed the whole log if fewer than three signers were responsive at one moment. After a start their statuses are late, so this also happened on fast links. | It waits for an operator that is connected, for 1 s after the start, and for 5 s if a connection ends meanwhile. |
+| Each of eight fetches drew about five copies of its first chunk while [its timeout grew](bug-restore-on-slow-link.md). The second chunks waited behind them beyond the limit of 2 minutes. | A source drops a repeated chunk while its link has that much queued. The timeout grows to 90 s, and the limit is 4 minutes. |
+
+**Failed attempts.** The first fix alone, and the first two, did not finish in 600 s. Waiting 5 s for every absent operator delayed recoveries, and moves just after two operators had failed.
+
+**Cost.** A lost probe costs one more round trip. With two operators down, a move in a node's first second waits for its end. Two sources that withhold chunks delay a fetch by 4 minutes instead of 2.
+
+**Tests.** `replica.TestProbesOfASlowFollowerDoNotRepeatTheirEntries`, `sim.TestRebuildWaitsForLateSignersInsteadOfReplayingTheLog`, `checkpoint.TestQueuedChunkIsNotSentAgain`.
