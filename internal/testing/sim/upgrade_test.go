@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -24,4 +26,45 @@ func TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit(t *testing.T) {
 		s.waitForCalls(recoveryTimeout)
 		s.pay(s.newValidPayment(), api.StatusSigned)
 	})
+}
+
+// Operators 2 and 3 move their replicas after operator 1 has upgraded, and then upgrade too. Their checkpoints include
+// the entries that operator 1 lacks only up to 1 MiB, which four of these edits exceed.
+func TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, editCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(editCount, " edits"), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2, 3))
+				setUpgraded := func(operators ...cluster.Operator) {
+					upgraded := cluster.NewOperatorSet(operators...)
+					s.network.heal()
+					s.network.partition(s.listNodes(upgraded), s.listNodes(cluster.AllOperators&^upgraded))
+					s.runFor(recoveryTimeout)
+				}
+				setUpgraded(1)
+				for range editCount {
+					s.editWallet(s.wallet, func(policy *api.WalletPolicy) {
+						for len(policy.Payees) < 6000 {
+							policy.Payees = append(policy.Payees, s.drawAddress(api.ChainSolana))
+						}
+					})
+					s.waitForCalls(setupTimeout)
+				}
+				for _, n := range s.nodes[1:3] {
+					n.setDraining(true)
+					s.waitUntil(recoveryTimeout, "the replica has moved", func() bool { return !n.getStatus(0).IsHosted })
+				}
+				setUpgraded(1, 2, 3)
+				if violation := s.checkPaymentIsSigned(s.wallet); editCount == 1 {
+					mustSucceed(violation)
+				} else {
+					knownbug.ExpectFailure(t, violation)
+				}
+				setUpgraded(1, 2, 3, 4)
+				s.pay(s.newValidPayment(), api.StatusSigned)
+			})
+		})
+	}
 }
