@@ -20,7 +20,7 @@ func init() {
 		Short: "Restart the shards that have lost three or more voters, or have forked",
 		Long: `Restart the shards that have lost three or more voters, or have forked. With all nodes stopped:
 
-  1. Run inspect on each node that still has data, and send its report to all operators.
+  1. Run inspect on each node, with or without data, and send its report to all operators.
      After a fork, run inspect again, with all those reports as its arguments.
   2. Three operators run approve on the same reports, and send their approvals to all.
   3. Run apply on each node, and start all nodes.
@@ -103,6 +103,9 @@ func newRecoverApproveCommand() *cobra.Command {
 			return err
 		}
 		printPlans(command.OutOrStdout(), approval)
+		if missing := recovery.ListOperatorsWithoutReport(reports, banned); len(missing) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "Operators %v have no report, so the plan ignores any earlier recovery that only they know of. A node without data can run inspect too.\n", missing)
+		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Send it only if the nodes without a report have lost their data for good.\n", *outputFile)
 		return nil
 	})

@@ -97,9 +97,9 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	}
 	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	var reportTime uint64
-	previousPlans := listPreviousPlans(previous)
+	previousPlans := append(listPreviousPlans(previous), listReportedPlans(reports)...)
 	for _, report := range reports {
-		reportTime, previousPlans = max(reportTime, report.Time), append(previousPlans, report.AppliedPlans...)
+		reportTime = max(reportTime, report.Time)
 	}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
 		isForked := detectFork(logs[shard])
@@ -134,7 +134,23 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	case len(approval.LostShards) > 0:
 		return nil, fmt.Errorf("no report has a log of shards %v", approval.LostShards)
 	}
-	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork, so no recovery is needed: start the nodes")
+	// A machine that returns after a recovery can have a key directory as old as its data, so no quorum of reports suffices.
+	//guard:reject I3 TestApproveNamesTheOperatorsThatMayKnowAMissedRecovery
+	if missing := ListOperatorsWithoutReport(reports, banned); len(missing) > 0 {
+		return nil, fmt.Errorf("every shard has intact voters of three operators, but operators %v have no report and may know of a recovery that those voters lack: "+
+			"keep the nodes stopped, have these operators run inspect on each node, with or without data, and approve again", missing)
+	}
+	return nil, errors.New("every shard has intact voters of three operators and no report shows a fork or a missed recovery, so no recovery is needed " +
+		"unless an operator has approved one that this data lacks: ask all operators before the nodes start, and pass such an approval with --previous FILE")
+}
+
+// ListOperatorsWithoutReport returns the operators that are not banned and have none of the reports.
+func ListOperatorsWithoutReport(reports []*Report, banned cluster.OperatorSet) []int {
+	missing := cluster.AllOperators &^ banned
+	for _, report := range reports {
+		missing = missing.Without(report.Operator)
+	}
+	return missing.ListNumbers()
 }
 
 // CheckReportTimes returns an error unless all reports are newer than the approval in the file approvalPath. An older
@@ -152,7 +168,7 @@ func CheckReportTimes(reports []*Report, approvalPath string) error {
 		return nil
 	}
 	return fmt.Errorf("the report of node %s predates the approval in %s: if no node has applied that approval, use it or remove it and its copy beside key_file; "+
-		"otherwise run inspect on the node again, or leave the report out if the node has lost its data", reports[index].getNodeID(), approvalPath)
+		"otherwise run inspect on the node again, with or without data, or leave the report out if the node is gone", reports[index].getNodeID(), approvalPath)
 }
 
 func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
@@ -183,12 +199,12 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		return Plan{}, err
 	}
 	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
-	plan.Origin, plan.HasMissedRecovery = Origin{source.getHead().Hash, source.Epoch, source.EpochTime}, len(missed) > 0
+	plan.Origin, plan.HasMissedRecovery = source.getOrigin(), len(missed) > 0
 	if isForked && plan.HasMissedRecovery {
 		plan.Fork.MayLosePayments = true
 	}
 	lossTime, refusalTime := findDivergenceTimes(source, survivors, plan.Fork, banned)
-	missedLossTime, missedRefusalTime := source.findMissedTimes(missed)
+	missedLossTime, missedRefusalTime := source.findMissedTimes(missed, previous)
 	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), selectEarlierTime(lossTime, missedLossTime))
 	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, selectEarlierTime(refusalTime, missedRefusalTime))
 	for _, log := range logs {
@@ -209,10 +225,14 @@ func findDivergenceTimes(source *Log, survivors []replica.Survivor, forkPlan *Fo
 	// A ban shows a fork that no report describes.
 	case forkPlan == nil && banned != 0:
 		return earliestLogTime, earliestLogTime
-	case forkPlan != nil && forkPlan.MayLosePayments:
-		return forkPlan.Time, max(forkPlan.Time, source.ForkRefusalTime)
+	case forkPlan == nil || !forkPlan.MayLosePayments:
+		return 0, 0
+	// ForkRefusalTime covers only the compared logs, which need not include the other side.
+	//guard:reject I3 TestForkStartIsUnknownWithoutAReportOfAnotherSide
+	case forkPlan.Time == earliestLogTime:
+		return earliestLogTime, earliestLogTime
 	}
-	return 0, 0
+	return forkPlan.Time, max(forkPlan.Time, source.ForkRefusalTime)
 }
 
 func findSourceLog(logs []Log, plan Plan) *Log {

@@ -19,6 +19,9 @@ type ForkPlan struct {
 	Heads []Head `json:"heads"`
 	// DroppedHeads holds the last applied head of each other node.
 	DroppedHeads []Head `json:"dropped_heads,omitempty"`
+	// DroppedBounds holds, by node, the last applied hash and the ForkRefusalTime of each dropped log. A later
+	// recovery that continues from such a log may have no report to compare it with.
+	DroppedBounds map[string]RefusalBound `json:"dropped_bounds,omitempty"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
 	// Time is a lower bound on the log time at which the fork began.
@@ -105,6 +108,22 @@ func (s side) getCosts() []int64 {
 	return []int64{int64(s.lossRisk), int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
 }
 
+// collectDroppedBounds returns nil instead of an empty map, like a decoded ForkPlan.
+func (s side) collectDroppedBounds(logs []Log) (bounds map[string]RefusalBound) {
+	for _, log := range logs {
+		// ForkRefusalTime covers only the compared logs whose head is not on the log.
+		name, compared := log.getNode().String(), log.findComparison(s.source.getHead())
+		if compared == nil || compared.IsOnLog || log.ForkRefusalTime == 0 || slices.Contains(s.kept, name) {
+			continue
+		}
+		if bounds == nil {
+			bounds = make(map[string]RefusalBound)
+		}
+		bounds[name] = RefusalBound{log.getHead().Hash, log.ForkRefusalTime}
+	}
+	return bounds
+}
+
 // planFork returns the log that a forked shard continues from. Of equal sides it takes the first.
 func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 	var best side
@@ -118,6 +137,7 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 		}
 	}
 	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0, Time: best.source.ForkTime}
+	plan.DroppedBounds = best.collectDroppedBounds(logs)
 	for _, log := range logs {
 		if !slices.Contains(plan.Kept, log.getNode().String()) {
 			plan.DroppedHeads = append(plan.DroppedHeads, log.getHead())

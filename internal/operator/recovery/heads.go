@@ -160,6 +160,19 @@ func (a *appliedLog) findForkRefusalTime(commonIndex, forkTime uint64) uint64 {
 	return refusalTime
 }
 
+// findOriginBounds returns a bound on the refusals after each origin of shard's plans that is on the log.
+func (a *appliedLog) findOriginBounds(shard cluster.Shard, plans []PreviousPlan) (bounds []RefusalBound) {
+	for _, plan := range plans {
+		head := Head{Index: plan.Origin.Index, Hash: plan.Origin.Hash}
+		isListed := slices.ContainsFunc(bounds, func(bound RefusalBound) bool { return isSameHash(bound.Hash, head.Hash) })
+		//guard:require I3 only=IsOnLog TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog
+		if plan.Shard == shard && !isListed && a.compareHead(head).IsOnLog {
+			bounds = append(bounds, RefusalBound{head.Hash, a.findForkRefusalTime(head.Index, a.findForkTime(head.Index))})
+		}
+	}
+	return bounds
+}
+
 // findCommonIndex returns the highest index of the heads that are on the log, or zero.
 func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
 	for _, head := range heads {
@@ -206,8 +219,8 @@ func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog,
 	return &appliedLog{Ledger: applied, log: log, stored: stored}, nil
 }
 
-// inspectHeads completes described with the replica's heads, and compares its log with those of others.
-func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log) error {
+// inspectHeads completes described with the replica's heads, and compares its log with those of others and with the origins of previous.
+func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log, previous []PreviousPlan) error {
 	certifiedIndex, isBlocked, err := fork.InspectState(hostState)
 	if err != nil {
 		return err
@@ -248,6 +261,9 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 		commonIndex := slices.Min(commonIndexes)
 		described.ForkTime = applied.findForkTime(commonIndex)
 		described.ForkRefusalTime = applied.findForkRefusalTime(commonIndex, described.ForkTime)
+	}
+	if len(described.selectMissedPlans(previous)) > 0 {
+		described.OriginBounds = applied.findOriginBounds(described.Shard, previous)
 	}
 	return cmp.Or(applied.err, applied.GetError())
 }

@@ -113,6 +113,7 @@ func inspectLogs(t *testing.T, p []*Participant, descriptions string, earlier []
 	return reports
 }
 
+// No entry holds a refusal. sim.TestForkRefusalTimeIsKnownAfterALongFork covers logs with refusals.
 func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
 	for _, forkLength := range []int{5, 70, 1100} {
 		kept, dropped := "abcde"+strings.Repeat("x", forkLength)+" ", "abcde"+strings.Repeat("y", forkLength)+" "
@@ -120,8 +121,18 @@ func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
 		for range 2 {
 			reports = inspectLogs(t, p, strings.Repeat(kept, 3)+strings.Repeat(dropped, 2), reports)
 		}
-		if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'e' {
-			t.Errorf("LossTime = %d after a fork of %d entries, expected %d", plan.LossTime, forkLength, 'e')
+		if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'e' || plan.RefusalTime != 'x'+1 {
+			t.Errorf("LossTime = %d and RefusalTime = %d after a fork of %d entries, expected %d and %d", plan.LossTime, plan.RefusalTime, forkLength, 'e', 'x'+1)
 		}
+	}
+}
+
+// Node 2 has a longer log of the blocked node's side, and is lost after the first inspection.
+func TestForkStartIsUnknownWithoutAReportOfAnotherSide(t *testing.T) {
+	p := newParticipants()
+	report := inspectLogs(t, p, "abc", inspectLogs(t, p, "abc abcd", nil))[0]
+	report.Logs[0].IsBlocked = true
+	if plan := approve(t, p[0], signReport(p[0], report)).Plans[0]; plan.LossTime != earliestLogTime || !plan.HasUnknownStart() {
+		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, earliestLogTime)
 	}
 }

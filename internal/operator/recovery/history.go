@@ -37,21 +37,47 @@ type PreviousPlan struct {
 	RefusalTime uint64        `json:"refusal_time,omitempty"`
 	ForkTime    uint64        `json:"fork_time,omitempty"`
 	Origin      Origin        `json:"origin"`
+	// DroppedBounds is that of the ForkPlan.
+	DroppedBounds map[string]RefusalBound `json:"dropped_bounds,omitempty"`
+}
+
+func (p PreviousPlan) getStartTime() uint64 { return selectEarlierTime(p.LossTime, p.ForkTime) }
+
+// RefusalBound is a result of findForkRefusalTime, with the hash of the head for which it is valid.
+type RefusalBound struct {
+	Hash []byte `json:"hash"`
+	Time uint64 `json:"time"`
 }
 
 // Origin identifies the committed log that a plan continues.
 type Origin struct {
-	// Hash is that of the last applied head.
+	// Index and Hash are those of the last applied head.
+	Index     uint64 `json:"index,omitempty"`
 	Hash      []byte `json:"hash,omitempty"`
 	Epoch     uint64 `json:"epoch,omitempty"`
 	EpochTime uint64 `json:"epoch_time,omitempty"`
 }
 
+func (l *Log) getOrigin() Origin {
+	return Origin{l.getHead().Index, l.getHead().Hash, l.Epoch, l.EpochTime}
+}
+
+func compareEpochs(a, b Origin) int {
+	return cmp.Or(cmp.Compare(a.EpochTime, b.EpochTime), cmp.Compare(a.Epoch, b.Epoch))
+}
+
+func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
+	for _, report := range reports {
+		plans = append(plans, report.AppliedPlans...)
+	}
+	return plans
+}
+
 func listPreviousPlans(approvals []*Approval) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
-			forkTime := cmp.Or(plan.Fork, &ForkPlan{}).Time
-			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.RefusalTime, forkTime, plan.Origin})
+			forkPlan := cmp.Or(plan.Fork, &ForkPlan{})
+			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.RefusalTime, forkPlan.Time, plan.Origin, forkPlan.DroppedBounds})
 		}
 	}
 	return plans
@@ -69,24 +95,67 @@ func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan)
 	return missed
 }
 
-// findMissedTimes returns the times of a wire.Divergence between l and the logs that the missed plans have
-// recovered or replaced, or zeros if missed is empty.
-func (l *Log) findMissedTimes(missed []PreviousPlan) (lossTime, refusalTime uint64) {
+// selectSeparatingPlans returns the plans that lead from their last common epoch to l and to the origins of missed.
+// isComplete is false if previous lacks one of them.
+func (l *Log) selectSeparatingPlans(missed, previous []PreviousPlan) (separating []PreviousPlan, isComplete bool) {
+	origins := []Origin{l.getOrigin()}
 	for _, plan := range missed {
-		startTime := selectEarlierTime(plan.LossTime, plan.ForkTime)
-		hasSameEpoch := plan.Origin.Epoch == l.Epoch && plan.Origin.EpochTime == l.EpochTime
-		// A recovery whose plan is unknown separates the two logs.
-		if !hasSameEpoch && !slices.ContainsFunc(missed, func(other PreviousPlan) bool { return other.Time == plan.Origin.EpochTime }) {
-			startTime = earliestLogTime
+		origins = append(origins, plan.Origin)
+	}
+	for {
+		slices.SortFunc(origins, func(a, b Origin) int { return compareEpochs(b, a) })
+		if origins = slices.CompactFunc(origins, func(a, b Origin) bool { return compareEpochs(a, b) == 0 }); len(origins) == 1 {
+			return separating, true
 		}
-		lossTime, refusalTime = selectEarlierTime(lossTime, startTime), selectEarlierTime(refusalTime, plan.RefusalTime)
-		// With equal hashes, the recovered log has every committed refusal of l.
-		if len(plan.Origin.Hash) == 0 || !bytes.Equal(plan.Origin.Hash, l.getHead().Hash) {
-			refusalTime = selectEarlierTime(refusalTime, startTime)
+		latestTime, previousCount := origins[0].EpochTime, len(separating)
+		for _, plan := range previous {
+			if plan.Shard == l.Shard && plan.Time == latestTime && plan.Origin.EpochTime < latestTime {
+				separating, origins = append(separating, plan), append(origins, plan.Origin)
+			}
 		}
+		// If two epochs have one time, a plan with that time may be of either.
+		//guard:reject I3 TestLossStartsAtTheFirstMissedRecovery
+		if len(separating) == previousCount || origins[1].EpochTime == latestTime {
+			return nil, false
+		}
+		origins = origins[1:]
+	}
+}
+
+// findMissedTimes returns the times of a wire.Divergence between l and the logs that the missed plans have
+// recovered or replaced, or zeros if missed is empty. previous holds all known plans.
+func (l *Log) findMissedTimes(missed, previous []PreviousPlan) (lossTime, refusalTime uint64) {
+	separating, isComplete := l.selectSeparatingPlans(missed, previous)
+	if !isComplete {
+		return earliestLogTime, earliestLogTime
+	}
+	for _, plan := range slices.Concat(missed, separating) {
+		lossTime = selectEarlierTime(lossTime, plan.getStartTime())
+		refusalTime = selectEarlierTime(refusalTime, selectEarlierTime(plan.RefusalTime, l.findRefusalTimeAfter(plan)))
 	}
 	return lossTime, refusalTime
 }
+
+// findRefusalTimeAfter returns a lower bound on the log time of l's committed refusals that plan's origin lacks,
+// or zero if there are none.
+func (l *Log) findRefusalTimeAfter(plan PreviousPlan) uint64 {
+	if isSameHash(plan.Origin.Hash, l.getHead().Hash) {
+		return 0
+	}
+	for _, bound := range l.OriginBounds {
+		if isSameHash(bound.Hash, plan.Origin.Hash) {
+			return bound.Time
+		}
+	}
+	//guard:require I3 TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead
+	if bound := plan.DroppedBounds[l.getNode().String()]; isSameHash(bound.Hash, l.getHead().Hash) {
+		return bound.Time
+	}
+	return plan.getStartTime()
+}
+
+// isSameHash takes an empty hash for an unknown one.
+func isSameHash(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 
 // WriteApproval stores the result of Approve, and writes it to outputPath. previous holds approvals of earlier
 // recoveries. It fails if a stored approval, or the one at outputPath, would lead to other plans.
@@ -145,9 +214,8 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 	for _, infix := range infixes {
 		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
 			found, err := listFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
-			// node.WriteSideFile never succeeds in a directory that it cannot open.
-			if err != nil && !errors.Is(err, fs.ErrPermission) {
-				return nil, err
+			if err != nil {
+				return nil, fmt.Errorf("list the stored approvals, which needs read permission for the directories of key_file and anchor_file: %w", err)
 			}
 			paths = append(paths, found...)
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -122,17 +123,23 @@ func TestRemovedApprovalHasNoEffect(t *testing.T) {
 	}
 }
 
-// The second recovery continues the first one's log.
+// The second recovery continues the first one's log, and the third the original log.
 func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 	p := newParticipants()
 	newEpochReport := func(description string, epoch Plan) *Report {
 		report := inspectLogs(t, p, description, nil)[0]
 		report.Logs[0].Epoch, report.Logs[0].EpochTime = epoch.Index, epoch.Time
-		report.Signature = ed25519.Sign(p[0].keys.Identity, report.buildStatement())
-		return report
+		return signReport(p[0], report)
 	}
 	first := approve(t, p[0], newEpochReport("ab", Plan{}))
 	second := approve(t, p[0], newEpochReport("abm", first.Plans[0]))
+	third, err := p[0].Approve([]*Report{newEpochReport("abcd", Plan{})}, 0, first, second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// This recovery of the original log is planned without the earlier ones.
+	p[0].now = func() time.Time { return time.Now().Add(time.Minute) }
+	independent := approve(t, p[0], newEpochReport("abcd", Plan{}))
 	for _, test := range []struct {
 		log      string
 		epoch    Plan
@@ -144,6 +151,12 @@ func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 		{"ab", Plan{}, []*Approval{first}, [2]uint64{'b', 0}},
 		{"abmn", first.Plans[0], []*Approval{first, second}, [2]uint64{'m', 'm'}},
 		{"abmx", second.Plans[0], []*Approval{first, second}, [2]uint64{'x', 0}},
+		{"abmn", Plan{Index: first.Plans[0].Index + 1, Time: first.Plans[0].Time}, []*Approval{first, second}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abmn", first.Plans[0], []*Approval{first, third}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*Approval{first, second, third}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*Approval{first, second, independent}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*Approval{second, third}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abmx", second.Plans[0], []*Approval{first, third}, [2]uint64{earliestLogTime, earliestLogTime}},
 	} {
 		approval, err := p[0].Approve([]*Report{newEpochReport(test.log, test.epoch)}, 0, test.previous...)
 		if err != nil {
@@ -161,5 +174,63 @@ func TestForkPlanFreezesAfterAMissedRecovery(t *testing.T) {
 	missed := approve(t, p[0], inspectLogs(t, p, "a", nil)...)
 	if plan := writeApproval(t, p[0], inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil)), missed).Plans[0]; !plan.Fork.MayLosePayments {
 		t.Errorf("fork plan = %+v, expected MayLosePayments", plan.Fork)
+	}
+}
+
+func signReport(p *Participant, report *Report) *Report {
+	report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
+	return report
+}
+
+func TestApproveNamesTheOperatorsThatMayKnowAMissedRecovery(t *testing.T) {
+	p := newParticipants()
+	reports := []*Report{newReport(p[0], 9, 9, 9), newReport(p[1], 9, 9, 9), newReport(p[2], 9, 9, 9), newReport(p[3]), newReport(p[4])}
+	for reportCount, expected := range map[int]string{3: "operators [4 5] have no report", 4: "operators [5] have no report", 5: "no recovery is needed unless"} {
+		_, err := p[0].Approve(reports[:reportCount], 0)
+		if message := fmt.Sprint(err); !strings.Contains(message, expected) || reportCount < len(reports) && strings.Contains(message, "no recovery is needed") {
+			t.Errorf("Approve with %d reports = %v, expected only the verdict %q", reportCount, err, expected)
+		}
+	}
+}
+
+func TestApproveRejectsReportedTermsAndTimesOutOfRange(t *testing.T) {
+	p := newParticipants()
+	for name, modifyReport := range map[string]func(*Report){
+		"plan time": func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1, Time: 2 * r.Time}} },
+		"plan term": func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1 << 40, Time: r.Time}} },
+		"log term":  func(r *Report) { r.Logs[0].Term = math.MaxUint64 },
+	} {
+		report := newReport(p[4], 5)
+		modifyReport(report)
+		if _, err := p[0].Approve([]*Report{newReport(p[0], 9), signReport(p[4], report)}, 0); !strings.Contains(fmt.Sprint(err), "report of node 5.1") {
+			t.Errorf("%s: Approve = %v, expected an error that names node 5.1", name, err)
+		}
+	}
+}
+
+// No entry holds a refusal, so a proven bound follows the log's last entry.
+func TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog(t *testing.T) {
+	p := newParticipants()
+	missed := approve(t, p[0], inspectLogs(t, p, "ab", nil)...)
+	for description, expected := range map[string]uint64{"abcd": 'd' + 1, "acd": 'b'} {
+		report, err := p[0].InspectStore(newMemoryStore(1, description), nil, missed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if plan := approve(t, p[0], report).Plans[0]; plan.LossTime != 'b' || plan.RefusalTime != expected {
+			t.Errorf("log %q: LossTime = %d and RefusalTime = %d, expected %d and %d", description, plan.LossTime, plan.RefusalTime, 'b', expected)
+		}
+	}
+}
+
+func TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead(t *testing.T) {
+	const logs = "abx aby aby aby"
+	p := newParticipantsWithDirectories(t)
+	missed := approve(t, p[0], inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil))...)
+	for description, expected := range map[string]uint64{"abx": 'x' + 1, "abxz": 'b'} {
+		approval, err := p[0].Approve(inspectLogs(t, p, description, nil), 0, missed)
+		if err != nil || approval.Plans[0].RefusalTime != expected {
+			t.Errorf("log %q: approval = %+v, error = %v, expected RefusalTime %d", description, approval, err, expected)
+		}
 	}
 }

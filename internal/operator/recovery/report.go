@@ -15,6 +15,17 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
+// A plan exceeds every reported term and time, although only one operator has signed them. These limits keep a false
+// report from exhausting either.
+const (
+	// maxLogTerm is above every term that replicas accept in a message.
+	maxLogTerm = 1 << 62
+	// maxAppliedPlanTerm allows for thousands of recoveries.
+	maxAppliedPlanTerm = 1 << 32
+	// maxAppliedPlanClockSkew bounds how far an applied plan's time is ahead of the local clock.
+	maxAppliedPlanClockSkew = 24 * time.Hour
+)
+
 // Report describes the logs of one stopped node. Its operator signs it.
 type Report struct {
 	header
@@ -67,6 +78,8 @@ type Log struct {
 	// a compared log, or zero.
 	ForkTime        uint64 `json:"fork_time,omitempty"`
 	ForkRefusalTime uint64 `json:"fork_refusal_time,omitempty"`
+	// OriginBounds is the result of findOriginBounds, if the inspection knew of a recovery that the log lacks.
+	OriginBounds []RefusalBound `json:"origin_bounds,omitempty"`
 
 	// isRestored is that of the log's report.
 	isRestored bool
@@ -112,8 +125,9 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*A
 		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
 		Time: uint64(p.now().UnixMilli()), AppliedPlans: listPreviousPlans(applied),
 	}
+	previous := append(listReportedPlans(earlier), report.AppliedPlans...)
 	for _, shard := range store.ListShards() {
-		described, err := p.inspectShard(store, shard, others[shard])
+		described, err := p.inspectShard(store, shard, others[shard], previous)
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
@@ -125,7 +139,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*A
 	return report, nil
 }
 
-func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log) (Log, error) {
+func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log, previous []PreviousPlan) (Log, error) {
 	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return Log{}, err
@@ -142,7 +156,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	for _, voter := range voters {
 		described.Voters = append(described.Voters, voter.String())
 	}
-	err = p.inspectHeads(store, &described, []byte(stored.HostState), others)
+	err = p.inspectHeads(store, &described, []byte(stored.HostState), others, previous)
 	return described, err
 }
 
@@ -191,6 +205,19 @@ func (p *Participant) checkReport(report *Report) error {
 	for _, log := range report.Logs {
 		if int(log.Shard) >= p.manifest.ShardCount || replica.ID(log.Replica).Node() != report.getNodeID() {
 			return fmt.Errorf("replica %v of shard %d does not belong to that node", replica.ID(log.Replica), log.Shard)
+		}
+		//guard:reject I10 TestApproveRejectsReportedTermsAndTimesOutOfRange
+		if log.Term > maxLogTerm {
+			return fmt.Errorf("the log of shard %d has term %d, expected at most %d", log.Shard, log.Term, uint64(maxLogTerm))
+		}
+	}
+	maxTime := uint64(p.now().Add(maxAppliedPlanClockSkew).UnixMilli())
+	for _, plan := range report.AppliedPlans {
+		//guard:reject I10 TestApproveRejectsReportedTermsAndTimesOutOfRange
+		if plan.Term > maxAppliedPlanTerm || plan.Time > maxTime {
+			return fmt.Errorf("an applied plan has term %d and time %d, expected at most %d and %d: if the clocks are correct and that recovery took place, "+
+				"have the node move its stored approval elsewhere and run inspect again, and have all operators approve with --previous FILE",
+				plan.Term, plan.Time, uint64(maxAppliedPlanTerm), maxTime)
 		}
 	}
 	return nil

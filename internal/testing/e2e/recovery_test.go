@@ -163,7 +163,7 @@ func TestRecoveryRefusesShardsWithQuorum(t *testing.T) {
 		arguments = append(arguments, f.getPath(fmt.Sprint("report-", index)))
 		f.runRecoveryStep(0, "Wrote", "inspect", index, "--output", arguments[len(arguments)-1])
 	}
-	f.runRecoveryStep(1, "no recovery is needed", "approve", 1, arguments...)
+	f.runRecoveryStep(1, "intact voters of three operators, but operators [4 5] have no report", "approve", 1, arguments...)
 }
 
 func TestRestartedRecoveryRejectsTheReportOfALostDisk(t *testing.T) {

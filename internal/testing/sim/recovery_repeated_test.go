@@ -50,6 +50,8 @@ type repeatedRecoveryRun struct {
 	eventLists [][]api.Event
 	// appliedApprovals stands for the files that recovery.Participant.Apply stores.
 	appliedApprovals []*recovery.Approval
+	// previousApprovals stands for the files that approve gets with --previous.
+	previousApprovals []*recovery.Approval
 }
 
 func newRepeatedRecoveryRun(s *scenario, dataDirectory string) *repeatedRecoveryRun {
@@ -114,7 +116,10 @@ func (r *repeatedRecoveryRun) loseSigners(nodes []*node) {
 }
 
 // forkLog runs nodes[0] on two sides, each of which refuses the payment that the other signs.
-func (r *repeatedRecoveryRun) forkLog(nodes []*node) {
+func (r *repeatedRecoveryRun) forkLog(nodes []*node) { r.forkLogWithRefusals(nodes, 0) }
+
+// forkLogWithRefusals is forkLog with refusalCount more entries at the end of each side.
+func (r *repeatedRecoveryRun) forkLogWithRefusals(nodes []*node, refusalCount int) {
 	r.killAll()
 	image := nodes[0].storage.disks.clone()
 	var valid, invalid [2]*payment
@@ -127,6 +132,7 @@ func (r *repeatedRecoveryRun) forkLog(nodes []*node) {
 		r.runOnly(nodes[0], nodes[1+2*side], nodes[2+2*side])
 		r.sendPayment(invalid[1-side], api.StatusRefused)
 		r.sendPayment(valid[side], api.StatusSigned)
+		r.appendRefusals(refusalCount)
 	}
 }
 
@@ -134,7 +140,7 @@ func (r *repeatedRecoveryRun) forkLog(nodes []*node) {
 func (r *repeatedRecoveryRun) applyPlan() (plan recovery.Plan, source *node) {
 	r.killAll()
 	r.runFor(time.Second)
-	approvals := r.approvePlans(r.inspectNodes(r.inspectNodes(nil), r.appliedApprovals...))
+	approvals := r.approvePlans(r.inspectNodes(r.inspectNodes(nil), r.appliedApprovals...), r.previousApprovals...)
 	plan, r.appliedApprovals = approvals[0].Plans[0], append(r.appliedApprovals, approvals[0])
 	for _, n := range r.nodes {
 		must(n.newParticipantAt(r.dataDirectory).ApplyToStore(stoppedStore{n.storage}, nil, approvals))
@@ -328,6 +334,27 @@ func TestSecondRecoveryFromOneBackupKeepsItsLastRefusal(t *testing.T) {
 	})
 }
 
+// Two recoveries start from one backup. The first log refuses a payment that the second signs.
+func TestRecoveryFromTheFirstOfTwoRecoveredLogsKeepsCommonRefusals(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		_, common := r.newPaymentPair()
+		valid, invalid := r.newPaymentPair()
+		r.sendPayment(common, api.StatusRefused)
+		backup := r.nodes[0].storage.disks.clone()
+		r.recoverFromBackup(backup)
+		r.reconcileBusiness()
+		r.sendPayment(invalid, api.StatusRefused)
+		firstRecovered := r.nodes[0].storage.disks.clone()
+		r.recoverFromBackup(backup)
+		r.reconcileBusiness()
+		r.sendPayment(valid, api.StatusSigned)
+		r.recoverFromBackup(firstRecovered)
+		r.requireRefusal(common)
+		mustSucceed(r.checkSignedPayments())
+	})
+}
+
 func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		r := newRepeatedRecoveryRun(s, t.TempDir())
@@ -344,11 +371,16 @@ func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 	})
 }
 
-func (r *repeatedRecoveryRun) requireRefusal(p *payment) {
+func (r *repeatedRecoveryRun) requireRefusal(p *payment) { mustSucceed(r.checkRefusal(p)) }
+
+func (r *repeatedRecoveryRun) checkRefusal(p *payment) error {
 	listed := must(readList(r.scenario, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
 		return lister.ListPayments(api.PaymentFilter{RequestID: p.requestID}, "", 1)
 	})).Items[0]
-	r.require(listed.Status == api.StatusRefused, "payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
+	if listed.Status != api.StatusRefused {
+		return fmt.Errorf("payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
+	}
+	return nil
 }
 
 func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
@@ -372,4 +404,93 @@ func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
 			})
 		})
 	}
+}
+
+// recoverTwiceAfterRefusal recovers from a backup that ends with the returned refusal, and then from a newer one.
+// If isPlanReported is false, only the approvers of the second recovery know the first.
+func (r *repeatedRecoveryRun) recoverTwiceAfterRefusal(isPlanReported bool) (common *payment) {
+	_, common = r.newPaymentPair()
+	r.sendPayment(common, api.StatusRefused)
+	newerBackup := r.signAfterRecovery()
+	if !isPlanReported {
+		r.previousApprovals, r.appliedApprovals = r.appliedApprovals, nil
+	}
+	r.recoverFromBackup(newerBackup)
+	mustSucceed(r.checkSignedPayments())
+	return common
+}
+
+func TestReportedMissedRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		r.requireRefusal(r.recoverTwiceAfterRefusal(true))
+	})
+}
+
+func TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		knownbug.ExpectFailure(t, r.checkRefusal(r.recoverTwiceAfterRefusal(false)))
+	})
+}
+
+// The side that the first plan keeps is lost before the other side has applied it.
+func TestForkRecoveryThatChangesSidesKeepsTheLastCommonRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		_, common := r.newPaymentPair()
+		r.sendPayment(common, api.StatusRefused)
+		r.forkLog(r.nodes)
+		r.killAll()
+		r.previousApprovals = r.approvePlans(r.inspectNodes(r.inspectNodes(nil)))
+		for _, n := range r.nodes {
+			if slices.Contains(r.previousApprovals[0].Plans[0].Fork.Kept, n.id.String()) {
+				wipeNodes(n)
+			}
+		}
+		r.recoverShard(false)
+		r.requireRefusal(common)
+		mustSucceed(r.checkSignedPayments())
+	})
+}
+
+// appendRefusals commits each refusal in an entry of its own.
+func (r *repeatedRecoveryRun) appendRefusals(count int) {
+	for range count {
+		_, invalid := r.newPaymentPair()
+		r.submit(r.signPayment(invalid), func(response) {})
+		r.waitForCalls(completionTimeout)
+	}
+}
+
+// recoverLongFork returns two refusals that both sides have. Only early precedes the fork by over an eighth of its entries.
+func (r *repeatedRecoveryRun) recoverLongFork() (early, last *payment) {
+	const commonEntryCount, forkEntryCount = 400, 600
+	_, early = r.newPaymentPair()
+	r.sendPayment(early, api.StatusRefused)
+	r.appendRefusals(commonEntryCount)
+	_, last = r.newPaymentPair()
+	r.sendPayment(last, api.StatusRefused)
+	r.forkLogWithRefusals(r.nodes, forkEntryCount)
+	r.recoverShard(false)
+	plan := r.appliedApprovals[0].Plans[0]
+	r.require(plan.Index > commonEntryCount+forkEntryCount, "plan.Index = %d, expected more than %d", plan.Index, commonEntryCount+forkEntryCount)
+	return early, last
+}
+
+func TestForkRefusalTimeIsKnownAfterALongFork(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		early, _ := r.recoverLongFork()
+		r.requireRefusal(early)
+		mustSucceed(r.checkSignedPayments())
+	})
+}
+
+func TestLongForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		r := newRepeatedRecoveryRun(s, t.TempDir())
+		_, last := r.recoverLongFork()
+		knownbug.ExpectFailure(t, r.checkRefusal(last))
+	})
 }
