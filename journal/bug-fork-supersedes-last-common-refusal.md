@@ -20,6 +20,9 @@ after the last common evaluation is common. Nor is anything proven after the las
 **Cost.** A new field in reports. The second `inspect` reads the refusals since the fork.
 
 **Tests.** `sim.TestForkRecoveryKeepsTheLastCommonRefusal`, `ledger.TestFirstRefusalTimeExcludesOnlyEarlierEvaluations`.
-`ledger.TestFirstRefusalTimeExcludesAnEarlierRejection` is expected to fail.
+`ledger.TestFirstRefusalTimeExcludesAnEarlierRejection` and `sim.TestLongForkRecoveryKeepsTheLastCommonRefusal` are expected to fail.
 Three tests required `RefusalTime` to equal the fork's time, which was the bug. They require that of `LossTime` now:
 `recovery.TestForkPlanDivergesAtTheLastCommonHead`, `recovery.TestForkTimeIsKnownAfterALongFork`, `sim.TestForkTimeIsKnownIfTheCommonLogIsArchived`.
+
+A model that tested this fix found that nothing then checked `RefusalTime` after a long fork. `recovery.TestForkTimeIsKnownAfterALongFork` now fails if it is too early.
+Its logs have no refusals, so `sim.TestForkRefusalTimeIsKnownAfterALongFork` covers a time that is too late.

@@ -16,6 +16,7 @@ An approver refuses a plan that one of its approvals would change. Any two quoru
 - Putting every approved plan into reports. A discarded plan with an unknown start would then supersede every refusal.
 - Letting each approver add its own files. Their plans would differ.
 - The anchor, which the procedure removes and which must never be backed up. The manifest is never rewritten.
+- Ignoring a plan that only an empty node reports as applied. The source, or a copy of its data, may have applied it and signed. An abandoned plan thus counts as missed, which is the safe error.
 - Archives. They are optional, and a log can sign long before its first entry is archived.
 
 **Still open.** All stored approvals can be lost, and earlier releases stored none. The inputs are then those of a first recovery from the same data,
