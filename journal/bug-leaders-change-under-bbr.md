@@ -24,5 +24,6 @@ of the samples, so a pause does not raise it for long. An election's own timeout
 
 **Cost.** Above a round trip of 80 ms, a silent leader is replaced later. A simulated payment during such a failover takes up to 1.85 s instead of 1.6 s at 200 ms,
 and 2.6 s instead of 2.2 s at 300 ms. The stalls still delay payments.
+Followers [now wait a round trip less](bug-slow-failover-at-long-round-trips.md).
 
 **Test.** `sim.TestLeaderStaysWhileLinksStallForTwoRoundTrips`.

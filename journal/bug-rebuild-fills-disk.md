@@ -10,6 +10,8 @@
 A start removes `incoming/` before its first write.
 
 **Not used.** A bound from the free space would let the first shards take what the later ones need. One from the state's size needs a second pass over the state.
+A later review kept the bound, by argument alone. Any larger one lets the entries fill a disk on which the state fits, after only two faults, and prolongs a rebuild while only three
+voters remain. The stall that it would avoid needs an outage, two rebuilds or moves, and two more outages, and ends when a fourth operator starts.
 
 **Cost.** The entries help only an operator that lacks about 2,000 payments or fewer in the shard. They add up to 1 MiB for each shard to a rebuild, and as much again while it
 is installed. The free space is not checked for that, and what an interrupted installation has copied stays in the segments until they are archived.

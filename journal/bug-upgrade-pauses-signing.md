@@ -19,3 +19,4 @@ On real processes, a drain after the first or the second upgrade, with and witho
 third operator still stall an upgrade from 6bd499d. This release's checkpoints [include the missing entries](bug-three-voters-cannot-catch-up.md).
 
 **Test.** `sim.TestUpgradeOfThePeerProtocolDelaysNoPaymentBeyondTheLimit` is expected to fail. It has a restart of 1.5 s and a round trip of 70 ms.
+`sim.TestThreeUpgradedOperatorsSignAfterMovesDuringTheUpgrade` has the two moves, and is expected to fail if the first operator lacks over 1 MiB.
