@@ -12,6 +12,11 @@
 
 **Failed attempts.** The first fix alone, and the first two, did not finish in 600 s. Waiting 5 s for every absent operator delayed recoveries, and moves just after two operators had failed.
 
+**Result.** Three runs finished in 238 to 317 s, with 53 to 73 MB. Neither 64 shards nor a move was run at that rate.
+
+**What remains.** A build that always replays did not copy 20 MB of log in 400 s, and took 23 s at 10 Mbit/s. Connections timed out and leaders changed meanwhile; the cause was not traced further.
+Keeping a silent learner for 30 s did not help. The replica's simulation with a limited link, which has no TCP, does not show it.
+
 **Cost.** A lost probe costs one more round trip. With two operators down, a move in a node's first second waits for its end. Two sources that withhold chunks delay a fetch by 4 minutes instead of 2.
 
 **Tests.** `replica.TestProbesOfASlowFollowerDoNotRepeatTheirEntries`, `sim.TestRebuildWaitsForLateSignersInsteadOfReplayingTheLog`, `checkpoint.TestQueuedChunkIsNotSentAgain`.

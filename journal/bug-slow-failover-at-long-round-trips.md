@@ -18,8 +18,9 @@ runs and 2.2 s in one, with a median of 1.2 s. These are the median and the maxi
 | The leader is cut off. | 2.01 and 2.11 s | 1.87 and 1.94 s |
 | The leader is killed. | 1.57 and 2.12 s | 1.57 and 1.76 s |
 
-With BBR, 20 payments a second began no term in 40 s at 300 ms with five, four and three operators, nor in two runs at 900 ms. At 500 ms one of two runs began about ten, on an overloaded machine.
-The earlier build began none in two runs at 500 ms, and over 20 in each of two at 900 ms. Those changes were not traced.
+With BBR, 20 payments a second began no term in 40 s at 300 ms with five, four and three operators, nor in two runs at 900 ms. The earlier build began over 20 in each of two at 900 ms.
+At 500 ms, four runs of each at the same time began 0, 0, 0 and 1 with the fix, and 0, 0, 4 and 22 without it. Three of four other runs with the fix began 9 to over 30, on a machine
+that was short of CPU. Those changes were not traced.
 
 **Why it is safe.** The vote lifetime and the 400 ms of the fork rule are unchanged. No safety argument uses a follower's timeout or the placement.
 
