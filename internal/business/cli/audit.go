@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -107,11 +108,11 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 			return s.printOutcome(nil, result, "The archive of shard %d leads to the export's first %d events.", result.Shard, result.BusinessHead.Count)
 		}
 		var entryCount uint64
-		var failures []error
+		var failures []string
 		for shard := range cluster.Shard(manifest.ShardCount) {
 			result, err := audit.Replay{Manifest: manifest, Directory: directory, Shard: shard}.Run(s.ctx)
 			if err != nil && s.ctx.Err() == nil {
-				failures = append(failures, err)
+				failures = append(failures, err.Error())
 				continue
 			}
 			if err == nil && result.Index > 0 {
@@ -123,7 +124,7 @@ each sealed payment. The archive must start at index 1, and shows all businesses
 			}
 		}
 		if len(failures) > 0 {
-			return fmt.Errorf("the replay failed for %d of %d shards:\n%w", len(failures), manifest.ShardCount, errors.Join(failures...))
+			return fmt.Errorf("the replay failed for %d of %d shards: %s", len(failures), manifest.ShardCount, strings.Join(failures, "; "))
 		}
 		if entryCount == 0 {
 			return fmt.Errorf("%s holds no archive file", directory)

@@ -113,7 +113,7 @@ func TestAuditReplayNamesADiscardedStartAndChecksTheOtherShards(t *testing.T) {
 		})
 	})
 	f.check(f.Stop(1))
-	for _, expectedText := range []string{"Shard 3:", "shard 1: no archive holds entries 1 to ", "1 of 4 shards"} {
+	for _, expectedText := range []string{"Shard 3:", "shard 1: no archive holds entries 1 to ", "1 of 4 shards: shard 1: "} {
 		f.runCommand(1, expectedText, f.formatAuditArguments("replay", directory)...)
 	}
 }
