@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -10,11 +12,24 @@ import (
 
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
 func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
-	options.ClusterID, options.ReadAppliedIndex = manifest.ID(), ledger.ReadAppliedIndex
+	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ID(), ledger.ReadAppliedIndex, isStateOfLog
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
 	}
 	return storage.Open(options)
+}
+
+// isStateOfLog reports whether state's log time is the last stamp in log up to the applied index. An entry and its
+// replacement are an election apart, so their stamps differ. The stored hashes cover verdicts, so they would need a replay.
+// The result is also false while stamps are behind log time.
+func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
+	head, headErr := ledger.ReadHead(state)
+	stored, err := log.Load()
+	if err := cmp.Or(headErr, err); err != nil {
+		return false, err
+	}
+	stamp, err := readLatestStamp(log, stored.BaseIndex, head.Index)
+	return stamp == head.Time, err
 }
 
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if

@@ -54,3 +54,22 @@ func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
+	memory := memorydisk.New()
+	applied, err := ledger.Open(ledger.Config{
+		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+	})
+	if err := errors.Join(err, applied.Apply(1, wire.EncodeEntry(900, nil)), applied.Apply(2, nil), applied.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	for stamp, expected := range map[int64]bool{100: false, 900: true, 901: false} {
+		memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{
+			{Index: 1, Term: 1, Data: wire.EncodeEntry(stamp, nil)}, {Index: 2, Term: 2}, {Index: 3, Term: 2, Data: wire.EncodeEntry(1000, nil)},
+		}}, func(error) {})
+		memory.Sync()
+		if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != expected || err != nil {
+			t.Errorf("stamp %d: isStateOfLog = %t, error = %v, expected %t", stamp, actual, err, expected)
+		}
+	}
+}

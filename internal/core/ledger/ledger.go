@@ -277,7 +277,13 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 
 // ReadAppliedIndex returns the log index that a flushed state reflects.
 func ReadAppliedIndex(state disk.Reader) (uint64, error) {
+	head, err := ReadHead(state)
+	return head.Index, err
+}
+
+// ReadHead returns the head of a flushed state.
+func ReadHead(state disk.Reader) (Head, error) {
 	l := &Ledger{store: newStore(state, environment{}, nil)}
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
-	return l.head.Index, l.err
+	return l.head, l.err
 }

@@ -209,6 +209,10 @@ func (c *committer) writeGroup(group []request) error {
 		}
 	}
 	c.logs.catalog.EndPosition = endPosition
+	// Until the catalog is saved, only this record names the generation's shard, so its damage would lose the shard.
+	if group[0].record.kind == recordCreate {
+		c.requestCatalogSave()
+	}
 	return nil
 }
 
@@ -222,9 +226,13 @@ func (c *committer) startSegment() error {
 		err = c.segment.file.Close()
 	}
 	c.segment = newSegmentWriter(segment, c.logs.sizes.padding)
+	c.requestCatalogSave()
+	return err
+}
+
+func (c *committer) requestCatalogSave() {
 	select {
 	case c.saveSignal <- struct{}{}:
 	default:
 	}
-	return err
 }

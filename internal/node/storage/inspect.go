@@ -81,7 +81,7 @@ func (s *Store) checkStates(states *stateStore) error {
 	return nil
 }
 
-// checkLogContinuesState reports corruption if the log starts after the state, or ends before it.
+// checkLogContinuesState reports corruption if the log starts after the state, ends before it, or has other entries than it has applied.
 func (s *Store) checkLogContinuesState(log *catalogLog, state *shardState) error {
 	pin, _, err := state.store.newShardState(0).Get(state.generation.encodeKey(nil))
 	if err != nil {
@@ -97,5 +97,35 @@ func (s *Store) checkLogContinuesState(log *catalogLog, state *shardState) error
 	if err == nil && appliedIndex > log.LastIndex {
 		return newCorruptionError("%w: state of shard %d covers index %d, but its log ends at %d", errLostRecords, log.Shard, appliedIndex, log.LastIndex)
 	}
-	return err
+	if err != nil || appliedIndex <= log.getCommitIndex() {
+		return err
+	}
+	return s.checkUncommittedEntries(log, state)
+}
+
+// checkUncommittedEntries detects a zeroed or missing end whose records replaced entries after the stored commit index.
+// An anchor of this boot would have shown that. A start after a reboot is exempt too, because the comparison
+// can fail for intact data, and would then set aside that of all nodes at once.
+func (s *Store) checkUncommittedEntries(log *catalogLog, state *shardState) error {
+	mayLackRecords := s.options.Mode == OpenAndRepair && s.trust != disk.TrustProven || s.options.Mode == OpenOrReplace && s.trust == disk.TrustRestored
+	if !mayLackRecords || s.options.IsStateOfLog == nil {
+		return nil
+	}
+	switch isMatch, err := s.options.IsStateOfLog(state, inspectedLog{&shardLog{logs: s.logs, generation: state.generation}}); {
+	case errors.Is(err, ErrCorrupt): // repairLog discards a damaged applied entry with all earlier ones.
+		return nil
+	case err != nil:
+		return err
+	//guard:reject I8 TestZeroedEndRevivesNoReplacedEntry
+	case !isMatch:
+		return newCorruptionError("%w: state of shard %d does not match its log after commit index %d", errLostRecords, log.Shard, log.getCommitIndex())
+	}
+	return nil
+}
+
+// An inspectedLog is a log whose read errors do not fail the store.
+type inspectedLog struct{ *shardLog }
+
+func (l inspectedLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
+	return l.TryEntries(low, high, maxBytes)
 }

@@ -2,6 +2,10 @@ package storage
 
 import (
 	"errors"
+	"maps"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
@@ -179,7 +183,7 @@ func (l *logStore) repairLog(g generation, appliedIndex uint64, hasLostRecords b
 	return nil
 }
 
-// repairLogs reads all logs. Before it stores a change, it keeps a copy as SetAsideShard does.
+// repairLogs reads all logs. Before it stores a change, it keeps a copy of the store.
 func (s *Store) repairLogs() error {
 	directory, isChanged := s.formatSetAsidePath("damaged"), s.hasLostRecords
 	for generation, log := range s.logs.catalog.Logs {
@@ -205,20 +209,65 @@ func (s *Store) repairLogs() error {
 	if !isChanged {
 		return nil
 	}
-	if err := s.linkFiles(directory); err != nil {
+	if err := s.copyStore(directory); err != nil {
 		return err
 	}
 	s.options.Logger.Warn("kept a copy of the damaged data", "directory", directory)
+	orphans, err := s.states.listOrphans(s.logs.catalog.Logs)
+	if err != nil {
+		return err
+	}
+	if s.hasLostRecords && len(orphans) > 0 {
+		s.options.Logger.Warn("discarding states without a log; the record that created a shard may be damaged", "generations", orphans)
+	}
 	return s.logs.saveCatalog()
 }
 
-// checkLogsComplete keeps a node from running with a log that may lack an acknowledged entry, a vote or a membership change.
-func (l *logStore) checkLogsComplete() error {
-	for _, log := range l.catalog.Logs {
-		//guard:reject I8 TestRepairKeepsTheIntactPartOfALog
-		if log.IsIncomplete {
-			return newCorruptionError("the log of shard %d was damaged, and no recovery has been applied to it", log.Shard)
+// setAsideIncompleteLogs keeps a node from running with a log that may lack an acknowledged entry, a vote or a membership
+// change. The complete logs stay, because a recovery counts them as voters.
+func (s *Store) setAsideIncompleteLogs() error {
+	complete := maps.Clone(s.logs.catalog.Logs)
+	maps.DeleteFunc(complete, func(_ generation, log *catalogLog) bool { return log.IsIncomplete })
+	incompleteCount := len(s.logs.catalog.Logs) - len(complete)
+	if incompleteCount == 0 {
+		return nil
+	}
+	directory := s.formatSetAsidePath("store")
+	if err := s.copyStore(directory); err != nil {
+		return err
+	}
+	s.options.Logger.Error("set aside the shards whose logs are incomplete", "directory", directory, "shard_count", incompleteCount)
+	s.logs.catalog.Logs = complete
+	return s.logs.saveCatalog()
+}
+
+// copyStore is linkFiles, except that it copies the index files, which are overwritten in place. Only a
+// complete copy gets the name directory.
+func (s *Store) copyStore(directory string) error {
+	temporary := filepath.Join(s.directory, incomingDirectoryName)
+	if err := s.linkFiles(temporary); err != nil {
+		return err
+	}
+	generations, err := s.logs.listFiles(indexSuffix)
+	if err != nil {
+		return err
+	}
+	logDirectory := filepath.Join(temporary, logDirectoryName)
+	for _, number := range generations {
+		source := s.logs.formatPath(number, indexSuffix)
+		target := filepath.Join(logDirectory, filepath.Base(source))
+		if err := s.fileSystem.Remove(target); err != nil {
+			return err
+		}
+		if err := vfs.Copy(s.fileSystem, source, target); err != nil {
+			return err
 		}
 	}
-	return nil
+	if err := syncDirectory(s.fileSystem, logDirectory); err != nil {
+		return err
+	}
+	if err := s.fileSystem.Rename(temporary, directory); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(s.fileSystem, s.options.DataDir), syncDirectory(s.fileSystem, s.directory))
 }

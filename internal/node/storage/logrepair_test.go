@@ -1,17 +1,23 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/disktest"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // A repairFixture is a store whose records are all in one segment.
@@ -38,9 +44,15 @@ func newRepairFixture(t *testing.T) *repairFixture {
 
 func (f *repairFixture) openStore(mode OpenMode) (err error) {
 	options, sizes := testOptions, testSizes
-	options.Mode, sizes.segment = mode, 1<<20
+	options.Mode, options.IsStateOfLog, sizes.segment = mode, isStateOfLog, 1<<20
 	f.store, err = openStore(options, environment{f.fileSystem, "boot", sizes})
 	return err
+}
+
+func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
+	index, stateErr := readAppliedIndex(state)
+	entries, err := log.Entries(index, index+1, 0)
+	return disktest.AreEntriesEqual(entries, []disk.Entry{newEntry(index)}), errors.Join(stateErr, err)
 }
 
 // appendEntry returns the position of the entry's record.
@@ -131,8 +143,8 @@ func TestRepairKeepsTheIntactPartOfALog(t *testing.T) {
 					t.Errorf("the copies are %v, expected one", copies)
 				}
 				mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
-				if isSetAside := f.store.Trust() == disk.TrustNone; isSetAside != isIncomplete {
-					t.Errorf("a starting node has trust %v", f.store.Trust())
+				if shards := f.store.ListShards(); slices.Contains(shards, 0) == isIncomplete || slices.Contains(shards, 1) == hasCrashed {
+					t.Errorf("a starting node has shards %v, expected exactly those with complete logs", shards)
 				}
 				mustSucceed(t, f.store.Close())
 			})
@@ -209,5 +221,117 @@ func TestRepairedLogsContinueAfterRandomDamage(t *testing.T) {
 			t.Errorf("seed %d: a starting node has set the recovered data aside", seed)
 		}
 		mustSucceed(t, f.store.Close())
+	}
+}
+
+func TestZeroedEndRevivesNoReplacedEntry(t *testing.T) {
+	for _, mode := range []OpenMode{OpenAndRepair, OpenOrReplace} {
+		for _, isZeroed := range []bool{false, true} {
+			f := newRepairFixture(t)
+			f.writeLogs(25)
+			f.appendEntry(0, disk.Entry{Index: 26, Term: 3, Data: []byte("replaced")}, 25)
+			position := f.appendEntry(0, newEntry(26), 25)
+			mustSucceed(t, errors.Join(openReplica(t, f.store, 0).applyEntry(26), f.store.Close(), f.fileSystem.Remove(testOptions.AnchorFile)))
+			editFile(t, f.fileSystem, testCatalogPath, func([]byte) []byte { return f.initialCatalog })
+			editFile(t, f.fileSystem, f.store.logs.formatPath(0, segmentSuffix), func(data []byte) []byte {
+				if isZeroed {
+					clear(data[position:])
+				}
+				return data
+			})
+			mustSucceed(t, f.openStore(mode))
+			if state := f.readLog(0); (state.LastIndex-state.BaseIndex == 26) == isZeroed || mode == OpenAndRepair && state.LastIndex != 26 {
+				t.Errorf("mode = %d, isZeroed = %t: the log is %+v", mode, isZeroed, state)
+			}
+			mustSucceed(t, f.store.Close())
+		}
+	}
+}
+
+// The log spans several segments.
+func TestDamagedAppliedEntriesAreDiscarded(t *testing.T) {
+	for _, damagedIndex := range []uint64{1, 30, 59} {
+		f := &repairFixture{T: t, fileSystem: vfs.NewMem()}
+		writeEntries(t, f.fileSystem, 1, 60)
+		store := mustOpen(t, f.fileSystem, "boot")
+		positions, err := store.logs.findPositions(store.shards[0].log.generation, damagedIndex, damagedIndex+1)
+		mustSucceed(t, errors.Join(err, openReplica(t, store, 0).appendEntry(61), store.Close()))
+		starts := store.logs.getSegmentStarts()
+		start := starts[findSegment(starts, positions[0])]
+		editFile(t, f.fileSystem, store.logs.formatPath(start, segmentSuffix), flipBitAt(positions[0]-start+recordHeaderSize))
+		for range 2 {
+			mustSucceed(t, f.openStore(OpenAndRepair))
+			if state := f.readLog(0); state.BaseIndex != damagedIndex+1 || state.LastIndex != 61 || state.IsIncomplete || len(starts) < 4 {
+				t.Errorf("the log in %d segments is %+v, expected entries %d to 61", len(starts), state, damagedIndex+2)
+			}
+			mustSucceed(t, f.store.Close())
+		}
+	}
+}
+
+func TestShardSurvivesDamageInTheRecordOfItsCreation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRepairFixture(t)
+		synctest.Wait()
+		position := f.store.logs.cloneCatalog().EndPosition
+		openReplica(t, f.store, 2).mustExtend(t, 1, 5)
+		synctest.Wait()
+		var err error
+		f.initialCatalog, err = readFile(f.fileSystem, testCatalogPath)
+		mustSucceed(t, err)
+		f.damageAndRepair(true, flipBitAt(position+recordHeaderSize))
+		if state := f.readLog(2); state.LastIndex != 5 {
+			t.Errorf("the log is %+v, expected last index 5", state)
+		}
+		mustSucceed(t, f.store.Close())
+	})
+}
+
+// An earlier release saved the catalog only at the start of a segment.
+func TestShardThatTheCatalogLacksSurvivesDamageInTheRecordOfItsCreation(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(25)
+	f.damageAndRepair(true, flipBitAt(recordHeaderSize))
+	var violation error
+	if shards := f.store.ListShards(); !slices.Contains(shards, 0) {
+		violation = fmt.Errorf("the store has shards %v, expected shard 0 too", shards)
+	}
+	mustSucceed(t, f.store.Close())
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestCopyOfAStartingNodeHasTheIncompleteLog(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
+	mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
+	f.appendEntry(1, newEntry(26), 26)
+	copies := listMatches(t, f.fileSystem, testOptions.DataDir, "set-aside-store")
+	mustSucceed(t, errors.Join(f.store.Close(), f.fileSystem.RemoveAll(f.store.directory), f.fileSystem.Rename(copies[0], f.store.directory)))
+	mustSucceed(t, errors.Join(f.fileSystem.Remove(testOptions.AnchorFile), f.openStore(OpenAndRepair)))
+	if state := f.readLog(0); state.LastIndex != 21 || !state.IsIncomplete || f.readLog(1).LastIndex != 25 {
+		t.Errorf("the copy's logs are %+v and %+v, expected last indexes 21 and 25", state, f.readLog(1))
+	}
+	mustSucceed(t, f.store.Close())
+}
+
+func TestLaterAppendsLeaveTheDamagedCopyUnchanged(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
+	name := filepath.Base(f.store.logs.formatPath(uint64(f.store.shards[0].log.generation), indexSuffix))
+	path := filepath.Join(listMatches(t, f.fileSystem, testOptions.DataDir, "set-aside-damaged")[0], logDirectoryName, name)
+	expected, err := readFile(f.fileSystem, path)
+	f.appendEntry(0, newEntry(22), 22)
+	mustSucceed(t, errors.Join(err, f.store.Close()))
+	if actual, err := readFile(f.fileSystem, path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("%s has changed, error = %v", path, err)
+	}
+}
+
+func TestRepairNamesTheCorruptionMarkerToRemove(t *testing.T) {
+	f := newRepairFixture(t)
+	path := filepath.Join(f.store.directory, corruptionMarkerName)
+	mustSucceed(t, errors.Join(f.store.Close(), replaceFile(f.fileSystem, path, func(io.Writer) error { return nil })))
+	if err := f.openStore(OpenAndRepair); !strings.Contains(fmt.Sprint(err), "remove "+path) {
+		t.Errorf("error = %v, expected the advice to remove %s", err, path)
 	}
 }

@@ -36,7 +36,7 @@ const (
 type OpenMode uint8
 
 const (
-	// OpenOrReplace creates one if the data is missing or unsound.
+	// OpenOrReplace creates one if the data is missing or unsound. It also sets each incomplete log aside.
 	OpenOrReplace OpenMode = iota
 	// OpenOrCreate does so only if there is no anchor.
 	OpenOrCreate
@@ -53,6 +53,7 @@ var ErrNoStore = errors.New("it holds no replica")
 var (
 	errAnchorMismatch = errors.New("the data does not match the anchor")
 	errLostRecords    = errors.New("log records are missing")
+	errMarkedCorrupt  = errors.New("an earlier run found the damage described in the file " + corruptionMarkerName)
 )
 
 // Options configures Open.
@@ -77,6 +78,8 @@ type Options struct {
 	FindOrigin func(cluster.Shard, disk.Log, disk.Reader) (disk.Origin, error)
 	// ReadAppliedIndex, if set, lets Open detect a log that ends before its state.
 	ReadAppliedIndex func(disk.Reader) (uint64, error)
+	// IsStateOfLog, if set, reports whether a state has applied the log's entries, rather than others at their indexes.
+	IsStateOfLog func(disk.Reader, disk.Log) (bool, error)
 }
 
 // An environment is what tests replace: the file system, the boot ID and the sizes.
@@ -174,11 +177,8 @@ func (s *Store) loadOrCreate() error {
 		if !errors.Is(err, ErrCorrupt) || s.closeStates() != nil || s.failure.get() != nil {
 			return err
 		}
-		if !mayCreate && !errors.Is(err, errAnchorMismatch) {
-			return fmt.Errorf("%w: restore a backup, or empty the directory; otherwise the node's next start sets it aside", err)
-		}
 		if !mayCreate {
-			return fmt.Errorf("%w: if the data is a restored backup, remove anchor file %s; otherwise the node's next start sets it aside", err, s.options.AnchorFile)
+			return fmt.Errorf("%w: %s; otherwise the node's next start sets it aside", err, s.formatRemedy(err))
 		}
 		if err := s.setAside(err); err != nil {
 			return err
@@ -193,6 +193,17 @@ func (s *Store) loadOrCreate() error {
 		return err
 	}
 	return s.start(nil)
+}
+
+// formatRemedy never advises a deletion, because the data may be a shard's last copy.
+func (s *Store) formatRemedy(cause error) string {
+	switch {
+	case errors.Is(cause, errAnchorMismatch):
+		return "if the data is a restored backup, remove anchor file " + s.options.AnchorFile
+	case errors.Is(cause, errMarkedCorrupt):
+		return fmt.Sprintf("if it names a %s file, remove %s and run recover inspect", segmentSuffix, filepath.Join(s.directory, corruptionMarkerName))
+	}
+	return fmt.Sprintf("to continue with a backup or without data, move %s elsewhere and keep it", s.directory)
 }
 
 // checkCreated reports whether there is a catalog or a segment. A process that is killed in create leaves neither.
@@ -229,6 +240,10 @@ func (s *Store) loadShards(found *anchor) (map[cluster.Shard]*shardState, error)
 	}
 	if err == nil && s.options.Mode == OpenAndRepair {
 		err = s.repairLogs()
+	}
+	if err == nil && s.options.Mode == OpenOrReplace {
+		//guard:effect I8 TestRepairKeepsTheIntactPartOfALog
+		err = s.setAsideIncompleteLogs()
 	}
 	if err == nil {
 		err = s.states.deleteOrphans(s.logs.catalog.Logs)
@@ -275,7 +290,7 @@ func (s *Store) upgradeFormat(states map[cluster.Shard]*shardState) error {
 func (s *Store) load(found *anchor) error {
 	hasGap, loadErr := false, s.logs.load()
 	if loadErr == nil && s.options.Mode == OpenOrReplace {
-		loadErr = errors.Join(s.logs.checkNewestSegment(), s.logs.checkLogsComplete())
+		loadErr = s.logs.checkNewestSegment()
 	}
 	// Without an anchor nothing shows that an invalid record was never acknowledged.
 	mayHaveGap := s.hasLostRecords || s.options.Mode == OpenAndRepair && found == nil
@@ -291,7 +306,7 @@ func (s *Store) load(found *anchor) error {
 		return err
 	}
 	if isMarked {
-		return newCorruptionError("an earlier run found the damage described in the file %s", corruptionMarkerName)
+		return newCorruptionError("%w", errMarkedCorrupt)
 	}
 	if loadErr != nil {
 		return loadErr
@@ -312,9 +327,6 @@ func (s *Store) load(found *anchor) error {
 	if found.sequence > loaded.EndPosition && !hasGap {
 		return newCorruptionError("%w: its log ends at position %d, but the anchor has %d", errAnchorMismatch, loaded.EndPosition, found.sequence)
 	}
-	if err := s.loadStates(); err != nil {
-		return err
-	}
 	switch {
 	//guard:reject I8 TestDataWithoutAnchorStaysRestoredUntilConfirmed
 	case isRestored:
@@ -323,6 +335,9 @@ func (s *Store) load(found *anchor) error {
 		s.trust = disk.TrustProven
 	default:
 		s.trust = disk.TrustUnproven
+	}
+	if err := s.loadStates(); err != nil {
+		return err
 	}
 	return s.logs.syncTail(min(found.sequence, loaded.EndPosition))
 }

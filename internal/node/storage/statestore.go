@@ -157,24 +157,30 @@ func (s *stateStore) deleteGeneration(g generation) error {
 	})
 }
 
-// deleteOrphans deletes the generations that an interrupted installation or deletion left behind.
-// It flushes, because the number of an unfinished installation is used again.
-func (s *stateStore) deleteOrphans(logs map[generation]*catalogLog) error {
+// listOrphans returns the stored generations that logs lacks.
+func (s *stateStore) listOrphans(logs map[generation]*catalogLog) ([]generation, error) {
 	iterator, err := s.database.NewIter(nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var orphans []generation
 	// A generation has keys under its own prefix, and under that of generation 0.
 	for _, prefix := range [][]byte{nil, generation(0).encodeKey(nil)} {
 		for g := generation(1); iterator.SeekGE(slices.Concat(prefix, g.encodeKey(nil))) && bytes.HasPrefix(iterator.Key(), prefix); g++ {
-			if g = generation(binary.BigEndian.Uint32(iterator.Key()[len(prefix):])); logs[g] == nil {
+			if g = generation(binary.BigEndian.Uint32(iterator.Key()[len(prefix):])); logs[g] == nil && !slices.Contains(orphans, g) {
 				orphans = append(orphans, g)
 			}
 		}
 	}
-	if err := iterator.Close(); err != nil || len(orphans) == 0 {
-		return classifyError(err)
+	return orphans, classifyError(iterator.Close())
+}
+
+// deleteOrphans deletes the generations that an interrupted installation or deletion left behind.
+// It flushes, because the number of an unfinished installation is used again.
+func (s *stateStore) deleteOrphans(logs map[generation]*catalogLog) error {
+	orphans, err := s.listOrphans(logs)
+	if err != nil || len(orphans) == 0 {
+		return err
 	}
 	for _, orphan := range orphans {
 		if err := s.deleteGeneration(orphan); err != nil {
