@@ -142,7 +142,7 @@ func printPlans(output io.Writer, approval *recovery.Approval) {
 		fmt.Fprintln(output, "  Include a report from each side of a fork, and pass --ban only for an operator that may have forked the log.")
 	}
 	if len(approval.LaggingNodes) > 0 {
-		fmt.Fprintf(output, "The data of nodes %v ends before a source's log begins. Like empty nodes, they cannot join without --copy-from.\n", approval.LaggingNodes)
+		fmt.Fprintf(output, "The data of nodes %v ends before a source's log begins, or is incomplete. Like empty nodes, they cannot join without --copy-from.\n", approval.LaggingNodes)
 	}
 	if len(approval.Banned) > 0 {
 		fmt.Fprintf(output, "Operators %v are banned.\n", approval.Banned)
@@ -185,6 +185,9 @@ func newRecoverApplyCommand() *cobra.Command {
 		}
 		for _, path := range result.DroppedPaymentFiles {
 			fmt.Fprintf(command.OutOrStdout(), "Tell the businesses to treat the payments in %s as paid.\n", path)
+		}
+		if len(result.PartlyListedShards) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v was damaged, so the lists of dropped payments can lack signed ones. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
 		}
 		return nil
 	})

@@ -38,11 +38,17 @@ type Survivor struct {
 	// IsRecoveryUnfinished says that the replica has the term of a recovery, but not the entry after that recovery's. Its commit
 	// index may then cover entries that only that recovery has committed.
 	IsRecoveryUnfinished bool
+	// CommitTime and LastTime are the log times at the commit index and at LastIndex. InspectLog leaves them zero.
+	CommitTime, LastTime uint64
 	// HostState is the stored argument of SaveHostState.
 	HostState string
 }
 
 func (s Survivor) getLastPosition() position { return position{s.LastTerm, s.LastIndex} }
+
+func (s Survivor) lacksCommittedEntriesOf(other Survivor) bool {
+	return s.LastIndex < other.BaseIndex || s.LastTime != 0 && s.LastTime < other.CommitTime
+}
 
 // LacksRecoveryOf reports whether the latest recovery in other's log is missing from this one. The log's terms
 // may exceed those from which that recovery was planned, so the step between the two can be smaller. It is
@@ -143,14 +149,22 @@ type RecoveryPlan struct {
 }
 
 // PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first that starts
-// at index 1, or else the first. The plan's Time is at least minTime, and exceeds that of every survivor's epoch.
+// at index 1, or else the first complete one. The plan's Time is at least minTime, and exceeds that of every survivor's epoch.
 func PlanRecovery(survivors []Survivor, minTime uint64) (RecoveryPlan, error) {
 	var source Survivor
 	var term uint64
 	for _, survivor := range survivors {
 		term, minTime = max(term, survivor.Term), max(minTime, survivor.EpochTime+1)
-		avoidsCopy := source.getLastPosition() == survivor.getLastPosition() && source.BaseIndex > 0 && survivor.BaseIndex == 0
+		avoidsCopy := source.getLastPosition() == survivor.getLastPosition() && source.BaseIndex > 0 &&
+			(survivor.BaseIndex == 0 || source.IsIncomplete && !survivor.IsIncomplete)
 		if survivor.ID.isValid() && (avoidsCopy || source.getLastPosition().isBehind(survivor.getLastPosition())) {
+			source = survivor
+		}
+	}
+	// An incomplete log's base is committed, but its term is only a lower bound.
+	for _, survivor := range survivors {
+		if survivor.ID.isValid() && survivor.IsIncomplete && survivor.BaseIndex == survivor.LastIndex && source.lacksCommittedEntriesOf(survivor) {
+			//guard:effect I8 recovery.TestCommittedEntriesOutrankAShorterLogWithALaterTerm
 			source = survivor
 		}
 	}

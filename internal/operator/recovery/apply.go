@@ -26,6 +26,8 @@ type Result struct {
 	SetAsideCount int
 	// DroppedPaymentFiles list the payments that were sealed on a dropped side, and may have been signed.
 	DroppedPaymentFiles []string
+	// PartlyListedShards are the shards whose lists of dropped payments may be short, because a log has lost entries.
+	PartlyListedShards []cluster.Shard
 	// MissingShards are the planned shards that the node cannot join without a copy, until four others have.
 	MissingShards []cluster.Shard
 }
@@ -73,6 +75,9 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (
 		if plans[plan.Shard] != nil && plan.GetSourceNode() == p.node {
 			return result, fmt.Errorf("this node is the source of shard %d, but data_dir = %q has no log of it", plan.Shard, p.settings.DataDir)
 		}
+		if plan.Fork != nil && plan.Fork.MayLosePayments && plan.Fork.HasIncompleteLog {
+			result.PartlyListedShards = append(result.PartlyListedShards, plan.Shard)
+		}
 		if plan.BaseIndex > 0 {
 			step, err := p.prepareImport(store, copied, plan, &result)
 			if err != nil {
@@ -106,6 +111,12 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 	if err != nil {
 		return nil, err
 	}
+	commitIndex, err := readCommitIndex(store, shard)
+	if err != nil {
+		return nil, err
+	}
+	//guard:require I8 only=canReplayFrom TestLogsThatMayMatchAnInexactTermAreSetAside
+	mayMismatchBase := isPending && plan.HasInexactBaseTerm && !plan.canReplayFrom(commitIndex)
 	isUnstartedSource := isSource && stored.Term == plan.Term
 	if isCopy && plan != nil {
 		if err := p.verifyCopiedState(store, shard); err != nil {
@@ -116,7 +127,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 	switch {
 	case stored.IsIncomplete && plan != nil && !isPending:
 		return nil, errors.New("the log is damaged, and the plan is an earlier recovery's: run inspect again on all nodes, and approve the new reports")
-	case isCopy && plan == nil, stored.IsIncomplete && !p.isLogNeeded(plan):
+	case isCopy && plan == nil, (stored.IsIncomplete || mayMismatchBase) && !p.isLogNeeded(plan):
 		result.SetAsideCount++
 		return func() error { return store.SetAsideShard(shard) }, nil
 	case !isPending && (isCopy || store.Trust() == disk.TrustRestored && !isUnstartedSource):

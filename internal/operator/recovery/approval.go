@@ -27,7 +27,7 @@ type Approval struct {
 	DivergenceSignatures [][]byte `json:"divergence_signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
-	// LaggingNodes lists the nodes with a replica that ends before its source's log begins. They need a copy too.
+	// LaggingNodes lists the nodes with a replica that is incomplete, or ends before its source's log begins. They need a copy too.
 	LaggingNodes []string `json:"lagging_nodes,omitempty"`
 	// Banned lists the operators that each node bans when it applies the plans.
 	Banned []int `json:"banned,omitempty"`
@@ -54,6 +54,9 @@ type Plan struct {
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
 	BaseIndex uint64 `json:"base_index"`
+	// HasInexactBaseTerm says that the source's term at BaseIndex may be too low. It is not set after a fork, whose
+	// kept logs have been compared with the source's.
+	HasInexactBaseTerm bool `json:"inexact_base_term,omitempty"`
 	// CopyHeads holds, if BaseIndex is not zero, the last applied head of each log that can supply a copy.
 	CopyHeads []Head `json:"copy_heads,omitempty"`
 	Origin    Origin `json:"origin"`
@@ -68,6 +71,17 @@ func (p Plan) GetSourceNode() cluster.NodeID { return replica.ID(p.Source).Node(
 
 // HasUnknownStart reports whether no report bounds the start of the divergence, so that every refusal is superseded.
 func (p Plan) HasUnknownStart() bool { return p.RefusalTime == earliestLogTime }
+
+// canReplayFrom reports whether a replica with commitIndex can catch up from the source's log. An inexact term
+// can match an entry that was replaced, and fail to match the committed one.
+func (p Plan) canReplayFrom(commitIndex uint64) bool {
+	return commitIndex > p.BaseIndex || commitIndex == p.BaseIndex && !p.HasInexactBaseTerm
+}
+
+// needsCopy reports whether the node of log can rejoin only with a copy.
+func (p Plan) needsCopy(log Log) bool {
+	return p.BaseIndex > 0 && log.Replica != p.Source && (log.IsIncomplete || !p.canReplayFrom(log.CommitIndex))
+}
 
 func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
@@ -115,7 +129,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 		}
 		approval.Plans = append(approval.Plans, plan)
 		for _, log := range logs[shard] {
-			if name := log.getNode().String(); log.CommitIndex < plan.BaseIndex && !slices.Contains(approval.LaggingNodes, name) {
+			if name := log.getNode().String(); plan.needsCopy(log) && !slices.Contains(approval.LaggingNodes, name) {
 				approval.LaggingNodes = append(approval.LaggingNodes, name)
 			}
 		}
@@ -199,6 +213,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		return Plan{}, err
 	}
 	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
+	plan.HasInexactBaseTerm = !isForked && source.IsIncomplete && source.BaseIndex > 0
 	plan.Origin, plan.HasMissedRecovery = source.getOrigin(), len(missed) > 0
 	if isForked && plan.HasMissedRecovery {
 		plan.Fork.MayLosePayments = true
@@ -208,7 +223,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), selectEarlierTime(lossTime, missedLossTime))
 	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, selectEarlierTime(refusalTime, missedRefusalTime))
 	for _, log := range logs {
-		if plan.BaseIndex > 0 && log.CommitIndex >= plan.BaseIndex && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
+		if plan.BaseIndex > 0 && !plan.needsCopy(log) && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
 		}
 	}

@@ -24,6 +24,8 @@ type ForkPlan struct {
 	DroppedBounds map[string]RefusalBound `json:"dropped_bounds,omitempty"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
+	// HasIncompleteLog says that a log may have lost entries of a dropped side, whose payments it then cannot list.
+	HasIncompleteLog bool `json:"incomplete_log,omitempty"`
 	// Time is a lower bound on the log time at which the fork began.
 	Time uint64 `json:"time,omitempty"`
 }
@@ -139,6 +141,7 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0, Time: best.source.ForkTime}
 	plan.DroppedBounds = best.collectDroppedBounds(logs)
 	for _, log := range logs {
+		plan.HasIncompleteLog = plan.HasIncompleteLog || log.IsIncomplete
 		if !slices.Contains(plan.Kept, log.getNode().String()) {
 			plan.DroppedHeads = append(plan.DroppedHeads, log.getHead())
 		}

@@ -241,6 +241,10 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
 	described.CommitIndex, described.CommitTime, described.UncommittedTime = last, uint64(applied.GetHead().Time), applied.findUncommittedTime()
+	described.LastTime = described.CommitTime
+	for index := last + 1; index <= applied.stored.LastIndex; index++ {
+		described.LastTime = max(described.LastTime, applied.readStamp(index))
+	}
 	for distance := uint64(0); distance < last; distance += max(1, min(distance, last-distance)/headSpacingDivisor) {
 		if head := applied.readHead(last - distance); head.Index != 0 {
 			described.Heads = append(described.Heads, head)

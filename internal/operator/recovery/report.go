@@ -54,12 +54,16 @@ type Log struct {
 	EpochTime uint64        `json:"epoch_time,omitempty"`
 	// IsRecoveryUnfinished is that of replica.Survivor.
 	IsRecoveryUnfinished bool `json:"recovery_unfinished,omitempty"`
+	// IsIncomplete is that of disk.LogState.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 	// CommitIndex is the last index that the replica knows to be committed.
 	CommitIndex uint64 `json:"commit_index"`
 	// CommitTime is the log time at CommitIndex.
 	CommitTime uint64 `json:"commit_time,omitempty"`
 	// UncommittedTime is the log time of the first entry with a stamp after CommitIndex, or zero.
 	UncommittedTime uint64 `json:"uncommitted_time,omitempty"`
+	// LastTime is the log time after the entry at LastIndex.
+	LastTime uint64 `json:"last_time,omitempty"`
 	// Voters is the result of replica.ListStableVoters.
 	Voters []string `json:"voters,omitempty"`
 
@@ -96,7 +100,7 @@ func (r *Report) buildStatement() []byte {
 func (l *Log) convert() replica.Survivor {
 	return replica.Survivor{
 		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm,
-		Epoch: l.Epoch, EpochTime: l.EpochTime,
+		Epoch: l.Epoch, EpochTime: l.EpochTime, IsIncomplete: l.IsIncomplete, CommitTime: l.CommitTime, LastTime: l.LastTime,
 	}
 }
 
@@ -147,7 +151,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	described := Log{
 		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
 		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch, EpochTime: stored.EpochTime,
-		IsRecoveryUnfinished: stored.IsRecoveryUnfinished,
+		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
 	if err != nil {
