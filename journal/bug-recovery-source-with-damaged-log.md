@@ -20,7 +20,7 @@ part of opening the store, and is one atomic change of the catalog:
 - A log that may lack a write, or has an inexact term, is marked as incomplete. It is no voter, no node starts with it, and only a recovery's source keeps it.
 
 **Cost.** `inspect` takes as long as reading the logs, and can change one. `audit replay` needs the discarded start from another node or an archive.
-The catalog has a new flag. A gap after a crash makes all the node's logs incomplete. With an inexact term, a shorter log can outrank the damaged one.
+The catalog has a new flag. A gap after a crash makes all the node's logs incomplete. An inexact term needs [another ranking](bug-backup-outranks-incomplete-log.md).
 
 **Tests.** `storage.TestRepairKeepsTheIntactPartOfALog`, `storage.TestRepairKeepsNoEntryThatALostRecordReplaced`, `storage.TestRepairedLogsContinueAfterRandomDamage`,
 `e2e.TestRecoveryFromADamagedLogAfterACrash`, `e2e.TestDamagedLogIsNoVoterAndIsRebuilt`.

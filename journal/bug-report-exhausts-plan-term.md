@@ -13,4 +13,4 @@
 **Limits.** A dishonest reporter can still invent a plan, and so cause a freeze and an unknown start, as it can by reporting a halted replica. It can also misstate a plan whose approvals all others have lost.
 A log's epoch time has no bound and its term no tighter one, because honest logs can have such values after wrong clocks or a dishonest peer, and could then never be recovered.
 
-**Test.** `recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`.
+**Tests.** `recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`. `recovery.TestFalseReportLeavesAShardRecoverable` is expected to fail.
