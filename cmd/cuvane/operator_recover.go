@@ -98,11 +98,17 @@ func newRecoverApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if missing := participant.ListSiblingsWithoutReport(reports); len(missing) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "Nodes %v have no report, and may be the only ones that know of an earlier recovery. Unless they are gone, run inspect on them and approve again.\n", missing)
+		}
 		approval, err := participant.WriteApproval(*outputFile, reports, banned, previous)
 		if err != nil {
 			return err
 		}
 		printPlans(command.OutOrStdout(), approval)
+		if shards := participant.ListUnplannedShards(approval); len(shards) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "Shards %v have three intact voters, so they get no plan and no freeze. Before any node starts, ask all operators whether they have approved a recovery that this data lacks.\n", shards)
+		}
 		if missing := recovery.ListOperatorsWithoutReport(reports, banned); len(missing) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "Operators %v have no report, so the plan ignores any earlier recovery that only they know of. A node without data can run inspect too.\n", missing)
 		}

@@ -108,13 +108,16 @@ func (n *Node) Save(path string) error {
 
 // ReadTextFile returns the content of a regular file of at most 16 MiB, decoded according to its
 // byte order mark if it has one.
-func ReadTextFile(path string) ([]byte, error) {
+func ReadTextFile(path string) ([]byte, error) { return ReadTextFileWithLimit(path, maxFileSize) }
+
+// ReadTextFileWithLimit is ReadTextFile for a file of at most maxSize bytes.
+func ReadTextFileWithLimit(path string, maxSize int64) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if !info.Mode().IsRegular() || info.Size() > maxFileSize {
-		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxFileSize)
+	if !info.Mode().IsRegular() || info.Size() > maxSize {
+		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxSize)
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {

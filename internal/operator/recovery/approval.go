@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -165,6 +166,45 @@ func ListOperatorsWithoutReport(reports []*Report, banned cluster.OperatorSet) [
 		missing = missing.Without(report.Operator)
 	}
 	return missing.ListNumbers()
+}
+
+// ListSiblingsWithoutReport returns the nodes that have none of the reports, although their operator has one. It knows
+// only this node, its configured peers and the reported voters.
+func (p *Participant) ListSiblingsWithoutReport(reports []*Report) (missing []cluster.NodeID) {
+	isMissing := map[string]bool{p.node.String(): true}
+	for _, peer := range p.settings.Peers {
+		isMissing[peer.GetID().String()] = true
+	}
+	for _, report := range reports {
+		for _, log := range report.Logs {
+			for _, voter := range log.Voters {
+				name, _, _ := strings.Cut(voter, "/")
+				isMissing[name] = true
+			}
+		}
+	}
+	hasReport := map[cluster.Operator]bool{}
+	for _, report := range reports {
+		hasReport[report.Operator], isMissing[report.getNodeID().String()] = true, false
+	}
+	for operator := range cluster.AllOperators.All() {
+		for number := range uint8(cluster.MaxNodeNumber) {
+			if id := cluster.NewNodeID(operator, number+1); hasReport[operator] && isMissing[id.String()] {
+				missing = append(missing, id)
+			}
+		}
+	}
+	return missing
+}
+
+// ListUnplannedShards returns the shards that approval leaves to their voters.
+func (p *Participant) ListUnplannedShards(approval *Approval) (shards []cluster.Shard) {
+	for shard := range cluster.Shard(p.manifest.ShardCount) {
+		if !slices.Contains(approval.LostShards, shard) && !slices.ContainsFunc(approval.Plans, func(plan Plan) bool { return plan.Shard == shard }) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // CheckReportTimes returns an error unless all reports are newer than the approval in the file approvalPath. An older

@@ -234,3 +234,14 @@ func TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead(t *testing.T) {
 		}
 	}
 }
+
+func TestApproveNamesUnplannedShardsAndSiblingsWithoutAReport(t *testing.T) {
+	p := newParticipantsWithDirectories(t)
+	p[0].settings.Peers = []config.Peer{{Operator: 2, Node: 1}, {Operator: 2, Node: 2}, {Operator: 5, Node: 2}}
+	reports := []*Report{newReport(p[0], 9, 9), newReport(p[1], 9, 9), newReport(p[2], 9)}
+	reports[0].Logs[1].Voters[2] = "3.2/1"
+	approval := approve(t, p[0], signReport(p[0], reports[0]), reports[1], reports[2])
+	if actual, expected := fmt.Sprint(p[0].ListUnplannedShards(approval), p[0].ListSiblingsWithoutReport(reports)), "[0] [2.2 3.2]"; actual != expected {
+		t.Errorf("the unplanned shards and the siblings without a report are %s, expected %s", actual, expected)
+	}
+}

@@ -155,3 +155,16 @@ func TestWriteFileDoesNotReplaceAKeyFile(t *testing.T) {
 		}
 	}
 }
+
+func TestReportOfManyShardsCanBeReadAndReplaced(t *testing.T) {
+	report, path := newReport(newParticipants()[0]), filepath.Join(t.TempDir(), "report.json")
+	report.Logs = slices.Repeat([]Log{{Heads: slices.Repeat([]Head{{Index: 1, Hash: make([]byte, 32)}}, 40)}}, cluster.MaxShardCount)
+	for range 2 {
+		if err := WriteFile(path, report); err != nil {
+			t.Error(err)
+		}
+	}
+	if _, err := ReadFiles[Report]([]string{path}); err != nil {
+		t.Error(err)
+	}
+}
