@@ -1095,6 +1095,7 @@ components:
         approval_digest: {$ref: "#/components/schemas/Hash"}
         approvals_required: {type: integer}
         approved_by: {$ref: "#/components/schemas/Keys"}
+        may_have_other_signature: {type: boolean, description: Only in lists of payments. A log that a recovery dropped may have signed this request ID too.}
         latest_timestamp: {type: integer, format: int64, description: "For an `approved` payment, outside lists and events. The timestamp of the `PUT` that completes it must exceed this."}
         created_at: {$ref: "#/components/schemas/Time"}
         expires_at: {$ref: "#/components/schemas/Time"}

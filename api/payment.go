@@ -84,6 +84,9 @@ type Payment struct {
 
 	ApprovalsRequired int   `json:"approvals_required,omitzero"`
 	ApprovedBy        []Key `json:"approved_by,omitempty"`
+	// MayHaveOtherSignature is set only in lists of payments. It says that a log which a recovery has dropped may have
+	// signed this request ID too.
+	MayHaveOtherSignature bool `json:"may_have_other_signature,omitzero"`
 	// LatestTimestamp is set in StatusApproved, except in lists and events. Only a PUT whose HeaderTimestamp
 	// exceeds it completes the payment.
 	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`

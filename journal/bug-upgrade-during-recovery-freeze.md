@@ -7,7 +7,8 @@
 **Cause.** Only a freeze in an entry of version 3 marked the business. The changelog asked for all unfreezes before an upgrade, which operators cannot bring about.
 
 **Fix.** The switch to version 3 marks each business whose policies have been frozen ever since a recovery, and ends its reservations with an unknown outcome.
+A model that tested this found that the payments which 6bd499d had refused during the freeze still read `refused`, and that the freeze had no `lost_since`. The switch now supersedes those refusals, and sets that time.
 
-**Cost.** That entry reads the latest policies of each frozen business. A payment that 6bd499d has already refused during the freeze stays refused.
+**Cost.** That entry reads the latest policies of each frozen business. The superseded refusals count against the caps of the day of the upgrade.
 
 **Test.** `ledger.TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment`.

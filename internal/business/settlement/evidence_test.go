@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -159,5 +160,20 @@ func TestBlockSearchNeedsNoOlderBlocks(t *testing.T) {
 		if start, err := checker.findLogRange(t.Context(), unixTime); err != nil || uint64(start) != expected {
 			t.Errorf("findLogRange(%d) = %d, %v, expected %d", unixTime, uint64(start), err, expected)
 		}
+	}
+}
+
+type constantChecker Outcome
+
+func (c constantChecker) checkTransfer(context.Context, *Transfer) (Result, error) {
+	return Result{Outcome: Outcome(c)}, nil
+}
+
+func TestPaymentThatMayHaveAnotherSignatureIsSettledOrUnknown(t *testing.T) {
+	payment := newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 0)
+	payment.MayHaveOtherSignature = true
+	for outcome, expected := range map[Outcome]Outcome{Settled: Settled, Expired: Unknown, Reverted: Unknown, Open: Unknown} {
+		checker := &Checker{chains: map[api.Chain]chainChecker{api.ChainSolana: constantChecker(outcome)}}
+		expectOutcome(t, checker, payment, solanaTransfer.Wallet, expected)
 	}
 }

@@ -98,5 +98,9 @@ func (c *Checker) CheckTransfer(ctx context.Context, transfer *Transfer) (Result
 	if errors.Is(err, chainrpc.ErrNoResult) {
 		return newResult(Unknown, "%v", err), nil
 	}
+	if err == nil && transfer.Payment.MayHaveOtherSignature && result.Outcome != Settled {
+		return newResult(Unknown, "the stored transaction is %s, but a log that a recovery dropped may have signed another; "+
+			"compare the agent's record with the chain", result.Outcome), nil
+	}
 	return result, err
 }

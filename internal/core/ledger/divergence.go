@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -155,14 +157,17 @@ func (l *Ledger) supersedeRefusal(b *business, sequence uint64, event *Event) {
 	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
 }
 
-// chargeDiscardedSeal charges the current day once, for the same reason, unless the seal has charged that day.
+// chargeDiscardedSeal charges the current time once, for the same reason. On the day of the seal, only the sliding windows lack it.
 func (l *Ledger) chargeDiscardedSeal(b *business, sequence uint64, event *Event) {
 	w := l.loadWallet(b, event.Payment.Wallet)
 	if _, isCharged := l.get(l.makeSerialKey(prefixSuperseded, b.number, sequence)); w == nil || isCharged {
 		return
 	}
-	if policy.GetNextMidnight(event.Payment.DecidedAt) <= l.head.Time {
-		l.chargeRestoredPayment(l.restorePayment(b, w, event.Payment), event.Payment.DecidedAt)
+	if record := event.Payment; policy.GetNextMidnight(record.DecidedAt) <= l.head.Time {
+		l.chargeRestoredPayment(l.restorePayment(b, w, record), record.DecidedAt)
+	} else if record.usesBudget() {
+		w.spending.ChargeWindows(w.policy, record.Intent.Amount, l.head.Time)
+		l.markWalletDirty(w)
 	}
 	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), nil)
 }
@@ -217,6 +222,13 @@ func (s *store) findSupersedingEvent(b *business, sequence uint64, event *Event)
 // isSuperseded reads no key in a shard that has applied no wire.Divergence.
 func (r *Lister) isSuperseded(b *business, sequence uint64, event *Event) bool {
 	return len(r.losses) > 0 && (r.findSupersedingEvent(b, sequence, event) != 0 || r.isPendingRefusal(b, sequence, event))
+}
+
+// wasSealedDuringLoss reports whether event precedes a recovery whose loss may have begun before its payment's seal.
+func (r *Lister) wasSealedDuringLoss(event *Event) bool {
+	return event.Payment.Signers != 0 && slices.ContainsFunc(r.losses, func(loss dataLoss) bool {
+		return event.SequenceOffset < loss.sequenceOffset && uint64(event.Payment.DecidedAt) >= loss.startTime
+	})
 }
 
 // describeChangeEvent is describeChange for a change that took effect. It adds LostSince to a recovery's freeze.

@@ -239,7 +239,7 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 	data = append(append(data, byte(l.version)), l.head.Hash[:]...)
 	data = appendUvarints(data, l.head.Index, uint64(l.head.Time),
 		uint64(l.businessCount), uint64(l.lastPayment), uint64(l.lastKeyBatch))
-	if data = appendUvarints(data, l.freezeNonces[:]...); l.sequenceOffset > 0 {
+	if data = appendUvarints(data, l.freezeNonces[:]...); l.sequenceOffset > 0 || len(l.losses) > 0 {
 		data = appendUvarints(data, l.walletCount, l.sequenceOffset)
 	} else if l.walletCount > 0 {
 		data = appendUvarints(data, l.walletCount)

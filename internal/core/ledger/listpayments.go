@@ -120,6 +120,13 @@ func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
 	}
 }
 
+func (q *paymentQuery) addFinalIfMatching(event *Event) {
+	index := len(q.page.Items)
+	if q.addIfMatching(event.Payment, q.getFilterTime(q.business, event)); index < len(q.page.Items) {
+		q.page.Items[index].MayHaveOtherSignature = q.wasSealedDuringLoss(event)
+	}
+}
+
 // endPageIfFull sets the cursor to the item that the caller is about to examine, if there is no room.
 func (q *paymentQuery) endPageIfFull(kind byte, position uint64) bool {
 	if q.isPageFull(len(q.page.Items), q.limit) {
@@ -173,7 +180,7 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 		event = q.readEvent(q.business, successor)
 	}
 	if event != nil && event.Payment != nil {
-		q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
+		q.addFinalIfMatching(event)
 	}
 }
 
@@ -195,7 +202,7 @@ func (q *paymentQuery) scanFinal(start uint64) {
 			return false
 		}
 		if event.Payment != nil && event.Payment.Status.IsFinal() && !q.isSuperseded(q.business, sequence, event) {
-			q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
+			q.addFinalIfMatching(event)
 		}
 		return true
 	})
@@ -248,7 +255,7 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 			break
 		}
 		if !q.isSuperseded(q.business, sequence, event) {
-			q.addIfMatching(event.Payment, q.getFilterTime(q.business, event))
+			q.addFinalIfMatching(event)
 		}
 		sequence = getNext(event.links)
 	}

@@ -96,10 +96,16 @@ func (l *Ledger) FindLastEvaluationTime(index uint64) (logTime int64) {
 	return logTime
 }
 
-// FindFirstRefusalTime returns a lower bound on the log time of each refusal in an entry after index. minTime must be
-// at most the log time at index. GetError reports a failed read.
+// FindFirstRefusalTime returns a lower bound on the log time of each refusal, and of each open payment's seal, in an
+// entry after index. minTime must be at most the log time at index. GetError reports a failed read.
 func (l *Ledger) FindFirstRefusalTime(index, minTime uint64) uint64 {
 	logTime := l.head.Time + 1
+	for p := range l.index.byID.All() {
+		if p.Phase == PhaseSealed && uint64(p.record.DecidedAt) >= minTime {
+			//guard:effect I3 TestFirstRefusalTimeExcludesOnlyEarlierEvaluations
+			logTime = min(logTime, p.record.DecidedAt)
+		}
+	}
 	for number := uint32(1); number <= l.businessCount; number++ {
 		l.TrimCaches()
 		b := l.loadBusinessByNumber(number)

@@ -22,7 +22,8 @@ func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
 			f.call(admin1, "POST", "/freeze", nil)
 			f.apply(wire.AppendSeal(nil, seal))
 		},
-		"expiry": func(f *fixture) { f.advance(48 * time.Hour) },
+		"expiry":    func(f *fixture) { f.advance(48 * time.Hour) },
+		"open seal": func(f *fixture) { f.apply(wire.AppendSeal(nil, seal)) },
 	} {
 		f := newFixture(t)
 		f.reserve("pending", 300)

@@ -69,29 +69,34 @@ func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.Business
 // deriveDataLosses runs at the switch to entry version 3, and puts the freezes of earlier recoveries under its rules.
 func (l *Ledger) deriveDataLosses() {
 	for number := range l.businessCount {
-		if b := l.loadBusinessByNumber(number + 1); b != nil && b.policy.Frozen && l.isFrozenSinceRecovery(b) {
+		b := l.loadBusinessByNumber(number + 1)
+		if b == nil || !b.policy.Frozen {
+			continue
+		}
+		if freeze := l.findFirstRecoveryFreeze(b); freeze != nil {
 			l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
+			l.scheduleSupersession(b, uint64(freeze.Time))
+			l.losses = []dataLoss{{startTime: uint64(l.head.Time)}} // Each such freeze gets its own time as LostSince.
 		}
 	}
 	l.endReservationsAfterLoss()
 }
 
-// isFrozenSinceRecovery reads b's policies, newest first, up to one that is not frozen.
-func (l *Ledger) isFrozenSinceRecovery(b *business) bool {
+// findFirstRecoveryFreeze returns the earliest freeze of a recovery since b was last unfrozen, or nil.
+func (l *Ledger) findFirstRecoveryFreeze(b *business) (freeze *Event) {
 	for sequence := b.lastChangeByKind[slices.Index(changeKinds[:], api.ChangeBusinessPolicy)]; sequence != 0; {
 		event, _ := l.loadEvent(b, sequence)
 		if event == nil {
 			break
 		}
-		if event.Change.FreezeAll != nil {
-			return true
-		}
 		if change := l.describeChange(event.Change, event.Time); change == nil || !change.BusinessPolicy.Frozen {
 			break
 		}
-		sequence = event.links.inSubset
+		if sequence = event.links.inSubset; event.Change.FreezeAll != nil {
+			freeze = event
+		}
 	}
-	return false
+	return freeze
 }
 
 // endReservationsAfterLoss makes each reserved payment of a business with mayHaveLostPayments overdue, so that the next

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +59,8 @@ func TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment(t *testing.T) {
 			f, upgraded := newFixture(t), newEmptyFixture(t, 1)
 			f.reserve("pending", 300)
 			f.recoverAfter(time.Second)
+			freezeTime := f.now - time.Second.Milliseconds()
+			f.reserve("resent", 1)
 			for _, isFrozen := range c.frozenValues {
 				f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = isFrozen }), "ok")
 			}
@@ -65,8 +69,54 @@ func TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment(t *testing.T) {
 			}
 			upgraded.now = f.now
 			upgraded.expect(upgraded.getPayment("pending"), "pending_approval")
+			upgraded.expect(upgraded.getPayment("resent"), "business_frozen")
 			upgraded.expect(upgraded.reserve("lost", 1), c.expected)
+			upgraded.advance(time.Second)
+			upgraded.expect(upgraded.getPayment("resent"), c.expected)
+			if c.expected == "outcome_unknown" {
+				upgraded.expectBudget(302, 0)
+				events, _ := upgraded.readEventsAfter(0)
+				expectEqual(t, "an event has lost_since", slices.ContainsFunc(events, func(e api.Event) bool {
+					return e.Change != nil && e.Change.LostSince.UnixMilli() == freezeTime
+				}), true)
+			}
+			upgraded.check(upgraded.Flush())
+			expectEqual(t, "stored losses", fmt.Sprint(openLedger(upgraded.state, &recorder{}, 1).losses), fmt.Sprint(upgraded.losses))
 			expectEqual(t, "the open payment has ended", upgraded.getPayment("pending").Payment.Status == api.StatusFailed, c.expected == "outcome_unknown")
 		})
+	}
+}
+
+func TestDiscardedSealCountsInTheRollingCapFromTheRecoveryOn(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Rolling24HourCap = new(api.Amount(150)) }), "ok")
+	f.advance(time.Hour) // The fixture starts shortly before midnight.
+	f.apply(wire.AppendSeal(nil, newSeal(f.reserve("uncommitted", 100).Open)))
+	f.recoverWithUncommitted(f.now)
+	f.advance(20 * time.Hour)
+	f.expectBudget(100, 0)
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+	f.advance(5 * time.Hour)
+	f.expect(f.reserve("early", 100), "rolling_cap_exceeded")
+	f.advance(20 * time.Hour)
+	f.expect(f.reserve("late", 100), "signing")
+}
+
+func TestListsMarkThePaymentsThatWereSealedDuringALoss(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.finish(f.reserve("common", 1)), "signed")
+	f.advance(time.Second)
+	f.expect(f.finish(f.reserve("forked", 1)), "signed")
+	f.recoverWithUncommitted(f.now)
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
+	f.expect(f.finish(f.reserve("recovered", 1)), "signed")
+	for _, filter := range []api.PaymentFilter{{}, {Wallet: "w"}, {RequestID: "forked"}} {
+		markedIDs := ""
+		for _, payment := range must(f.openLister(admin1.key).ListPayments(filter, "", 10)).Items {
+			if payment.MayHaveOtherSignature {
+				markedIDs += payment.RequestID
+			}
+		}
+		expectEqual(t, "marked request IDs", markedIDs, "forked")
 	}
 }

@@ -148,7 +148,6 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	}
 	s.dayTotal = addSaturating(s.GetDayTotal(now), intent.Amount)
 	s.monthTotal = addSaturating(s.getMonthTotal(now), intent.Amount)
-	s.lastTime = now
 
 	switch index := findPayee(s.payeeTotals, &intent.Payee); {
 	case index >= 0:
@@ -158,7 +157,12 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	case policy.PayeeDailyCap == nil:
 		s.untrackedTotal = addSaturating(s.untrackedTotal, intent.Amount)
 	}
+	s.ChargeWindows(policy, intent.Amount, now)
+}
 
+// ChargeWindows is the part of Charge for the rolling cap and the rate. now must be on the day of the latest Charge.
+func (s *Spending) ChargeWindows(policy *Wallet, amount api.Amount, now int64) {
+	s.lastTime = now
 	// A wallet without a rule keeps wide buckets, because its Spending is rewritten at each flush.
 	amountBucketWidth, rateBucketWidth := int64(hour), int64(15*second)
 	if policy.Rolling24HourCap != nil {
@@ -167,7 +171,7 @@ func (s *Spending) Charge(policy *Wallet, intent *api.Intent, now int64) {
 	if policy.PaymentsPerMinute != nil {
 		rateBucketWidth = second / 4
 	}
-	s.amountWindow.add(uint64(intent.Amount), now, day, amountBucketWidth)
+	s.amountWindow.add(uint64(amount), now, day, amountBucketWidth)
 	s.countWindow.add(1, now, minute, rateBucketWidth)
 }
 

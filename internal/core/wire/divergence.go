@@ -14,7 +14,7 @@ type Divergence struct {
 	// LossTime is at most the time of the first entry that only the other log has.
 	LossTime uint64
 	// RefusalTime is at most the time of the first entry that the other log may lack. That log may have signed the
-	// payments that were refused since.
+	// payments that were refused since, and have decided those that were sealed since in another way.
 	RefusalTime uint64
 	// Signatures holds operator i's signature at index i-1, or zeros. At least cluster.Threshold must be valid.
 	Signatures [cluster.OperatorCount][64]byte
