@@ -57,11 +57,12 @@ type Problem struct {
 	// the time since that freeze. See FreezeIDParameter.
 	FreezeID              Hash  `json:"freeze_id,omitzero"`
 	FreezeAgeMilliseconds int64 `json:"freeze_age_ms,omitzero"`
-	// ClusterTime, in Unix milliseconds, accompanies ProblemIncompleteRequest if HeaderDeadline has passed.
+	// ClusterTime, in Unix milliseconds, accompanies ProblemIncompleteRequest if HeaderDeadline has passed, and
+	// ProblemUnauthenticated if HeaderTimestamp has expired.
 	ClusterTime int64 `json:"cluster_time,omitzero"`
 	// IsExecuted says that an earlier copy of the signed request was executed, so the problem does not deny its effect.
 	IsExecuted bool `json:"executed,omitzero"`
-	// IsUnsubmitted accompanies ClusterTime or ProblemOverloaded if no copy of this HTTP request was submitted to the log.
+	// IsUnsubmitted accompanies a missed deadline or ProblemOverloaded if no copy of this HTTP request was submitted to the log.
 	// It says nothing about other attempts with the same signature.
 	IsUnsubmitted bool `json:"unsubmitted,omitzero"`
 	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.

@@ -197,6 +197,7 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 		}
 		blamed = blamed.With(node.Operator())
 		if p.getScheme().IsInteractive() && c.isLagging(node, p.evaluation.Index) {
+			//guard:effect I7 TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown
 			lagging = lagging.With(node.Operator())
 		}
 	}

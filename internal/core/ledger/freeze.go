@@ -101,10 +101,15 @@ func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVer
 	if request.HasFreezeID(renewal.id) {
 		return nil
 	}
-	age := l.head.Time - renewal.logTime
+	age := max(l.head.Time, l.clusterTime) - renewal.logTime
 	problem := api.NewProblem(api.ProblemVersionConflict,
 		"an admin repeated the freeze %d ms ago, perhaps after this change began: to lift it, send the change again; a client that does not send the query %s must first wait %d s",
 		age, api.FreezeIDParameter, (maxTimestamp-request.Timestamp)/1000+1)
 	problem.FreezeID, problem.FreezeAgeMilliseconds = renewal.id, age
 	return problem
+}
+
+// IsFreezeConflict reports whether problem, which may be nil, rejects an edit for lack of a repeated freeze's ID.
+func IsFreezeConflict(problem *api.Problem) bool {
+	return problem != nil && problem.FreezeID != api.Hash{}
 }

@@ -105,7 +105,30 @@ func TestFreezeFromASlowClockStopsADelayedVote(t *testing.T) {
 	f.advance(time.Second)
 	f.expect(f.submit(slowFreeze), "ok")
 	f.expect(f.submit(delayedVote), "version_conflict")
-	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
+	now := f.now
+	f.now, f.timestamp = slowFreeze.Timestamp, slowFreeze.Timestamp
+	slowUnfreeze := f.signUnfreeze(admin2, "/freeze")
+	f.now = now
+	expectEqual(t, "lag of the timestamp in seconds", (now-slowUnfreeze.Timestamp)/1000, 60)
+	f.expect(f.submit(slowUnfreeze), "ok")
+}
+
+// The age must grow in an idle shard too, because the SDKs compare it with the duration of their call.
+func TestEachCopyOfAnUnfreezeGetsTheFreezeID(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		vote := f.signUnfreezeWithQuery(admin1, path, "")
+		for index, age := range []int64{1000, 7000} {
+			outcome, isDone, err := f.Precheck(vote, f.now+age)
+			f.check(err)
+			if !isDone || outcome.Problem.FreezeID == (api.Hash{}) || outcome.Problem.FreezeAgeMilliseconds != age || outcome.IsProvisional != (index == 0) {
+				t.Errorf("copy %d has the outcome %+v, expected a freeze ID and the age %d", index, outcome, age)
+			}
+			f.apply(wire.AppendRejection(nil, vote, api.ProblemVersionConflict))
+		}
+	}
 }
 
 func TestUnfreezeWithoutAFreezeIDWaitsForTheClockSkew(t *testing.T) {

@@ -59,7 +59,8 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 // done is true, outcome is the answer in the state at the head. A final payment can be returned at once.
 // For any other outcome, the leader must first confirm that no later entry has been committed.
 //
-// Version conflicts are left to Apply, because earlier edits may be in flight.
+// Version conflicts are left to Apply, because earlier edits may be in flight. A conflict with a repeated freeze is
+// not: each copy of the request needs the freeze's ID, and the log does not need the body.
 //
 // clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
 // because log time stands still in an idle shard.
@@ -110,6 +111,7 @@ func (l *Ledger) predictOutcome(request *wire.Request) (outcome Outcome, done bo
 		done = a != answer{}
 	default:
 		a, done = l.precheckChange(request)
+		done = done || IsFreezeConflict(a.problem) && l.checkReconciliation(request) == nil
 	}
 	if done && l.err == nil {
 		outcome = l.makeOutcome(request, a)
@@ -140,10 +142,20 @@ func IsFromFuture(request *wire.Request, now int64) bool {
 func checkTimestamp(request *wire.Request, now int64) *api.Problem {
 	//guard:reject I1 TestApplyAuthenticatesRequests TestRequestWithAFutureTimestampIsRejected
 	if request.Timestamp < now-api.MaxClockSkew.Milliseconds() || IsFromFuture(request, now) {
-		return api.NewProblem(api.ProblemUnauthenticated, "%s %d is more than %s from the cluster's time %d",
-			api.HeaderTimestamp, request.Timestamp, api.MaxClockSkew, now)
+		return NewTimestampProblem(request.Timestamp, now)
 	}
 	return nil
+}
+
+// NewTimestampProblem rejects a timestamp that is more than api.MaxClockSkew from now. For an expired one it
+// includes now, so that the caller can tell whether an earlier copy of its request was valid.
+func NewTimestampProblem(timestamp, now int64) *api.Problem {
+	problem := api.NewProblem(api.ProblemUnauthenticated,
+		"header %s %d is more than %s from the cluster's time %d", api.HeaderTimestamp, timestamp, api.MaxClockSkew, now)
+	if timestamp < now {
+		problem.ClusterTime = now
+	}
+	return problem
 }
 
 // useClusterTime lets the checks of a request see clusterTime until reset is called, which must precede Apply.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 	"github.com/cuvane/cuvane/internal/node/admission"
@@ -101,8 +102,7 @@ func (s *Server) parseCredentials(c *call, request *httpRequest) *api.Problem {
 		if c.timestamp > now && c.getRoute().prepareRead == nil {
 			return nil // The command would become valid later, so its leader must record the rejection.
 		}
-		return api.NewProblem(api.ProblemUnauthenticated,
-			"header %s %d is more than %v from the cluster's time %d", api.HeaderTimestamp, c.timestamp, api.MaxClockSkew, now)
+		return ledger.NewTimestampProblem(c.timestamp, now)
 	}
 	return nil
 }
