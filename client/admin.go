@@ -28,13 +28,23 @@ func (c *Client) PutBusiness(ctx context.Context, business string, policy api.Bu
 	return putPolicy[api.BusinessPolicy](ctx, c, request, url.Values{})
 }
 
+type editStartKey struct{}
+
+// WithEditStart returns a context in which PutBusiness and PutWalletPolicy lift no freeze that was repeated after
+// startedAt. The default is the start of their call, which is too late if reads or a prompt follow the admin's decision.
+func WithEditStart(ctx context.Context, startedAt time.Time) context.Context {
+	return context.WithValue(ctx, editStartKey{}, startedAt)
+}
+
 // putPolicy sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's
 // ID, but only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
 func putPolicy[P any](ctx context.Context, c *Client, request *call, query url.Values) (*P, error) {
 	startedAt := time.Now()
+	if editStart, isSet := ctx.Value(editStartKey{}).(time.Time); isSet && editStart.Before(startedAt) {
+		startedAt = editStart
+	}
 	request.observeProblem = func(problem *api.Problem) {
-		elapsed := max(time.Since(startedAt), time.Since(startedAt.Round(0))) // The monotonic clock stops while the machine is suspended.
-		if problem.FreezeAgeMilliseconds > elapsed.Milliseconds() {
+		if problem.FreezeAgeMilliseconds > measureElapsedTime(startedAt).Milliseconds() {
 			query.Set(api.FreezeIDParameter, problem.FreezeID.String())
 		}
 	}

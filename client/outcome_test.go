@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -137,4 +138,25 @@ func TestEditThatAProxyResendsIsNotReportedAsRejected(t *testing.T) {
 	})
 	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
 	expectOnlyUnknownOutcome(t, "an edit that took effect", err)
+}
+
+func TestTimestampThatExpiresDuringACallIsAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	for timeSinceExpiry, expected := range map[time.Duration]bool{time.Millisecond: true, time.Minute: false} {
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if request.Method != http.MethodPut {
+				return forward()
+			}
+			return editReply(newProblemReply(api.ProblemUnauthenticated), func(problem *api.Problem) {
+				problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + timeSinceExpiry).Milliseconds()
+			})
+		})
+		_, editErr := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
+		_, paymentErr := f.wallet.StartPayment(t.Context(), "order", newIntent(1), transfer)
+		for _, err := range []error{editErr, paymentErr} {
+			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) != expected {
+				t.Errorf("%v after the expiry, the error is %v; expected an unknown outcome: %t", timeSinceExpiry, err, expected)
+			}
+		}
+	}
 }

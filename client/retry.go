@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -26,12 +27,15 @@ const (
 	rejectionTimeout = time.Second
 	// stallTimeout is how long a large transfer may delay its own data, or a probe, before the call is hedged.
 	stallTimeout = time.Second
+	// clusterTimeTolerance allows for the difference between two nodes' estimates of the cluster's time.
+	clusterTimeTolerance = 5 * time.Second
 )
 
 type attempt struct {
 	node      *node
 	startedAt time.Time
 	request   *call
+	header    http.Header
 	// budget granted the attempt. It is nil for the first.
 	budget   *retryBudget
 	response *response
@@ -201,7 +205,8 @@ func (e *execution) startAttempt(ctx context.Context) {
 	e.running, e.tried = append(e.running, next), append(e.tried, target)
 	e.setClass(classFailover)
 	e.timer.Reset(c.hedgeDelay)
-	go e.runAttempt(ctx, next, e.header)
+	next.header = e.header
+	go e.runAttempt(ctx, next)
 }
 
 // needsSignature reports whether an attempt at now must be signed, if the last signature is from signedAt. Only
@@ -212,7 +217,7 @@ func (c *call) needsSignature(signedAt, now time.Time) bool {
 
 // runAttempt lets an attempt that loses to a hedge run to its end, because canceling it closes an HTTP/1.1
 // connection. The exception is a large response, which would slow the next call.
-func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Header) {
+func (e *execution) runAttempt(ctx context.Context, a *attempt) {
 	var reportProgress func(size int) error
 	if a.request.mayHaveLargeResponse() {
 		reportProgress = func(size int) error {
@@ -220,6 +225,7 @@ func (e *execution) runAttempt(ctx context.Context, a *attempt, header http.Head
 			return e.downloads.recordProgress(a.node, size, time.Now())
 		}
 	}
+	header := a.header
 	if a.request.transaction != nil {
 		header = e.client.clusterClock.addDeadline(ctx, header)
 	}
@@ -271,7 +277,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		err = fmt.Errorf("%s: %w", finished.node.url, err)
 	}
 	problem, _ := errors.AsType[*api.Problem](err)
-	if problem != nil && problem.ClusterTime != 0 {
+	if problem != nil && problem.ClusterTime != 0 && problem.Code == api.ProblemIncompleteRequest {
 		e.client.clusterClock.recordTime(problem.ClusterTime)
 	}
 	switch {
@@ -295,7 +301,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if e.rejection = problem; e.request.observeProblem != nil {
 			e.request.observeProblem(problem)
 		}
-		if problem.IsExecuted { // A proxy may have sent the request more than once.
+		if problem.IsExecuted || finished.hasExpiredInTransit(problem) { // A proxy may have sent the request more than once.
 			e.mayHaveApplied = true
 		}
 		e.stopWaitingForBudget()
@@ -309,6 +315,18 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		e.timer.Reset(time.Until(e.nextRoundAt))
 	}
 	return false
+}
+
+// hasExpiredInTransit reports whether problem rejects a timestamp that may have been valid when a started.
+func (a *attempt) hasExpiredInTransit(problem *api.Problem) bool {
+	timestamp, err := strconv.ParseInt(a.header.Get(api.HeaderTimestamp), 10, 64)
+	maxAge := api.MaxClockSkew + measureElapsedTime(a.startedAt) + clusterTimeTolerance
+	return err == nil && problem.ClusterTime != 0 && problem.ClusterTime-timestamp <= maxAge.Milliseconds()
+}
+
+// measureElapsedTime also reads the wall clock, because the monotonic clock stops while the machine is suspended.
+func measureElapsedTime(startedAt time.Time) time.Duration {
+	return max(time.Since(startedAt), time.Since(startedAt.Round(0)))
 }
 
 // isNodeFailure reports whether status says only that a node could not read or serve the request.

@@ -71,7 +71,7 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 			return err
 		}
 		p := &printer{input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), messages: command.ErrOrStderr(), isJSON: *isJSON}
-		s := &session{printer: p, ctx: command.Context(), store: store}
+		s := &session{printer: p, ctx: client.WithEditStart(command.Context(), time.Now()), store: store}
 		err = run(s, arguments)
 		if err = newExitError(cmp.Or(err, p.output.Flush())); s.client != nil && s.client.MayHaveChangedState() {
 			return adjustExitAfterEffect(err)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -73,4 +74,30 @@ func TestFailedReadAfterAVoteIsAnUnknownOutcome(t *testing.T) {
 	})))
 	runCommand(9, "show travel exit")
 	runCommand(5, "change sign --yes", changeID)
+}
+
+func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin second")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
+	runCommand(0, "business create acme --admin admin --admin second --admin-quorum 2")
+	runCommand(0, "freeze --all")
+	changeID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+
+	for _, command := range []string{"change sign --yes --key second " + changeID, "unfreeze --all --yes --key second"} {
+		var repeatedFreeze sync.Once
+		forge.Store(new(forgery(func(response *http.Response, body string) string {
+			if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, "/acme") {
+				repeatedFreeze.Do(func() { runCommand(0, "freeze --all") })
+			}
+			return body
+		})))
+		runCommand(6, command)
+	}
 }

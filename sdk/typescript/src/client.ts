@@ -7,6 +7,7 @@ import {
   POLL_WAIT_MS,
   type CallOptions,
   type Config,
+  type EditOptions,
   type RequestOptions,
   type Resource,
   type WaitOptions,
@@ -88,7 +89,7 @@ export class Client {
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
-  putBusiness(business: string, policy: BusinessPolicy, options?: CallOptions): Promise<BusinessPolicy> {
+  putBusiness(business: string, policy: BusinessPolicy, options?: EditOptions): Promise<BusinessPolicy> {
     return this.#connection.putPolicy([business], { ...options, body: policy });
   }
 
@@ -144,7 +145,7 @@ export class Client {
     business: string,
     wallet: string,
     policy: WalletPolicy,
-    options?: CallOptions,
+    options?: EditOptions,
   ): Promise<WalletPolicy> {
     return this.#connection.putPolicy([business, wallet], {
       ...options,

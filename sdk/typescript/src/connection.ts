@@ -5,7 +5,7 @@ import { stringify } from "lossless-json";
 
 import { NodeDiscovery } from "./discovery.js";
 import { formatValue, OutcomeUnknownError, PendingChangeError, ProblemError } from "./errors.js";
-import { executeCall, type Session } from "./execution.js";
+import { executeCall, measureElapsedMs, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
@@ -45,6 +45,11 @@ export interface Config {
 export interface CallOptions {
   /** Stops waiting. It does not undo a call that changes state, which then throws OutcomeUnknownError. */
   signal?: AbortSignal;
+}
+
+export interface EditOptions extends CallOptions {
+  /** The edit lifts no freeze that was repeated after this time. The default is the start of the call. */
+  startedAt?: Date;
 }
 
 export interface WaitOptions extends CallOptions {
@@ -161,12 +166,11 @@ export class Connection {
    * Sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's ID, but
    * only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
    */
-  async putPolicy<T>(resource: Resource, options: RequestOptions<T>): Promise<T> {
-    const [startedAt, wallStartedAt] = [performance.now(), Date.now()];
+  async putPolicy<T>(resource: Resource, options: RequestOptions<T> & EditOptions): Promise<T> {
+    const [startedAt, wallStartedAt] = [performance.now(), Math.min(Date.now(), Number(options.startedAt ?? Infinity))];
     const query = { ...options.query };
     const observeProblem = ({ freeze_id: id, freeze_age_ms: ageMs = 0 }: ProblemError): void => {
-      // The monotonic clock stops while the machine is suspended.
-      if (ageMs > Math.max(performance.now() - startedAt, Date.now() - wallStartedAt)) {
+      if (ageMs > measureElapsedMs(startedAt, wallStartedAt)) {
         query.freeze_id = id;
       }
     };

@@ -31,6 +31,8 @@ const RESIGN_INTERVAL_MS = 60_000;
 const REJECTION_TIMEOUT_MS = 1000;
 /** Like a 5xx, these say only that a node could not read the request. */
 const TRANSPORT_FAILURE_STATUSES = [408, 431];
+/** A timestamp is valid for 5 minutes. The rest allows for the difference between the nodes' estimates of the time. */
+const MAX_TIMESTAMP_AGE_MS = 305_000;
 
 /** The state that all calls to one cluster share. */
 export interface Session {
@@ -67,6 +69,20 @@ interface Attempt {
   /** Granted the attempt, unless that is the first. */
   budget?: RetryBudget;
   startedAt: number;
+  wallStartedAt: number;
+  /** The signed timestamp, or NaN in a public call. */
+  timestamp: number;
+}
+
+/** Reports whether `problem` rejects a timestamp that may have been valid when `attempt` started. */
+function hasExpiredInTransit(attempt: Attempt, problem: ProblemError): boolean {
+  const elapsedMs = measureElapsedMs(attempt.startedAt, attempt.wallStartedAt);
+  return (problem.cluster_time ?? Infinity) - attempt.timestamp <= MAX_TIMESTAMP_AGE_MS + elapsedMs;
+}
+
+/** Also reads the wall clock, because the monotonic clock stops while the machine is suspended. */
+export function measureElapsedMs(startedAt: number, wallStartedAt: number): number {
+  return Math.max(performance.now() - startedAt, Date.now() - wallStartedAt);
 }
 
 function estimateClusterTime({ clusterTimeOffsetMs }: Session): number {
@@ -219,7 +235,8 @@ class Execution<T> {
       this.#headers = route.signRequest(this.#request);
       this.#signedAt = now;
     }
-    const attempt = { node, request: this.#request, budget: this.#budget, startedAt: now };
+    const times = { startedAt: now, wallStartedAt: Date.now(), timestamp: Number(this.#headers["Cuvane-Timestamp"]) };
+    const attempt = { node, request: this.#request, budget: this.#budget, ...times };
     this.#running.set(node, attempt);
     this.#attemptClass = "failover";
     this.#tried.add(node);
@@ -295,7 +312,7 @@ class Execution<T> {
     const { node } = attempt;
     this.#running.delete(node);
     this.#downloads.recordEnd(node);
-    if (error instanceof ProblemError && Number.isSafeInteger(error.cluster_time)) {
+    if (error instanceof ProblemError && error.status === 408 && Number.isSafeInteger(error.cluster_time)) {
       this.session.clusterTimeOffsetMs = Number(error.cluster_time) - performance.now();
     }
     const problem =
@@ -321,7 +338,8 @@ class Execution<T> {
         this.#attemptTimer = setTimeout(() => this.#reportRejection(problem), REJECTION_TIMEOUT_MS);
       }
       this.#rejection = problem;
-      this.#mayHaveApplied ||= problem.executed === true; // A proxy may have sent the request more than once.
+      // A proxy may have sent the request more than once.
+      this.#mayHaveApplied ||= problem.executed === true || hasExpiredInTransit(attempt, problem);
       this.call.observeProblem?.(problem);
       this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#addCredit(attempt);

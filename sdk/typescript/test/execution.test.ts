@@ -218,6 +218,21 @@ test("the rejection of a request that a proxy had sent before throws OutcomeUnkn
   await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: "OutcomeUnknownError" });
 });
 
+test("a timestamp that expires during a call throws OutcomeUnknownError", async () => {
+  for (const [clusterTime, name] of [
+    [1_300_001, "OutcomeUnknownError"],
+    [1_360_000, "ProblemError"],
+  ] as const) {
+    const body = JSON.stringify({ status: 401, code: "unauthenticated", cluster_time: clusterTime });
+    const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 401, body });
+    const transport = Object.assign(new Transport(undefined), { send });
+    const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+    const route = { shard: 0, signRequest: () => ({ "Cuvane-Timestamp": "1000000" }) };
+    const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
+    await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name });
+  }
+});
+
 test("over HTTP/1.1, long polls leave a failed node without a burst of connections", async (context) => {
   let [runningCount, maxRunningCount] = [0, 0];
   const send: Transport["send"] = async (_url, { target }) => {

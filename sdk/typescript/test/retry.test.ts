@@ -308,6 +308,18 @@ test("an unfreeze lifts a repeated freeze only if that is older than the call", 
   assert.equal((await liftFreeze()).frozen, false);
 });
 
+test("an unfreeze does not lift a freeze that was repeated after startedAt", async (context) => {
+  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
+  await admin.freezeBusiness(business);
+  const frozen = await admin.freezeBusiness(business);
+  const policy = { ...frozen, version: frozen.version + 1, frozen: false };
+  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
+  const unfreeze = agent
+    .withKey(adminKey)
+    .putBusiness(business, policy, { startedAt: new Date(Date.now() - 7_200_000) });
+  await assert.rejects(unfreeze, { code: "version_conflict" });
+});
+
 test("a submission has a deadline, which a slow clock misses only once", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
   const getTime = Date.now.bind(Date);
