@@ -39,7 +39,11 @@ func describeError(err error) *api.Problem {
 	quota, isQuota := errors.AsType[*client.QuotaError](err)
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return &api.Problem{Status: http.StatusServiceUnavailable, Code: problemOutcomeUnknown, Detail: "The cluster is not answering."}
+		detail := "The cluster is not answering."
+		if !isOutage(err) {
+			detail = "Check the payment's current state: " + err.Error()
+		}
+		return &api.Problem{Status: http.StatusServiceUnavailable, Code: problemOutcomeUnknown, Detail: detail}
 	case isQuota:
 		return api.NewProblem(problem.Code, "A quota is used up: %s. Try again in %s.", problem.Detail, quota.RetryAfter)
 	case isProblem:
