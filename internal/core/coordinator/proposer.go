@@ -4,12 +4,15 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
 	// entrySizeTarget is the size at which an entry takes no more commands.
 	entrySizeTarget = 128 << 10
+	// largeCommandSize exceeds the size of any payment's command.
+	largeCommandSize = 20 << 10
 	// maxKeyMessageSize is several times the largest valid message. An entry beyond
 	// replica.MaxEntryBytes could never be proposed, and would block all later ones.
 	maxKeyMessageSize = 128 << 10
@@ -32,10 +35,13 @@ type proposer struct {
 	recordDeadline time.Duration
 	nextExpiry     time.Duration
 	dealings       dealingQueue
+	// hasLargeCommand says that full or commands holds a large admin change or a large dealing.
+	hasLargeCommand bool
 }
 
 // add takes the result of appending a command to p.commands.
 func (p *proposer) add(commands []byte) {
+	p.hasLargeCommand = p.hasLargeCommand || len(commands)-len(p.commands) >= largeCommandSize
 	p.commands, p.isUrgent = commands, true
 	if len(commands) >= entrySizeTarget {
 		p.full, p.commands, p.isUrgent = append(p.full, commands), nil, false
@@ -63,6 +69,8 @@ func (c *Coordinator) propose() (index uint64) {
 	}
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
 		p.add(append(p.commands, command...))
+		// One creation has up to 48 dealings in a row.
+		p.hasLargeCommand = p.hasLargeCommand || len(command) >= replica.MinBulkProposalBytes
 	}
 	isSingleEntry := len(p.full) == 0
 	for ; len(p.full) > 0; p.full = p.full[1:] {
@@ -79,6 +87,10 @@ func (c *Coordinator) propose() (index uint64) {
 		if isSingleEntry {
 			index = c.status.LastIndex + 1
 		}
+	}
+	if p.hasLargeCommand && !p.isUrgent {
+		p.hasLargeCommand = false
+		c.config.Replica.MarkProposalsAsBulk()
 	}
 	return index
 }

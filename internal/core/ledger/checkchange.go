@@ -154,6 +154,9 @@ func (l *Ledger) precheckChange(request *wire.Request) (answer, bool) {
 	if request.Kind == wire.CreateWallets {
 		isDone = check.problem != nil || check.isInEffect
 	}
+	if _, isLarge := measureRequest(request); isLarge && check.isInEffect && !isDone {
+		isDone = l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
+	}
 	if !isDone {
 		if problem := l.checkChangeQuota(request, check); problem != nil {
 			return answer{problem: problem}, true

@@ -14,6 +14,12 @@ type leaderState struct {
 	followers []follower
 	// readPosition is the highest read position that a heartbeat has carried.
 	readPosition uint64
+	// bulkEntryIndex is the last index that MarkProposalsAsBulk has covered, and hasBulkProposal is set from that
+	// call until the next Advance.
+	bulkEntryIndex  uint64
+	hasBulkProposal bool
+	// largeEntryIndex is the latest entry above maxAppendBytes that was sent. It may take until the tick largeEntryDeadline.
+	largeEntryIndex, largeEntryDeadline uint64
 	// isChangePending is set between proposing a membership change and applying it.
 	isChangePending bool
 	// leadingTicks counts from the election.
@@ -35,7 +41,7 @@ type follower struct {
 	match uint64
 	// heartbeatPosition caches the term of match, which may have to be read from disk.
 	heartbeatPosition position
-	// bulkIndex is the end of the last catch-up append. Until it is acknowledged all appends use
+	// bulkIndex is the end of the last bulk append. Until it is acknowledged all appends use
 	// the bulk connection, so that they stay in order.
 	bulkIndex uint64
 	// probeIndex is the first entry of the last probe that a response has caused.
@@ -161,7 +167,20 @@ func (r *Replica) queueAppend(m *raftpb.Message) {
 	f.outgoingBytes += size
 }
 
+// MarkProposalsAsBulk lets the entries proposed up to the next Advance use the bulk connection.
+func (r *Replica) MarkProposalsAsBulk() { r.hasBulkProposal = true }
+
+// isBulkAppend reports whether f's outgoing append would delay the heartbeats of all shards. A batch of new payments
+// stays on the first connection. An append above maxAppendBytes is a single entry, which may be from an earlier term.
+func (r *Replica) isBulkAppend(f *follower) bool {
+	return f.outgoingBytes > maxAppendBytes || f.outgoingBytes >= minBulkBytes && f.outgoing.index < f.outgoing.commit ||
+		f.outgoingBytes >= MinBulkProposalBytes && f.outgoing.index < r.bulkEntryIndex
+}
+
 func (r *Replica) flushAppends() {
+	if r.hasBulkProposal {
+		r.bulkEntryIndex, r.hasBulkProposal = r.log.lastIndex, false
+	}
 	for i := range r.followers {
 		f := &r.followers[i]
 		if f.hasOutgoing {
@@ -175,8 +194,12 @@ func (r *Replica) flushAppend(f *follower) {
 	r.trimRepeatedProbe(f)
 	m := &f.outgoing
 	m.setFlag(flagCommitOnly, len(m.entries) == 0 && !f.needsAck)
-	if f.outgoingBytes >= minBulkBytes && m.index < m.commit {
+	if r.isBulkAppend(f) {
 		f.bulkIndex = m.index + uint64(len(m.entries))
+	}
+	if f.outgoingBytes > maxAppendBytes && m.index >= r.largeEntryIndex {
+		r.largeEntryIndex = m.index + 1
+		r.largeEntryDeadline = max(r.largeEntryDeadline, r.tickCount+uint64(min(f.outgoingBytes/minEntryBytesPerTick, maxLargeEntryTicks)))
 	}
 	// A voter learns of a commit from the others' acknowledgements, or else from the next heartbeat.
 	if !m.hasFlag(flagCommitOnly) || f.isLearner || !r.hasSimpleMembership() {

@@ -57,12 +57,18 @@ const maxVoterRoundTrip = 400 * time.Millisecond
 // the commands that precede it.
 const MaxEntryBytes = 9 << 20
 
+// MinBulkProposalBytes is the size from which Replica.MarkProposalsAsBulk affects an append.
+const MinBulkProposalBytes = 8 << 10
+
 const (
 	maxAppendBytes = 256 << 10
 	// maxAppendEntries exceeds what fits maxAppendBytes, where an empty entry takes four bytes.
 	maxAppendEntries = maxAppendBytes / 2
 	// minBulkBytes is the size from which an append of committed entries is catch-up traffic.
 	minBulkBytes = 32 << 10
+	// minEntryBytesPerTick, 200 KB/s for each follower, and maxLargeEntryTicks bound Status.IsReplicatingLargeEntry.
+	minEntryBytesPerTick = 4000
+	maxLargeEntryTicks   = 500
 	// maxCatchUpEntries bounds an append that is read from disk. Small entries cost by their number.
 	maxCatchUpEntries = 256
 	// maxInflightAppends and maxInflightBytes bound what one follower has not acknowledged.

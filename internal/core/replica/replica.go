@@ -27,7 +27,7 @@ import (
 // no other method of the Replica. New calls none of them.
 type Host interface {
 	// Send copies message and queues it for the shard's replica on node to. It may lose it.
-	// Messages with bulk set are catch-up appends, and belong on the second connection.
+	// Messages with bulk set are large appends or follow one, and belong on the second connection.
 	Send(to cluster.NodeID, message []byte, bulk bool)
 	// Persist appends write to the log. The host reports completion with HandlePersisted.
 	Persist(write disk.LogWrite)
@@ -77,6 +77,9 @@ type Status struct {
 	// IsLeader means that the replica leads, has applied an entry of its term, and commits with a
 	// quorum of cluster.Threshold, which only a shard in offline recovery lacks.
 	IsLeader bool
+	// IsReplicatingLargeEntry means that the leader waits for a large entry to reach a quorum, and that this has
+	// taken no longer than a slow link explains. A successor would have to send the entry again.
+	IsReplicatingLargeEntry bool
 	// IsCaughtUp means that the replica is a voter and has caught up with a leader since this
 	// start. Only then may the host sign or answer from its state.
 	IsCaughtUp bool
@@ -332,6 +335,7 @@ func (r *Replica) GetStatus() Status {
 		LastIndex:    r.log.lastIndex,
 		BaseIndex:    r.log.baseIndex,
 	}
+	status.IsReplicatingLargeEntry = r.applied < r.largeEntryIndex && r.tickCount < r.largeEntryDeadline
 	status.IsRestored, status.IsEpochUnknown = r.isRestored(), r.membership.isEpochUnknown()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
 	for i, voter := range r.membership.voters {

@@ -20,9 +20,11 @@ func (s *Set) reviewPlacement(now time.Duration) {
 	clusterTime, _ := s.Peers.GetClusterTime()
 	for _, transfer := range s.leaderPlacement.Review(view, clusterTime) {
 		s.shards[transfer.Shard].postToMember(func(m *member) {
-			if m.isUnfit() {
+			switch {
+			case m.status.IsReplicatingLargeEntry && !s.isStopping.Load(): // A later review repeats the decision.
+			case m.isUnfit():
 				m.replica.Resign(transfer.To.Operator())
-			} else {
+			default:
 				m.replica.TransferLeadership(transfer.To.Operator())
 			}
 		})

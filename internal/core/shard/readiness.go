@@ -69,7 +69,11 @@ func (s *Set) isMissingRequests(now time.Duration) bool {
 	view, self := s.Peers.GetView(), s.config.Self
 	return slices.ContainsFunc(s.shards, func(shard *Shard) bool {
 		reported := view.GetShard(shard.id)
-		return reported.Load > 0 && reported.Voters[self.Operator()-1] == self && shard.freshness.isStale(now) && !shard.GetStatus().IsHalted
+		if reported.Load == 0 || reported.Voters[self.Operator()-1] != self || !shard.freshness.isStale(now) {
+			return false
+		}
+		status := shard.GetStatus()
+		return !status.IsHalted && !status.IsReplicatingLargeEntry
 	})
 }
 

@@ -91,6 +91,22 @@ func (c *call) resolve(manifest *cluster.Manifest) error {
 // hasLargeBody reports whether the body has a size that only an admin's change may have.
 func (c *call) hasLargeBody() bool { return len(c.body) > api.MaxPaymentBodySize }
 
+// getTransferTime returns the time that c's body may take between the nodes.
+func (c *call) getTransferTime() time.Duration {
+	return min(time.Duration(max(0, len(c.body)-api.MaxPaymentBodySize))*transferTimePerByte, maxTransferTime)
+}
+
+// getTimeout returns how long c may take while a leader works on it.
+func (c *call) getTimeout() time.Duration {
+	return max(callTimeout+c.getTransferTime(), c.getRoute().timeout)
+}
+
+// getPacingDeadline returns when a paced change stops waiting for its turn. The time that getTimeout adds for
+// the transfer is not spent on waiting.
+func (c *call) getPacingDeadline() time.Time {
+	return c.deadline.Add(max(callTimeout, c.getRoute().timeout) - c.getTimeout() - minChangeTime)
+}
+
 func (s *Server) isAuthentic(c *call) bool {
 	if !c.isVerified {
 		var buffer [512]byte

@@ -21,14 +21,14 @@ const (
 	// silenceTimeout is how long a call waits for a peer before it also asks another. A link that has
 	// died silently takes the transport longer to detect than a call can wait.
 	silenceTimeout = 600 * time.Millisecond
-	// resendTimePerByte spaces the copies of a large body, to about 50 MB/s.
+	// resendTimePerByte spaces the copies of a large body to a node that refuses them, to about 50 MB/s.
 	resendTimePerByte = 20 * time.Nanosecond
 )
 
 // dispatch runs a call on its shard's leader, wherever that is or moves to, or answers 503.
 func (s *Server) dispatch(c *call) response {
 	start := time.Now()
-	c.deadline = start.Add(max(callTimeout, c.getRoute().timeout))
+	c.deadline = start.Add(c.getTimeout())
 	copyCount := 0
 	if s.config.Backend.LocateLeader(c.shard) == s.config.Self {
 		if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
@@ -103,24 +103,31 @@ func (l *leaderSearch) run() response {
 		if l.direct.peer != 0 && (l.direct.peer != leader || !s.forwards.isUp(l.direct)) {
 			l.direct, l.resendAt = link{}, time.Time{}
 		}
-		if !now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt) {
+		isReceiving := s.forwards.isReceiving(l.forward, c.deadline)
+		if !isReceiving && (!now.Before(c.deadline) || l.direct.peer == 0 && !now.Before(l.giveUpAt)) {
 			return unavailableResponse
 		}
 		if s.config.Backend.IsIsolated() {
 			return isolatedResponse
 		}
-		if leader != s.config.Self {
+		switch {
+		case isReceiving: // The reply to another copy would slow this one.
+		case leader != s.config.Self:
 			if leader != 0 && l.direct.peer == 0 && !s.hasRoomOnLink(leader, c.body) {
 				return overloadedResponse
 			}
 			l.sendCopies(leader, now)
-		} else {
+		default:
 			l.copyCount++
 			if answer := s.executeAsLeader(c); answer.status != statusNotLeader {
 				return l.selectAnswer(answer)
 			}
 		}
-		answer, hasReply := l.forward.awaitReply(min(s.forwards.getRouteInterval(), c.deadline.Sub(now)))
+		interval := s.forwards.getRouteInterval()
+		if !isReceiving {
+			interval = min(interval, c.deadline.Sub(now))
+		}
+		answer, hasReply := l.forward.awaitReply(interval)
 		if !hasReply {
 			continue
 		}
@@ -142,14 +149,14 @@ func (l *leaderSearch) run() response {
 
 func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 	s, c := l.server, l.call
-	transferTime := time.Duration(len(c.body)) * resendTimePerByte
+	transferTime, resendTime := c.getTransferTime(), time.Duration(len(c.body))*resendTimePerByte
 	if leader != 0 && l.direct.peer == 0 && (leader != l.lastLeader || !now.Before(l.resendAt)) {
 		if direct, isSent := s.sendCall(c, l.forward, leader, false); isSent {
 			l.copyCount++
 			if leader != l.lastLeader { // Otherwise a node that keeps saying "not the leader" would prevent relays.
 				l.lastLeader, l.refusalCount, l.relayAt = leader, 0, now.Add(silenceTimeout+transferTime+c.getRoute().timeout)
 			}
-			l.direct, l.resendAt = direct, now.Add(min(routeInterval*time.Duration(1+l.refusalCount), relayInterval)+transferTime)
+			l.direct, l.resendAt = direct, now.Add(min(routeInterval*time.Duration(1+l.refusalCount), relayInterval)+resendTime)
 		} else if !l.hasRelayed {
 			l.relayAt = now
 		}
@@ -169,6 +176,9 @@ func (l *leaderSearch) sendCopies(leader cluster.NodeID, now time.Time) {
 		if _, isSent := s.sendCall(c, l.forward, peer, true); isSent {
 			l.copyCount++
 			l.relayAt = now.Add(silenceTimeout + transferTime)
+			if leader != 0 && c.hasLargeBody() {
+				l.giveUpAt = c.deadline
+			}
 			return
 		}
 	}
@@ -185,7 +195,8 @@ func (s *Server) forwardOnce(c *call, peer cluster.NodeID, mayRelay bool) respon
 	}
 	leader := s.config.Backend.LocateLeader(c.shard)
 	path, isSent := s.sendCall(c, pending, peer, mayRelay)
-	for isSent && s.forwards.isUp(path) && s.config.Backend.LocateLeader(c.shard) == leader && time.Now().Before(c.deadline) {
+	for isSent && s.forwards.isUp(path) && s.config.Backend.LocateLeader(c.shard) == leader &&
+		(time.Now().Before(c.deadline) || s.forwards.isReceiving(pending, c.deadline)) {
 		if answer, hasReply := pending.awaitReply(interval); hasReply {
 			return answer
 		}

@@ -58,7 +58,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 		}
 		c.ticket.Release()
 		penalty := computeEditPenalty(len(c.body))
-		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.deadline.Add(-minChangeTime))
+		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.getPacingDeadline())
 		if !isAdmitted {
 			return nil, s.newPacingProblem(c, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/wire"
-	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
 // maxPeerCalls bounds the forwarded calls that this node executes, and those that it relays.
@@ -37,6 +36,7 @@ type forwardTable struct {
 	// executionCount is the number of other nodes' calls that this node runs as their leader.
 	executionCount   atomic.Int64
 	pollingCallCount int64
+	pool             sync.Pool
 }
 
 // forward receives the replies to all copies of one call.
@@ -46,6 +46,8 @@ type forward struct {
 	timer   *time.Timer
 	// partialReplies is guarded by the table's mutex.
 	partialReplies map[cluster.NodeID]partialReply
+	// fragmentDeadline is silenceTimeout after the latest fragment, as a duration since the table's createdAt, or zero.
+	fragmentDeadline atomic.Int64
 }
 
 // link names one connection to a peer.
@@ -54,20 +56,20 @@ type link struct {
 	disconnectCount uint32
 }
 
-var forwardPool = sync.Pool{New: func() any {
+func newForward() any {
 	const maxQueuedReplies = 4
 	return &forward{replies: make(chan response, maxQueuedReplies), timer: time.NewTimer(0), partialReplies: make(map[cluster.NodeID]partialReply)}
-}}
+}
 
 // initialize starts the IDs at random, so a reply to the node's previous process matches no call.
 func (t *forwardTable) initialize(coreCount int) {
 	t.pollingCallCount, t.createdAt = int64(coreCount*pollingCallsPerCore), time.Now()
 	t.nextID, t.waiting = rand.Uint64(), make(map[uint64]*forward)
-	t.fragmentBytes = make(map[cluster.NodeID]int)
+	t.fragmentBytes, t.pool.New = make(map[cluster.NodeID]int), newForward
 }
 
 func (t *forwardTable) open() *forward {
-	f := forwardPool.Get().(*forward)
+	f := t.pool.Get().(*forward)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.nextID++
@@ -83,10 +85,11 @@ func (t *forwardTable) close(f *forward) {
 	}
 	t.mutex.Unlock()
 	f.timer.Stop()
+	f.fragmentDeadline.Store(0)
 	for len(f.replies) > 0 {
 		<-f.replies
 	}
-	forwardPool.Put(f)
+	t.pool.Put(f)
 }
 
 // deliver holds the mutex while it sends, so no reply can reach a forward that is reused.
@@ -202,8 +205,8 @@ func (s *Server) reply(to cluster.NodeID, id uint64, c *call, answer response) {
 		answer = s.markAsOwn(overloadedResponse)
 	}
 	c.messageBuffer = appendReply(c.messageBuffer[:0], id, &answer)
-	if len(c.messageBuffer) > transport.MaxMessageSize {
-		s.sendFragments(to, id, c.messageBuffer, c.deadline)
+	if len(c.messageBuffer) > fragmentSize {
+		s.sendFragments(to, id, c.messageBuffer, c.deadline.Add(maxTransferTime))
 		return
 	}
 	s.config.Peers.Send(to, c.messageBuffer)

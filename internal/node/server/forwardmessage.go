@@ -55,7 +55,7 @@ func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration,
 
 func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
 	mayRelay, c.requiresReceipt, c.sender = d.ReadBool(), d.ReadBool(), admission.Sender(d.ReadUvarint())
-	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, maxHold+callTimeout)))
+	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, max(maxHold, maxTransferTime)+callTimeout)))
 	c.hold, c.clientDeadline = readDuration(d, maxHold), d.ReadVarint()
 	c.method, c.target = d.ReadString(), d.ReadString()
 	d.ReadFixed(c.key[:])

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
-// A reply above transport.MaxMessageSize travels in fragments. One audit record can have that size,
-// because it holds the signed body of each admin.
+// A reply above fragmentSize travels in fragments, which show its receiver the progress on a slow link. It can
+// also exceed transport.MaxMessageSize: one audit record holds the signed body of each admin.
 
 const (
-	fragmentSize = 1 << 20
+	fragmentSize = 32 << 10
 	// linkPollInterval is how often the sender of a fragment checks for room on its link.
 	linkPollInterval = time.Millisecond
 )
@@ -31,12 +32,13 @@ type partialReply struct {
 	size       int
 }
 
-// sendFragments blocks until the link to peer has accepted all of message, has failed, or deadline passes.
+// sendFragments queues message for peer. If that exceeds transport.MaxMessageSize, it blocks until the link has
+// accepted all of it, has failed, or deadline passes.
 func (s *Server) sendFragments(peer cluster.NodeID, id uint64, message []byte, deadline time.Time) {
 	part := fragment{transferID: rand.Uint64()}
 	var buffer []byte
 	for part.data = range slices.Chunk(message, fragmentSize) {
-		for !s.hasRoomOnLink(peer, part.data) {
+		for len(message) > transport.MaxMessageSize && !s.hasRoomOnLink(peer, part.data) {
 			if time.Sleep(linkPollInterval); time.Now().After(deadline) {
 				return
 			}
@@ -68,6 +70,7 @@ func (t *forwardTable) addFragment(peer cluster.NodeID, id uint64, part fragment
 	}
 	t.removePartialReply(f, peer)
 	partial.chunks, partial.size = append(partial.chunks, part.data), partial.size+len(part.data)
+	f.fragmentDeadline.Store(int64(time.Since(t.createdAt) + silenceTimeout))
 	if part.isLast {
 		return partial.chunks
 	}
@@ -76,6 +79,12 @@ func (t *forwardTable) addFragment(peer cluster.NodeID, id uint64, part fragment
 		t.fragmentBytes[peer] += partial.size
 	}
 	return nil
+}
+
+// isReceiving reports whether a reply to f keeps arriving, until maxTransferTime after the deadline of f's call.
+func (t *forwardTable) isReceiving(f *forward, deadline time.Time) bool {
+	fragmentDeadline := time.Duration(f.fragmentDeadline.Load())
+	return fragmentDeadline != 0 && time.Since(t.createdAt) < fragmentDeadline && time.Since(deadline) < maxTransferTime
 }
 
 // removePartialReply requires t.mutex.

@@ -10,11 +10,18 @@ import (
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
-// Reaching ledger.MaxSigningPerShard takes a minute, so this test draws the same problem code with the copies of a large edit.
+// Reaching ledger.MaxSigningPerShard takes a minute, so this test draws the same problem code with the copies of a large vote.
 func TestOverloadedAnswerWaitsForNoSealedPayment(t *testing.T) {
 	runScript(t, func(s *scenario) {
+		owner, edited := *s.wallet.business.policy, *s.wallet.policy
+		owner.Admins, edited.Version = []api.Key{s.credentials.admin.key, s.credentials.approver.key}, edited.Version+1
+		for i, sender := range []actor{s.credentials.admin, s.credentials.approver} {
+			owner.Version, owner.AdminQuorum = owner.Version+1, i+1
+			s.submitChange(sender, "PUT", s.wallet.business.getPath(), &owner, func(response) {})
+			s.waitForCalls(setupTimeout)
+		}
 		admin, target, timestamp := s.credentials.admin, s.wallet.getPath()+"/policy", s.getUnixMilli()
-		body := append(must(api.Encode(s.wallet.policy)), bytes.Repeat([]byte{' '}, api.MaxPaymentBodySize)...)
+		body := append(must(api.Encode(&edited)), bytes.Repeat([]byte{' '}, api.MaxPaymentBodySize)...)
 		text := api.AppendSigningText(nil, api.Hash(s.credentials.clusterID), "PUT", target, timestamp, body)
 		edit := must(wire.ParseRequest("PUT", target, admin.key, timestamp, [64]byte(ed25519.Sign(admin.private, text)), body))
 		isOverloaded := func() bool {
