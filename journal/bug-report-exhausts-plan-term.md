@@ -12,5 +12,7 @@
 
 **Limits.** A dishonest reporter can still invent a plan, and so cause a freeze and an unknown start, as it can by reporting a halted replica. It can also misstate a plan whose approvals all others have lost.
 A log's epoch time has no bound and its term no tighter one, because honest logs can have such values after wrong clocks or a dishonest peer, and could then never be recovered.
+Two further bounds were rejected by argument. One that grows with the clock admits terms that an empty node cannot reach in steps of `maxTermStep`. One relative to the source's log
+stops nothing, because a reporter becomes the source by claiming the longest log.
 
 **Tests.** `recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`. `recovery.TestFalseReportLeavesAShardRecoverable` is expected to fail.
