@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
@@ -16,6 +17,8 @@ const (
 	clockTolerance = 1000
 	// maxRecentDeciders bounds the keys with a decision on one payment whose timestamp is still accepted.
 	maxRecentDeciders = 10 * api.MaxApprovers
+	// maxDecisionFingerprints bounds decisionTimes.fingerprints.
+	maxDecisionFingerprints = 8
 )
 
 // decisionTimes summarizes the decisions of one approver on one open payment.
@@ -27,6 +30,28 @@ type decisionTimes struct {
 	voidTimestamp int64
 	// signedAt is like latestTimestamp, but has log time in place of each timestamp that was ahead of it.
 	signedAt int64
+	// fingerprints identifies its accepted decisions, except some with a timestamp up to evictedTimestamp.
+	fingerprints     []uint64
+	evictedTimestamp int64
+}
+
+func getDecisionFingerprint(request *wire.Request) uint64 {
+	return uint64(binary.BigEndian.Uint32(request.Signature[:]))
+}
+
+func (t *decisionTimes) mayHaveAccepted(request *wire.Request) bool {
+	return request.Timestamp <= t.evictedTimestamp || slices.Contains(t.fingerprints, getDecisionFingerprint(request))
+}
+
+// addFingerprint must follow add for the same decision.
+func (t *decisionTimes) addFingerprint(request *wire.Request) {
+	switch {
+	case t.mayHaveAccepted(request):
+	case len(t.fingerprints) < maxDecisionFingerprints:
+		t.fingerprints = append(t.fingerprints, getDecisionFingerprint(request))
+	default:
+		t.fingerprints, t.evictedTimestamp = nil, t.latestTimestamp
+	}
 }
 
 func isAhead(timestamp, now int64) bool { return timestamp > now+clockTolerance }
@@ -93,6 +118,7 @@ func (l *Ledger) orderDecision(p *Payment, request *wire.Request) *api.Problem {
 		return problem
 	}
 	p.addDecisionTime(request.Key, request.Decision, request.Timestamp, now)
+	p.findDecisionTimes(request.Key).addFingerprint(request)
 	return nil
 }
 
@@ -149,6 +175,7 @@ func (o *callOrder) appendCallOrder(data []byte) []byte {
 	for _, t := range o.decisions {
 		data = appendUvarints(append(data, t.approver[:]...),
 			uint64(t.latestTimestamp), uint64(t.retractionTimestamp), uint64(t.voidTimestamp), uint64(t.signedAt))
+		data = appendUvarints(appendUvarints(data, uint64(t.evictedTimestamp), uint64(len(t.fingerprints))), t.fingerprints...)
 	}
 	return data
 }
@@ -161,5 +188,9 @@ func (o *callOrder) readCallOrder(d *wire.Decoder) {
 		d.ReadFixed(t.approver[:])
 		t.latestTimestamp, t.retractionTimestamp = int64(d.ReadUvarint()), int64(d.ReadUvarint())
 		t.voidTimestamp, t.signedAt = int64(d.ReadUvarint()), int64(d.ReadUvarint())
+		t.evictedTimestamp = int64(d.ReadUvarint())
+		for range d.ReadCount(1) {
+			t.fingerprints = append(t.fingerprints, d.ReadUvarint())
+		}
 	}
 }

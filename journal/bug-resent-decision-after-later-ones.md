@@ -1,0 +1,14 @@
+# A resent approval looked rejected after later decisions
+
+**Found by** a model that tested [an earlier fix](bug-resent-request-looks-rejected.md) behind nginx.
+
+**How it showed.** A key approved, retracted, approved and retracted. The proxy's copy of the first approval then got 409 without `executed`.
+
+**Cause.** The leader searched the payment's record, which keeps only a key's latest retraction and retracted approval.
+
+**Fix.** An open payment keeps 4 bytes of the signatures of up to 8 recent decisions of each key. Beyond that, and once the payment is final, a decision counts as
+executed if its timestamp is old enough for it to have been displaced. Keeping every signature would let an approver grow the state without bound.
+
+**Cost.** Up to 47 bytes for each recent decider of an open payment, in entry version 3. In those two cases, a delayed decision without effect gets `executed` too.
+
+**Test.** `server.TestResentDecisionIsReportedAsExecutedAfterLaterOnes`.
