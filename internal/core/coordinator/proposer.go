@@ -62,7 +62,7 @@ func (p *proposer) addRecord(now time.Duration, record wire.Record) {
 // into one entry it returns that entry's index, and otherwise zero.
 func (c *Coordinator) propose() (index uint64) {
 	p := &c.proposer
-	stamp := c.stampClock.offset + c.now.Milliseconds()
+	stamp := c.getStamp()
 	//guard:reject I9 sim.TestNothingIsAppendedWithoutThreeAgreeingClocks
 	if !c.stampClock.hasQuorum {
 		return 0

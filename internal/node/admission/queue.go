@@ -268,10 +268,10 @@ func (t *Ticket) Release() { t.ReleaseWithPenalty(0) }
 
 // ReleaseWithPenalty frees the window for other tenants at once, but leaves the cost in the tenant's own
 // share for penalty. That limits the rate of work that outlasts the call, such as bytes to replicate.
-func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) {
+func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) Penalty {
 	q, owner, memberBucket, cost := t.queue, t.tenant, t.memberBucket, t.cost
 	if q == nil {
-		return
+		return Penalty{}
 	}
 	if q.demand != nil {
 		q.mutex.Lock()
@@ -281,10 +281,23 @@ func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) {
 	*t = Ticket{}
 	if penalty < time.Millisecond { // A timer would take longer than that.
 		q.release(owner, memberBucket, cost, cost)
-		return
+		return Penalty{}
 	}
 	q.release(owner, memberBucket, cost, 0)
-	time.AfterFunc(penalty, func() { q.release(owner, memberBucket, 0, cost) })
+	return Penalty{time.Now().Add(penalty), time.AfterFunc(penalty, func() { q.release(owner, memberBucket, 0, cost) })}
+}
+
+// Penalty is a released ticket's cost that remains in its tenant's share. The zero value has ended.
+type Penalty struct {
+	endsAt time.Time
+	timer  *time.Timer
+}
+
+// LimitDuration ends the penalty no later than limit from now.
+func (p Penalty) LimitDuration(limit time.Duration) {
+	if time.Until(p.endsAt) > limit && p.timer.Stop() {
+		p.timer.Reset(limit)
+	}
 }
 
 func (q *Queue) release(t *tenant, memberBucket, windowCost, tenantCost int) {

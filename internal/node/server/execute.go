@@ -63,7 +63,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 			return nil, s.newPacingProblem(c, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
 		s.admittedChanges.Add(hashSignature(c))
-		defer ticket.ReleaseWithPenalty(penalty)
+		defer func() { c.editPenalty = ticket.ReleaseWithPenalty(penalty) }()
 	}
 	return wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 }
@@ -76,10 +76,11 @@ func (s *Server) checkClientDeadline(c *call) *api.Problem {
 	}
 	now, _ := s.config.Backend.GetClusterTime()
 	if now < c.clientDeadline {
+		s.callsWithinDeadline.Add(hashSignature(c))
 		return nil
 	}
 	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is not after the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
-	problem.ClusterTime, problem.IsUnsubmitted = now, true
+	problem.ClusterTime, problem.IsUnsubmitted = now, !s.mayHaveSubmittedCopy(c)
 	return problem
 }
 
@@ -97,6 +98,9 @@ func (s *Server) submit(c *call) response {
 	outcome, err := s.submitPaced(c, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)
+	}
+	if ledger.IsFreezeConflict(outcome.Problem) {
+		c.editPenalty.LimitDuration(maxFreezeConflictPenalty)
 	}
 	describe := func() response { return s.describeOutcome(c, &outcome) }
 	// A small request, such as a freeze, can draw a large policy, for which queues.edits has not charged.

@@ -87,7 +87,7 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 		return admission.Ticket{}, err
 	}
 	c.ticket.Release()
-	ticket, isAdmitted := queue.Admit(request, c.deadline.Add(-minChangeTime))
+	ticket, isAdmitted := queue.Admit(request, c.getPacingDeadline())
 	if !isAdmitted {
 		return ticket, s.newPacingProblem(c, "business %q has too many %s in progress: retry later", c.business, description)
 	}
@@ -98,8 +98,7 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 // newPacingProblem answers a change that was shed before Backend.Submit. A proxy may have sent it before, unknown to the caller.
 func (s *Server) newPacingProblem(c *call, format string, arguments ...any) *api.Problem {
 	problem := api.NewProblem(api.ProblemOverloaded, format, arguments...)
-	isExecuted, err := s.hasExecuted(c) // An earlier leader may have admitted it.
-	problem.IsUnsubmitted = err == nil && !isExecuted && !s.admittedChanges.Contains(hashSignature(c))
+	problem.IsUnsubmitted = !s.mayHaveSubmittedCopy(c)
 	return problem
 }
 

@@ -13,7 +13,7 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 	if c.routeIndex == paymentRoute || !answer.deniesEffect() { // A payment's copy gets the payment, even from a revoked key.
 		return answer
 	}
-	if isExecuted, err := s.hasExecuted(c); err != nil {
+	if isExecuted, err := s.findEarlierCopy(c, (*ledger.Ledger).HasExecuted); err != nil {
 		return s.newErrorResponse(c, err)
 	} else if !isExecuted {
 		return answer
@@ -24,8 +24,22 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 	return newProblemResponse(&marked)
 }
 
-// hasExecuted is Ledger.HasExecuted on this node's replica.
-func (s *Server) hasExecuted(c *call) (bool, error) {
+// mayHaveSubmittedCopy reports whether this leader has admitted another copy of c, or the ledger may show one that
+// an earlier leader admitted. It tells a caller without a valid signature nothing.
+func (s *Server) mayHaveSubmittedCopy(c *call) bool {
+	if !s.isAuthentic(c) {
+		return false
+	}
+	lookUp := (*ledger.Ledger).HasExecuted
+	if c.routeIndex == paymentRoute || c.getRoute().path == withdrawalTransactionPath {
+		lookUp = (*ledger.Ledger).HasSubmittedPayment
+	}
+	isFound, err := s.findEarlierCopy(c, lookUp)
+	return isFound || err != nil || s.admittedChanges.Contains(hashSignature(c)) || s.callsWithinDeadline.Contains(hashSignature(c))
+}
+
+// findEarlierCopy runs lookUp on this node's replica.
+func (s *Server) findEarlierCopy(c *call, lookUp func(*ledger.Ledger, *wire.Request) (bool, error)) (bool, error) {
 	request, err := wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 	if err != nil {
 		return false, err
@@ -34,7 +48,7 @@ func (s *Server) hasExecuted(c *call) (bool, error) {
 	var isExecuted bool
 	var ledgerErr error
 	if err := s.config.Backend.ReadReplica(s.deadlines.getContext(c.deadline), c.shard, func(l *ledger.Ledger) {
-		isExecuted, ledgerErr = l.HasExecuted(request)
+		isExecuted, ledgerErr = lookUp(l, request)
 	}); err != nil {
 		return false, err
 	}

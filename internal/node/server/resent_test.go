@@ -2,10 +2,16 @@ package server_test
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const executedField = `"executed":true`
@@ -74,4 +80,95 @@ func TestNewLeaderReportsNoResentEditAsUnsubmitted(t *testing.T) {
 	if answer := f.send(f.copyRequest(edit)); answer.status != 429 && answer.status != 503 || strings.Contains(answer.body, "unsubmitted") {
 		t.Errorf("the answer is %d %s, expected an unknown outcome", answer.status, answer.body)
 	}
+}
+
+// A payment's record keeps only an approver's latest retraction and retracted approval.
+func TestResentDecisionIsReportedAsExecutedAfterLaterOnes(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pay(202, "order", 200*api.Dollar)
+	startedAt := time.Now().Add(-time.Minute)
+	signDecision := func(decision api.Decision, offset int) *http.Request {
+		body := string(must(api.Encode(api.DecisionRequest{Decision: decision, Intent: newIntent(200 * api.Dollar)})))
+		request := f.newRequest(nil, "POST", walletPath+"/payments/order/approvals", body)
+		f.sign(request, approver, startedAt.Add(time.Duration(offset)*time.Millisecond), body)
+		return request
+	}
+	var approvals []*http.Request
+	for cycle := range 10 {
+		approvals = append(approvals, signDecision(api.DecisionApprove, 2*cycle))
+		f.expectAnswer(200, f.copyRequest(approvals[cycle]))
+		f.expectAnswer(200, signDecision(api.DecisionRetract, 2*cycle+1))
+		if cycle == 2 {
+			if answer := f.expectAnswer(409, signDecision(api.DecisionApprove, 1)); strings.Contains(answer.body, executedField) {
+				t.Errorf("a delayed approval that had no effect got %s", answer.body)
+			}
+		}
+	}
+	for _, approval := range approvals {
+		f.expectAnswer(409, f.copyRequest(approval), executedField)
+	}
+	f.expect(200, admin, "DELETE", walletPath+"/payments/order", nil)
+	f.expect(200, admin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(admin), Approvers: listPublicKeys(roleless)})
+	f.expectAnswer(403, f.copyRequest(approvals[0]), executedField)
+}
+
+func (f *fixture) expectMissedDeadline(request *http.Request, isUnsubmitted bool) {
+	f.t.Helper()
+	copied := f.copyRequest(request)
+	copied.Header.Set(api.HeaderDeadline, "1")
+	if answer := f.expectAnswer(408, copied, "cluster_time"); strings.Contains(answer.body, "unsubmitted") != isUnsubmitted {
+		f.t.Errorf("the answer is %s, expected unsubmitted to be %t", answer.body, isUnsubmitted)
+	}
+}
+
+func TestLeaderChecksTheDeadlineOfAForwardedCall(t *testing.T) {
+	f := newFixture(t, 1)
+	f.expectMissedDeadline(f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar)), true)
+	f.expect(404, agent, "GET", walletPath+"/payments/order", nil)
+}
+
+func TestResentTransactionIsNotReportedAsUnsubmittedAfterItsDeadline(t *testing.T) {
+	const withdrawalPath = walletPath + "/withdrawals/exit"
+	f := newFixture(t, 4)
+	f.expect(200, admin, "PUT", withdrawalPath, api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(200)})
+	requests := []*http.Request{
+		f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar)),
+		f.newRequest(admin, "PUT", withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: f.newPayment("exit", 200).Transaction}),
+	}
+	for _, request := range requests {
+		request.Header.Set(api.HeaderDeadline, strconv.FormatInt(time.Now().Add(time.Hour).UnixMilli(), 10))
+		runningCount, resume := blockSubmissions(f, func(*wire.Request) bool { return true })
+		var firstCopy sync.WaitGroup
+		firstCopy.Go(func() { f.send(f.copyRequest(request)) })
+		waitUntil(t, "the first copy is submitted", func() bool { return runningCount.Load() > 0 })
+		f.expectMissedDeadline(request, false)
+		resume()
+		firstCopy.Wait()
+		f.expectAnswer(200, f.copyRequest(request))
+	}
+	f.SetLeader(f.entry)
+	for _, request := range requests {
+		f.expectMissedDeadline(request, false)
+	}
+}
+
+func TestExpiredTimestampIsReportedWithTheClusterTime(t *testing.T) {
+	f := newFixture(t, 1)
+	request := f.newRequest(nil, "POST", walletPath+"/freeze", nil)
+	f.sign(request, admin, time.Now().Add(-api.MaxClockSkew-time.Second), "")
+	f.expectAnswer(401, request, "cluster_time")
+}
+
+// The full penalty of this body is 15 s, which outlasts the next call's wait.
+func TestLargeUnfreezeDoesNotWaitForThePenaltyOfItsConflict(t *testing.T) {
+	f := newSerialFixture(t, 0)
+	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
+	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
+	body := string(must(api.Encode(newWalletPolicy(3)))) + strings.Repeat(" ", 2<<20)
+	var conflict api.Problem
+	if err := json.Unmarshal([]byte(f.expect(409, admin, "PUT", walletPath+"/policy", body).body), &conflict); err != nil {
+		t.Fatal(err)
+	}
+	f.expect(200, admin, "PUT", walletPath+"/policy?freeze_id="+conflict.FreezeID.String(), body)
+	f.expect(429, admin, "PUT", walletPath+"/policy", body)
 }

@@ -106,8 +106,10 @@ type Server struct {
 	editOrder admission.ShedOrder
 	// admittedChanges holds the results of hashSignature for the paced changes that have had their turn.
 	admittedChanges admission.RecentSet
-	verifier        batchVerifier
-	memory          memoryBudgets
+	// callsWithinDeadline holds them for the calls that have met their api.HeaderDeadline.
+	callsWithinDeadline admission.RecentSet
+	verifier            batchVerifier
+	memory              memoryBudgets
 
 	deadlines deadlineContexts
 	forwards  forwardTable
