@@ -706,9 +706,9 @@ components:
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
         freeze_id: {$ref: "#/components/schemas/Hash"}
         freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze. The time since the repeated freeze that `freeze_id` names.}
-        cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds.}
+        cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `unauthenticated` after a timestamp has expired.}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
-        unsubmitted: {type: boolean, description: For `overloaded` and with `cluster_time`. No copy of this HTTP request was submitted to the log.}
+        unsubmitted: {type: boolean, description: For `overloaded` and a missed `Cuvane-Deadline`. No copy of this HTTP request was submitted to the log.}
 
     Cluster:
       type: object

@@ -290,7 +290,7 @@ export interface Problem {
   freeze_age_ms?: number;
   /** Unix milliseconds. Accompanies `incomplete_request` if the request's deadline has passed. */
   cluster_time?: number;
-  /** Accompanies `cluster_time` or `overloaded` if no copy of this HTTP request was submitted to the log. */
+  /** Accompanies a missed deadline or `overloaded` if no copy of this HTTP request was submitted to the log. */
   unsubmitted?: boolean;
   /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */
   executed?: boolean;
