@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // limitBandwidth makes each of sender's connections take timePerByte for each byte.
@@ -70,5 +72,20 @@ func TestDealingsOfALargeCreationUseTheBulkConnection(t *testing.T) {
 		s.createWallets(s.wallet.business, api.ChainSolana, 64, *s.wallet.policy)
 		s.waitForCalls(setupTimeout)
 		s.finish()
+	})
+}
+
+// The log is ordered, so a shard commits nothing until a large entry has reached a quorum.
+func TestPaymentDoesNotWaitForALargeEdit(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		other := s.addWallet(dailyCap)
+		s.limitBandwidth(s.nodes[0], 5*time.Microsecond)
+		s.startLargeEdit()
+		s.runFor(50 * time.Millisecond)
+		s.wallet = other
+		violation := errors.New("a payment of another wallet has no answer after 2 s")
+		s.putPayment(s.newValidPayment(), func() { violation = nil })
+		s.runFor(2 * time.Second)
+		knownbug.ExpectFailure(t, violation)
 	})
 }
