@@ -176,7 +176,7 @@ func (e *Engine) Tick() {
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
 		// While steps are queued, the delay is local and a restart would only add work.
-		if p.pool.outstandingCount > 0 && len(p.bobSteps) == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
+		if len(p.pool.requests) > 0 && len(p.bobSteps) == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
 			p.restartCount = min(p.restartCount+1, maxTimeoutDoublings)
 			e.restartPool(p)
 		}

@@ -94,7 +94,7 @@ func TestSignersStartInDifferentOrdersAndOutlastThePool(t *testing.T) {
 	}
 	for _, engine := range n.engines[1:4] {
 		for node, p := range engine.peers {
-			if len(engine.sessions)+p.earlyCommits.Len()+len(p.waiting)+p.pool.outstandingCount != 0 ||
+			if len(engine.sessions)+p.earlyCommits.Len()+len(p.waiting)+len(p.pool.requests) != 0 ||
 				len(p.pool.correlations) != len(n.engines[node.Operator()].peers[engine.self].aliceCorrelations) {
 				t.Errorf("node %v retains session state for node %v", engine.self, node)
 			}
@@ -336,8 +336,8 @@ func TestQueuesAreBounded(t *testing.T) {
 	for range aliceWindowSize + 1 {
 		p.storeAliceCorrelations(channelOutput{aliceCorrelations: []aliceCorrelation{{id: n.random.generateBytes()}}})
 	}
-	if p.pool.outstandingCount != maxOutstandingBatches || len(p.aliceCorrelations) != aliceWindowSize {
-		t.Errorf("%d batches are outstanding and %d correlations are stored", p.pool.outstandingCount, len(p.aliceCorrelations))
+	if len(p.pool.requests) != maxOutstandingBatches || len(p.aliceCorrelations) != aliceWindowSize {
+		t.Errorf("%d batches are outstanding and %d correlations are stored", len(p.pool.requests), len(p.aliceCorrelations))
 	}
 }
 

@@ -2,6 +2,7 @@ package dkls
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -18,6 +19,9 @@ const (
 	usesPerGrowth = 8
 	// maxOutstandingBatches bounds the bytes in flight to about 6 MB.
 	maxOutstandingBatches = 8
+	// While package supply can run, a channel keeps only as many batches outstanding as it delivers in
+	// windowTicks. More would queue ahead of the supply, whose runs need two round trips through those queues.
+	windowTicks = int(400 * time.Millisecond / TickInterval)
 	// aliceWindowSize is the number of recent correlations that Alice keeps. Bob uses them in order,
 	// so an older one belongs to a session that never started at Alice.
 	aliceWindowSize = 8192
@@ -50,11 +54,27 @@ type peer struct {
 // pool holds Bob's correlations from OT. Bob chooses the correlation for a session because he finishes the
 // VOLE last: whatever he has, Alice has too.
 type pool struct {
-	channel          *bobChannel
-	correlations     []bobCorrelation
-	useCount         int
+	channel      *bobChannel
+	correlations []bobCorrelation
+	useCount     int
+	progressTick uint64
+	// requests holds the outstanding batches, oldest first.
+	requests   []batchRequest
+	windowSize int
+}
+
+// batchRequest holds the tick at which Bob requested a batch, and the outstanding batches including that one.
+type batchRequest struct {
+	tick             uint64
 	outstandingCount int
-	progressTick     uint64
+}
+
+// completeRequest removes the oldest request, and sizes the window by the rate at which it was served.
+func (p *pool) completeRequest(tick uint64) {
+	request := p.requests[0]
+	p.requests = slices.Delete(p.requests, 0, 1)
+	duration := max(1, int(tick-request.tick))
+	p.windowSize = min(1+request.outstandingCount*windowTicks/duration, maxOutstandingBatches)
 }
 
 // stepQueue runs the steps of a channel one at a time, in order. The first job is the running one.
@@ -73,19 +93,23 @@ func (e *Engine) newPeer(node cluster.NodeID) *peer {
 // restartPool discards Bob's correlations, which Alice may have lost, and starts a new channel.
 func (e *Engine) restartPool(p *peer) {
 	channel := &bobChannel{ends: channelEnds{alice: p.node, bob: e.self}, random: e.random.fork()}
-	p.pool = &pool{channel: channel}
+	p.pool = &pool{channel: channel, windowSize: 1}
 	e.refillPool(p)
 }
 
 func (e *Engine) refillPool(p *peer) {
 	pool := p.pool
 	targetSize := min(batchSize+pool.useCount/usesPerGrowth, maxPoolSize)
-	for pool.outstandingCount < maxOutstandingBatches &&
-		len(pool.correlations)+pool.outstandingCount*batchSize < targetSize+len(p.waiting) {
-		if pool.outstandingCount == 0 {
+	requestLimit := maxOutstandingBatches
+	if e.supplier.HasContributors(p.node) { // The window can be too small to fill the link, so OT alone ignores it.
+		requestLimit = pool.windowSize
+	}
+	for len(pool.requests) < requestLimit &&
+		len(pool.correlations)+len(pool.requests)*batchSize < targetSize+len(p.waiting) {
+		if len(pool.requests) == 0 {
 			pool.progressTick = e.tickCount
 		}
-		pool.outstandingCount++
+		pool.requests = append(pool.requests, batchRequest{tick: e.tickCount, outstandingCount: len(pool.requests) + 1})
 		e.enqueueStep(p, &p.bobSteps, pool.channel.requestBatch, func(channelOutput) {})
 	}
 }
@@ -140,7 +164,7 @@ func (e *Engine) storeBobCorrelations(p *peer, pool *pool, correlations []bobCor
 	}
 	pool.correlations = append(pool.correlations, correlations...)
 	clear(correlations)
-	pool.outstandingCount--
+	pool.completeRequest(e.tickCount)
 	pool.progressTick, p.restartCount = e.tickCount, 0
 	e.serveWaitingSessions(p)
 }

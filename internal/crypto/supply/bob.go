@@ -114,6 +114,7 @@ func (p *peer) findRun(runLabel label) *bobRun {
 
 func (s *Supplier) handleContribution(from *peer, content body) {
 	runLabel, alice := content.readField(), s.findConnectedPeer(content.readNode())
+	s.recordArrival(alice, runLabel)
 	//guard:require S2 TestBobAcceptsEachMessageOnceFromItsNamedNode only=acceptSender
 	if run := alice.findRun(runLabel); run != nil && run.awaited.acceptSender(from.node) {
 		for i := range run.input.e {
@@ -124,8 +125,10 @@ func (s *Supplier) handleContribution(from *peer, content body) {
 }
 
 func (s *Supplier) handleProof(from *peer, content body) {
+	runLabel := content.readField()
+	s.recordArrival(from, runLabel)
 	//guard:require S2 TestBobAcceptsEachMessageOnceFromItsNamedNode only=hasProof
-	if run := from.findRun(content.readField()); run != nil && !run.hasProof {
+	if run := from.findRun(runLabel); run != nil && !run.hasProof {
 		run.hasProof, run.seeds.t, run.input.mu = true, content.readField(), content.readField()
 		run.input.eta = modq.Vector(content)
 		s.startCheck(from, run)
@@ -185,6 +188,7 @@ func (s *Supplier) failRuns(p *peer) {
 	for _, run := range p.bob.runs {
 		//guard:effect S8 TestAbandonedBatchesDoNotDisplaceTheStock
 		s.sendMessage(p.node, kindAbort, run.label[:])
+		s.timeout.failedStartTicks[run.label] = run.startTick
 	}
 	p.bob.abortRuns()
 	p.bob.contributors, p.bob.hasFailed, p.bob.retryTick = contributorNodes{}, true, s.tickCount+retryTicks

@@ -166,6 +166,12 @@ func (s *Supplier) CountCorrelations(peer cluster.NodeID) int {
 	return 0
 }
 
+// HasContributors reports whether peer and a node of each of the other three operators are connected.
+func (s *Supplier) HasContributors(peer cluster.NodeID) bool {
+	p := s.findConnectedPeer(peer)
+	return p != nil && s.chooseContributors(p)
+}
+
 // CountStockBytes returns the memory that MaxStockBytes bounds.
 func (s *Supplier) CountStockBytes() (size int) {
 	for _, p := range s.peers {

@@ -13,8 +13,6 @@ const (
 	// TickInterval is the period at which the caller must call Supplier.Tick.
 	TickInterval = 20 * time.Millisecond
 
-	// timeoutTicks ends an unfinished run of the protocol.
-	timeoutTicks = uint64(2 * time.Second / TickInterval)
 	// retentionTicks is how long the stock for a disconnected peer is kept.
 	retentionTicks = uint64(time.Hour / TickInterval)
 )
@@ -47,6 +45,7 @@ type Config struct {
 type Supplier struct {
 	config    Config
 	tickCount uint64
+	timeout   adaptiveTimeout
 	// growthDebt is the number of batches by which the stock must grow less than it could.
 	growthDebt int
 	// peers is in ascending order of node.
@@ -71,7 +70,9 @@ type peer struct {
 }
 
 // New returns a Supplier that has no stock.
-func New(config Config) *Supplier { return &Supplier{config: config, orders: map[orderKey]*order{}} }
+func New(config Config) *Supplier {
+	return &Supplier{config: config, timeout: newAdaptiveTimeout(), orders: map[orderKey]*order{}}
+}
 
 func (s *Supplier) locatePeer(node cluster.NodeID) (index int, isPresent bool) {
 	return slices.BinarySearchFunc(s.peers, node, func(p *peer, node cluster.NodeID) int { return cmp.Compare(p.node, node) })
@@ -166,17 +167,18 @@ func (s *Supplier) HandleMessage(node cluster.NodeID, message []byte) error {
 func (s *Supplier) Tick() {
 	s.tickCount++
 	s.dropPeers(func(p *peer) bool { return !p.isConnected && s.tickCount-p.disconnectTick > retentionTicks })
+	s.decayTimeout()
 	s.expireOrders()
 	for _, p := range s.peers {
 		p.alice.removeRuns(func(run *aliceRun) bool { return s.hasExpired(run.startTick) })
 		if runs := p.bob.runs; len(runs) > 0 && s.hasExpired(runs[0].startTick) {
 			s.failRuns(p)
+		} else if len(runs) > 0 && s.tickCount-runs[0].startTick > timeoutTicks {
+			p.bob.contributors = contributorNodes{} // Their operators may have faster nodes for the next runs.
 		}
 	}
 	s.maintainStock()
 }
-
-func (s *Supplier) hasExpired(startTick uint64) bool { return s.tickCount-startTick > timeoutTicks }
 
 func (s *Supplier) generateSharedSeeds() (seeds sharedSeeds) {
 	for k := range seeds {

@@ -1,0 +1,149 @@
+package dkls
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// limitedNetwork gives each direction of each bulk connection a quarter of a node's uplink.
+type limitedNetwork struct {
+	*network
+	bytesPerTick int
+	queues       [cluster.OperatorCount + 1][cluster.OperatorCount + 1]struct {
+		packets   []packet
+		sentBytes int
+	}
+}
+
+func newLimitedNetwork(t testing.TB, operators cluster.OperatorSet, uplinkMbit int) *limitedNetwork {
+	n := &limitedNetwork{
+		network:      newNetworkWithStock(t, operators, 32*supply.BatchBytes).skipBaseOTs(),
+		bytesPerTick: uplinkMbit * 1_000_000 / 8 / (cluster.OperatorCount - 1) / int(time.Second/TickInterval),
+	}
+	n.intercept, n.interceptSupply = n.enqueuePacket, n.enqueuePacket
+	return n
+}
+
+func (n *limitedNetwork) enqueuePacket(from, to cluster.Operator, p packet) (isDelivered bool) {
+	if !(Message{Data: p}).IsPrecomputation() {
+		return true
+	}
+	n.queues[from][to].packets = append(n.queues[from][to].packets, p)
+	return false
+}
+
+func (n *limitedNetwork) advanceTick() {
+	for from := range n.queues {
+		for to := range n.queues[from] {
+			queue := &n.queues[from][to]
+			for queue.sentBytes += n.bytesPerTick; len(queue.packets) > 0 && queue.sentBytes >= len(queue.packets[0]); {
+				queue.sentBytes -= len(queue.packets[0])
+				n.links[from][to], queue.packets = append(n.links[from][to], queue.packets[0]), queue.packets[1:]
+			}
+			if len(queue.packets) == 0 {
+				queue.sentBytes = 0
+			}
+		}
+	}
+	n.runTicks(1)
+}
+
+// startBacklog starts enough sessions to fill the largest window of OT.
+func (n *limitedNetwork) startBacklog(signers cluster.OperatorSet) {
+	for range maxOutstandingBatches * batchSize {
+		n.startRound(signers)
+	}
+}
+
+func (n *limitedNetwork) countUnstockedPairs() (count int) {
+	for _, engine := range n.engines[1:] {
+		for node := range engine.peers {
+			if engine.supplier.CountCorrelations(node) == 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestOTDoesNotStarveTheSupply(t *testing.T) {
+	for uplinkMbit, limit := range map[int]time.Duration{20: 5 * time.Second, 100: 1500 * time.Millisecond} {
+		t.Run(fmt.Sprint(uplinkMbit, " Mbit"), func(t *testing.T) {
+			t.Parallel()
+			n := newLimitedNetwork(t, cluster.AllOperators, uplinkMbit)
+			for _, signers := range []cluster.OperatorSet{0b00111, 0b11001, 0b11010, 0b11100} { // These include every pair.
+				n.startBacklog(signers)
+			}
+			for range limit / TickInterval {
+				if n.advanceTick(); n.countUnstockedPairs() == 0 {
+					return
+				}
+			}
+			t.Errorf("%d ordered pairs have no stock after %v, expected 0", n.countUnstockedPairs(), limit)
+		})
+	}
+}
+
+func TestOTReachesItsLargestWindowWithoutTheSupply(t *testing.T) {
+	for name, test := range map[string]struct {
+		connected  cluster.OperatorSet
+		uplinkMbit int
+	}{
+		"silent contributors":       {cluster.AllOperators, 1000},
+		"disconnected contributors": {firstThree, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newLimitedNetwork(t, test.connected, test.uplinkMbit)
+			n.interceptSupply = func(_, _ cluster.Operator, _ packet) bool { return false }
+			n.startBacklog(firstThree)
+			n.startBacklog(firstThree)
+			pool := n.engines[1].peers[getNode(2)].pool
+			for tick := uint64(0); tick < timeoutTicks && pool.useCount < 4*batchSize; tick++ {
+				n.advanceTick()
+			}
+			if len(pool.requests) != maxOutstandingBatches {
+				t.Errorf("%d batches are outstanding, expected %d", len(pool.requests), maxOutstandingBatches)
+			}
+		})
+	}
+}
+
+// The channels deliver at different ticks, so each serves other sessions if the oldest ones keep timing out.
+func TestOverloadedOTStillFinishesSessions(t *testing.T) {
+	t.Parallel()
+	const correlationsPerSecond = 24
+	n := newLimitedNetwork(t, firstThree, 40)
+	n.advanceTick()
+	n.queues[1][2].sentBytes = -15 * n.bytesPerTick
+	var open []*round
+	signedCount := 0
+	for tick := range 4 * timeoutTicks {
+		open = append(open, n.startRound(firstThree), n.startRound(firstThree))
+		n.advanceTick()
+		open = slices.DeleteFunc(open, func(r *round) bool {
+			results := slices.Concat(r.results[:]...)
+			if slices.ContainsFunc(results, func(result Result) bool { return result.Err != nil }) {
+				for signer := range firstThree.All() {
+					n.engines[signer].Cancel(results[0].SessionID)
+				}
+				return true
+			}
+			if len(results) == cluster.Threshold && tick >= 2*timeoutTicks {
+				signedCount++
+			}
+			return len(results) == cluster.Threshold
+		})
+	}
+	var violation error
+	if expected := correlationsPerSecond * int(2*Timeout/time.Second) * 3 / 4; signedCount < expected {
+		violation = fmt.Errorf("%d sessions finished in the last %v, expected at least %d", signedCount, 2*Timeout, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
