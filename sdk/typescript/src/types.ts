@@ -288,7 +288,7 @@ export interface Problem {
   freeze_id?: string;
   /** The time since that freeze. */
   freeze_age_ms?: number;
-  /** Unix milliseconds. Accompanies `incomplete_request` if the request's deadline has passed. */
+  /** Unix milliseconds. Accompanies a missed deadline or an expired timestamp. */
   cluster_time?: number;
   /** Accompanies a missed deadline or `overloaded` if no copy of this HTTP request was submitted to the log. */
   unsubmitted?: boolean;
