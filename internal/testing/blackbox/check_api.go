@@ -3,6 +3,7 @@ package main
 // This file checks status codes, events, the nodes' final health, and that the record is complete.
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
@@ -27,7 +28,16 @@ var putStatusCodes = map[string]int{
 // sends whole requests with short headers, so quota_exceeded, 408 and 431 are violations.
 var retryProblemCodes = map[int]string{http.StatusTooManyRequests: "overloaded", http.StatusServiceUnavailable: "unavailable"}
 
+// unexpectedFields occur only after a repeated freeze or an offline recovery. The recorder signs one freeze for each
+// frozen version, whose retries and replays must not count as repeated, and no schedule recovers a shard.
+var unexpectedFields = [][]byte{[]byte(`"freeze_id":`), []byte(`"may_have_other_signature":`)}
+
 func (h *history) checkStatus(request *call, answer *attempt) {
+	for _, field := range unexpectedFields {
+		if bytes.Contains(answer.Body, field) {
+			h.addViolation("API.unexpected_field", request, "status %d has %s in %.300s", answer.Status, field, answer.Body)
+		}
+	}
 	switch {
 	case answer.Status == 0:
 	case retryProblemCodes[answer.Status] != "":

@@ -301,6 +301,10 @@ func listCorruptions() []corruption {
 		{"API.status", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
 		{"API.status", "408 for a whole request", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
 		{"API.status", "431 for short headers", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 431 })},
+		{"API.unexpected_field", "freeze_id", editAnswer(freezePolicy, 409, func(a *attempt) {
+			editBody(a, func(body *map[string]any) { (*body)["freeze_id"] = strings.Repeat("1", 64) })
+		})},
+		{"API.unexpected_field", "other signature", editFinalRead(getPayment, func(body *map[string]any) { (*body)["may_have_other_signature"] = true })},
 		{"API.problem_code", "quota", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 429, encodeJSON(problem{"quota_exceeded"}) })},
 		{"API.latest_timestamp", "absent", func(f *fixture) { editPayment(f.findApproved(), func(p *payment) { p.LatestTimestamp = 0 }) }},
 		{"API.last_sequence", "too low", editEvents(func(page *eventPage, _ int) { page.LastSequence-- })},
