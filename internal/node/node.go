@@ -164,6 +164,10 @@ func (n *Node) buildCore(options Options) error {
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
+	epochTimes, err := loadAppliedEpochTimes(n.settings, n.clusterID, n.logger)
+	if err != nil {
+		return err
+	}
 	tuning := defaultTuning
 	tuning.MaxStockBytes = n.settings.GetBaseStockBytes()
 	if options.Now == nil {
@@ -173,7 +177,7 @@ func (n *Node) buildCore(options Options) error {
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning,
+		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning, AppliedEpochTimes: epochTimes,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  NewChains(n.manifest),
 		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},

@@ -76,6 +76,12 @@ import (
 // restored or empty, nobody is elected until an offline recovery, which freezes the businesses. An unproven
 // replica also votes once all voters report and three, itself included, were not restored: waiting adds no report.
 //
+// # Data from before an offline recovery
+//
+// The voters that a recovery has replaced are still a quorum of their own log. So a replica that lacks the recovery
+// of RequireEpochTime counts as restored, and so does each of its reporters that lacks it. Nor does it catch up with a
+// log that lacks it, so it neither signs nor becomes a voter there.
+//
 // # Limits
 //
 // The argument assumes true reports; package fork deals with dishonest operators. Two simultaneous rollbacks
@@ -91,6 +97,9 @@ type recoveryState struct {
 	heardUntil [cluster.OperatorCount]time.Duration
 	// promotionRequests holds each operator's latest request to the only voter.
 	promotionRequests [cluster.OperatorCount]promotionRequest
+
+	// minEpochTime is the argument of RequireEpochTime.
+	minEpochTime uint64
 
 	mayBeRolledBack bool
 	// hasAdoptedTerm is set once enough reports have arrived. No Raft message is stepped before.
@@ -122,13 +131,24 @@ type report struct {
 	isRestored bool
 }
 
-func (r *Replica) isRestored() bool { return r.mayBeRolledBack && r.config.Trust == disk.TrustRestored }
+// RequireEpochTime says that a recovery with this RecoveryPlan.Time has been applied. The host calls it right after New.
+func (r *Replica) RequireEpochTime(epochTime uint64) { r.minEpochTime = epochTime }
+
+func (r *Replica) lacksAppliedRecovery(m *membership) bool { return m.recoveryTime < r.minEpochTime }
+
+func (r *Replica) isRestored() bool {
+	//guard:reject I8 sim.TestVotersFromBeforeAnAppliedRecoveryElectNoLeader only=lacksAppliedRecovery
+	return r.mayBeRolledBack && (r.config.Trust == disk.TrustRestored || r.lacksAppliedRecovery(&r.membership))
+}
+
+func (r *Replica) isProven() bool { return r.config.Trust == disk.TrustProven && !r.isRestored() }
 
 func (r *Replica) startRecovery(isNewID bool) {
 	r.recoveryState = recoveryState{
 		nonce:           r.random.Uint64(),
 		startedAt:       r.now,
 		nextPollAt:      r.now,
+		minEpochTime:    r.minEpochTime,
 		mayBeRolledBack: !isNewID,
 		hasAdoptedTerm:  isNewID,
 	}
@@ -235,7 +255,7 @@ func (r *Replica) handleReport(m *message) error {
 // unfinished offline recovery that it has not applied. The voters whose reports it awaits do not exist until it has joined.
 func (r *Replica) isLearnerBeforeRecovery(reported *membership) bool {
 	return !r.hasAdoptedTerm && !r.membership.hasMember(r.id) && getMajority(reported.voters.count()) < cluster.Threshold &&
-		reported.changedAt.term >= r.membership.changedAt.term+recoveryTermStep
+		(reported.changedAt.term >= r.membership.changedAt.term+recoveryTermStep || r.lacksAppliedRecovery(&r.membership) && !r.lacksAppliedRecovery(reported))
 }
 
 // isFromVoter reports whether the sender is its operator's voter, or has replaced the voter that
@@ -283,7 +303,7 @@ const (
 func (r *Replica) usesRaftRules() bool {
 	//guard:require I8 sim.TestRolledBackNodeElectsNoLeader expect=replicas disagree
 	//guard:require I8 sim.TestRandomRollbacksBetweenPartitions expect=replicas disagree
-	return !r.mayBeRolledBack || r.config.Trust == disk.TrustProven && r.leaderlessTicks >= trustAnchorTicks
+	return !r.mayBeRolledBack || r.isProven() && r.leaderlessTicks >= trustAnchorTicks
 }
 
 func (r *Replica) getVoteMode() voteMode {
@@ -300,7 +320,7 @@ func (r *Replica) getVoteMode() voteMode {
 		return voteMarked
 	// Two may not, so they suffice only if the anchor shows that nothing was rolled back. Then a
 	// learner's counts too: it may be a voter that has not heard of its promotion.
-	case r.countHeardOperators() >= majority-1 && r.config.Trust == disk.TrustProven && r.now-r.startedAt >= reportLifetime:
+	case r.countHeardOperators() >= majority-1 && r.isProven() && r.now-r.startedAt >= reportLifetime:
 		return voteUnmarked
 	default:
 		return voteWithheld
@@ -311,7 +331,9 @@ func (r *Replica) getVoteMode() voteMode {
 func (r *Replica) hasEnoughReports(voterCount int) bool {
 	unrestoredCount := 0
 	reportCount := r.visitCurrentReports(func(p *report) {
-		if !p.isRestored {
+		//guard:reject I8 sim.TestNodesWithAnAppliedRecoveryJoinNoEarlierLog only=lacksAppliedRecovery
+		isRestored := p.isRestored || r.lacksAppliedRecovery(&p.membership)
+		if !isRestored {
 			unrestoredCount++
 		}
 	})
@@ -432,6 +454,10 @@ func (r *Replica) hasMissedRecovery() bool {
 // updateCaughtUp ends recovery once the replica has applied everything that the leader held after
 // this start, which includes all that this ID can have acknowledged before.
 func (r *Replica) updateCaughtUp() {
+	//guard:reject I8 sim.TestNodesWithAnAppliedRecoveryJoinNoEarlierLog
+	if r.lacksAppliedRecovery(&r.membership) {
+		return
+	}
 	target := r.catchUpTarget
 	if r.isEstablishedLeader() || target.index != 0 && r.applied >= target.index && r.appliedTerm >= target.term {
 		r.hasCaughtUp, r.mayBeRolledBack = true, false

@@ -112,6 +112,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
+	m.replica.RequireEpochTime(config.AppliedEpochTimes[shard.id])
 	m.initialCommit = m.replica.GetStatus().Commit
 	if err := m.openReleaser(); err != nil {
 		return nil, err

@@ -148,10 +148,14 @@ func (s *Set) checkReplica(id cluster.Shard, isAcceptable func(*replicaHealth) b
 		return cmp.Or(view.CheckClockStep(), errors.New("fewer than three operators have reported clocks that agree with this node's"))
 	case peers.IsFarAhead(health.LogTime, clusterTime):
 		return errors.New(peers.DescribeLogTimeAhead(id, health.LogTime, clusterTime))
-	case !isAcceptable(&health):
+	case isAcceptable(&health):
+		return nil
+	case health.IsHosted && !health.IsRemoved && !health.IsHalted && health.EpochTime < s.config.AppliedEpochTimes[id]:
+		return fmt.Errorf("the replica of shard %d lacks the recovery in this node's applied approval, so it votes only after it has caught up "+
+			"with the recovered log. If too few operators have that log, all operators run `cuvane operator recover`", id)
+	default:
 		return describeUnreadyReplica(id, &health.Status, operatorCount > cluster.Threshold && now < reportTimeout)
 	}
-	return nil
 }
 
 // describeUnreadyReplica returns the reason why a replica is not ready. While areReportsExpected it does not

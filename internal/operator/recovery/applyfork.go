@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node"
 )
 
 const droppedPaymentsPrefix = "dropped-payments-"
@@ -60,5 +61,5 @@ func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error
 
 // listDroppedPaymentFiles includes the files of earlier runs, which may have ended before their output.
 func (p *Participant) listDroppedPaymentFiles() ([]string, error) {
-	return listFilesWithPrefix(p.settings.DataDir, droppedPaymentsPrefix)
+	return node.ListFilesWithPrefix(p.settings.DataDir, droppedPaymentsPrefix)
 }

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -25,7 +22,7 @@ import (
 // Only applied approvals go into reports, because operators may discard a plan that they have approved.
 const (
 	approvedInfix = ".approved-"
-	appliedInfix  = ".applied-"
+	appliedInfix  = node.AppliedApprovalInfix
 )
 
 // PreviousPlan is the part of a Plan that a later recovery needs if its source lacks the recovered log.
@@ -213,7 +210,7 @@ func (p *Participant) storeApprovals(infix string, approvals ...*Approval) error
 func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ error) {
 	for _, infix := range infixes {
 		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
-			found, err := listFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
+			found, err := node.ListFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
 			if err != nil {
 				return nil, fmt.Errorf("list the stored approvals, which needs read permission for the directories of key_file and anchor_file: %w", err)
 			}
@@ -236,18 +233,4 @@ func (p *Participant) readOwnApprovals(paths ...string) (own []*Approval, _ erro
 		own = append(own, approval)
 	}
 	return own, err
-}
-
-// listFilesWithPrefix returns no path if directory does not exist.
-func listFilesWithPrefix(directory, prefix string) (paths []string, err error) {
-	entries, err := os.ReadDir(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
-		}
-	}
-	return paths, err
 }

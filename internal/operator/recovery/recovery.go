@@ -43,9 +43,6 @@ const (
 	approvalFormat = "cuvane-recovery-approval-v3"
 )
 
-// maxFileSize bounds a report or an approval. The heads of a log with 10^12 entries take about 70 KiB.
-const maxFileSize = cluster.MaxShardCount * (128 << 10)
-
 // header starts each file.
 type header struct {
 	Format    string   `json:"format"`
@@ -146,7 +143,7 @@ func buildStatement[T Report | Approval](unsigned T) []byte {
 func ReadFiles[T Report | Approval](paths []string) ([]*T, error) {
 	values := make([]*T, len(paths))
 	for i, path := range paths {
-		data, err := config.ReadTextFileWithLimit(path, maxFileSize)
+		data, err := config.ReadTextFileWithLimit(path, node.MaxRecoveryFileSize)
 		if err != nil {
 			return nil, err
 		}
@@ -181,6 +178,6 @@ func checkOutputPath(path string) error {
 
 func isRecoveryFile(path string) bool {
 	var stored header
-	data, err := config.ReadTextFileWithLimit(path, maxFileSize)
+	data, err := config.ReadTextFileWithLimit(path, node.MaxRecoveryFileSize)
 	return err == nil && json.Unmarshal(data, &stored) == nil && strings.HasPrefix(stored.Format, formatPrefix)
 }

@@ -107,3 +107,40 @@ func TestRecoveryFromANewerBackupAccountsForALostRecovery(t *testing.T) {
 		t.Errorf("lost_since is %s, expected %s", actual, firstFreeze.LostSince)
 	}
 }
+
+// Operators 1 to 3 get their disks back after a recovery, whose log is then lost.
+func TestDisksFromBeforeAnAppliedRecoveryNeedAnotherRecovery(t *testing.T) {
+	f, all := startFixture(t, devcluster.Options{}), []int{1, 2, 3, 4, 5}
+	renameDisks := func(oldSuffix, newSuffix string) {
+		for _, index := range all {
+			f.check(f.Kill(index))
+		}
+		for _, node := range f.nodes[:3] {
+			f.check(errors.Join(os.RemoveAll(node.DataDir+newSuffix), os.Rename(node.DataDir+oldSuffix, node.DataDir+newSuffix),
+				os.Rename(node.AnchorFile+oldSuffix, node.AnchorFile+newSuffix)))
+		}
+	}
+	recoverShards := func(expectedText string, survivors ...int) {
+		approvals := f.approveRecovery(expectedText, survivors...)
+		for _, index := range all {
+			f.runRecoveryStep(0, "", "apply", index, approvals...)
+		}
+		f.startNodes(all...)
+		f.reconcileBusinesses()
+	}
+	f.waitUntilApplied()
+	renameDisks("", ".detached")
+	recoverShards("continue from the log", 4, 5)
+
+	renameDisks(".detached", "")
+	f.wipeNode(4)
+	f.wipeNode(5)
+	f.check(errors.Join(os.Remove(f.nodes[3].AnchorFile), os.Remove(f.nodes[4].AnchorFile), f.Restart(1), f.Restart(2), f.Restart(3)))
+	for _, index := range all[:3] {
+		f.waitForStatus(index, "reports the missing recovery", func(status *api.NodeStatus) bool {
+			return strings.Contains(status.UnreadyReason, "lacks the recovery")
+		})
+	}
+	f.check(errors.Join(f.Stop(1), f.Stop(2), f.Stop(3)))
+	recoverShards("lack an earlier recovery", 1, 2, 3)
+}

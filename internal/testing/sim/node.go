@@ -27,6 +27,8 @@ type node struct {
 	passDelay  time.Duration
 	bans       cluster.OperatorSet
 	isDraining bool
+	// appliedEpochTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
+	appliedEpochTimes map[cluster.Shard]uint64
 	// denyRule, if set, names a local rule that denies every payment.
 	denyRule string
 
@@ -90,6 +92,7 @@ func (n *node) start() {
 		Self: n.id, Manifest: w.credentials.manifest, Secrets: w.credentials.secrets[n.id.Operator()-1], Rules: n,
 		Chains: p.chains, Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
+		AppliedEpochTimes: n.appliedEpochTimes,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set

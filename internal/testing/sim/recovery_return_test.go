@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // recoverWithoutSigners lets operators 3 to 5 sign a payment and refuse refusalCount more, and recovers the
@@ -124,5 +126,103 @@ func TestCursorSkipsNoEventOfUncommittedEntries(t *testing.T) {
 			"expected the uncommitted payment only on the recovered log")
 		_, err := s.listEvents(seen[len(seen)-1].Sequence)
 		s.require(strings.Contains(fmt.Sprint(err), "after=0,"), "ListEvents = %v, expected an error that names after=0", err)
+	})
+}
+
+// returnVotersAfterALostRecovery recovers the shard, and then erases the recovered log. The first returnedCount nodes get
+// their earlier data back, and the first unawareCount of them also their earlier key directories. All nodes are then down.
+func (s *scenario) returnVotersAfterALostRecovery(returnedCount, unawareCount int, trust disk.Trust) {
+	s.runFor(time.Second)
+	s.killAll()
+	s.enableStoredApprovals()
+	var images []diskImage
+	for _, n := range s.nodes {
+		images = append(images, n.storage.disks.clone())
+	}
+	s.recoverFromLoss(4, s.nodes[:3]...)
+	s.startInOrder(s.nodes...)
+	s.waitForRecovery(cluster.AllOperators)
+	s.killAll()
+	s.monitor.references = nil
+	for i, n := range s.nodes {
+		if n.storage.wipe(); i < returnedCount {
+			n.storage.disks, n.storage.trust = images[i], trust
+		}
+		if i < unawareCount {
+			n.appliedEpochTimes = nil
+		}
+	}
+}
+
+func TestVotersFromBeforeAnAppliedRecoveryElectNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		returnedCount, unawareCount int
+		trust                       disk.Trust
+	}{
+		"three disks":                       {3, 0, disk.TrustProven},
+		"one approval among three":          {3, 2, disk.TrustProven},
+		"one approval among four, rebooted": {4, 3, disk.TrustUnproven},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.returnVotersAfterALostRecovery(test.returnedCount, test.unawareCount, test.trust)
+				s.startInOrder(s.nodes...)
+				s.require(s.findLeader(0) == nil, "the log from before the recovery has a leader")
+			})
+		})
+	}
+}
+
+// Operator 4 has its earlier data, and operator 5 has none.
+func TestNodesWithAnAppliedRecoveryJoinNoEarlierLog(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.returnVotersAfterALostRecovery(4, 3, disk.TrustProven)
+		getLastIndex := func() uint64 { return must(s.nodes[3].storage.disks[0].Log().Load()).LastIndex }
+		expectedIndex := getLastIndex()
+		s.startInOrder(s.nodes...)
+		s.runFor(recoveryTimeout)
+		actual, expected := s.listCaughtUp(cluster.AllOperators), cluster.NewOperatorSet(1, 2, 3)
+		s.require(actual == expected, "the caught-up voters are %v, expected %v", actual.ListNumbers(), expected.ListNumbers())
+		s.require(getLastIndex() == expectedIndex, "operator 4's log ends at index %d, expected %d", getLastIndex(), expectedIndex)
+	})
+}
+
+func TestNodesWithAnAppliedRecoveryRejoinTheRecoveredLog(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.enableStoredApprovals()
+		returning := s.nodes[4]
+		returning.kill()
+		image := returning.storage.disks.clone()
+		s.recoverFromLoss(4, s.nodes[:3]...)
+		s.startInOrder(s.nodes...)
+		s.waitForRecovery(cluster.AllOperators)
+		s.nodes[0].kill()
+		returning.kill()
+		s.monitor.damaged = cluster.NewOperatorSet(5)
+		returning.storage.restore(image)
+		returning.start()
+		s.waitForRecovery(cluster.AllOperators.Without(1))
+
+		installedCount := s.coverage["checkpoint installed"]
+		s.rebuildNode(s.nodes[0])
+		s.waitForRecovery(cluster.AllOperators)
+		s.require(s.coverage["checkpoint installed"] > installedCount, "operator 1 has installed no checkpoint")
+		s.killAll()
+		s.healOperators(cluster.NewOperatorSet(1, 2, 3))
+		s.waitForRecovery(cluster.NewOperatorSet(1, 2, 3))
+	})
+}
+
+// Nothing on the three machines differs from an outage of the other two operators.
+func TestMachinesFromBeforeARecoverySignNothing(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.returnVotersAfterALostRecovery(3, 3, disk.TrustProven)
+		s.startInOrder(s.nodes[:3]...)
+		var violation error
+		if s.checkPaymentIsSigned(s.wallet) == nil {
+			violation = errors.New("the log from before the recovery has signed a payment without a freeze")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

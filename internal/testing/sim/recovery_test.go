@@ -56,6 +56,21 @@ func (n *node) newParticipantAt(dataDirectory string) *recovery.Participant {
 		func() time.Time { return w.startTime.Add(w.now) }, audit.VerifyState)
 }
 
+func (w *world) enableStoredApprovals() {
+	for _, n := range w.nodes {
+		n.appliedEpochTimes = map[cluster.Shard]uint64{}
+	}
+}
+
+func (n *node) storeApproval(applied *recovery.Approval) {
+	if n.appliedEpochTimes == nil {
+		return
+	}
+	for _, plan := range applied.Plans {
+		n.appliedEpochTimes[plan.Shard] = plan.Time
+	}
+}
+
 func (w *world) killAll() {
 	for _, n := range w.nodes {
 		n.kill()
@@ -88,6 +103,7 @@ func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
 		for range 1 + w.random.IntN(2) {
 			must(n.newParticipant().ApplyToStore(stoppedStore{n.storage}, nil, approvals))
 		}
+		n.storeApproval(approvals[0])
 	}
 	for _, plan := range plans {
 		source := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == plan.GetSourceNode() })]
@@ -131,6 +147,8 @@ type recoveryRun struct {
 	backups map[*node]diskImage
 	// setupIndexes holds each shard's last index after the creation of its wallet.
 	setupIndexes []uint64
+	// hasStoredApprovals is false for an earlier release, or for lost key directories.
+	hasStoredApprovals bool
 }
 
 // buildHistory gives the nodes logs with different bases and ends, and backups of different ages. A move may be in progress at the end.
@@ -223,7 +241,9 @@ func (r *recoveryRun) startInRandomOrder(operators cluster.OperatorSet) {
 }
 
 func (r *recoveryRun) run() {
-	r.buildHistory()
+	if r.buildHistory(); r.hasStoredApprovals {
+		r.enableStoredApprovals()
+	}
 	r.loseVoters()
 	if r.drawPercent(30) {
 		r.startInRandomOrder(cluster.AllOperators)
@@ -257,11 +277,17 @@ func (r *recoveryRun) run() {
 }
 
 // To reproduce a failure: go test ./internal/testing/sim -run TestRandomRecoveries -first-seed N -recovery-seeds 1 -log
-func TestRandomRecoveries(t *testing.T) {
+func TestRandomRecoveries(t *testing.T) { runRandomRecoveries(t, false) }
+
+func TestStoredApprovalsBlockNoRandomRecovery(t *testing.T) { runRandomRecoveries(t, true) }
+
+func runRandomRecoveries(t *testing.T, hasStoredApprovals bool) {
 	for seed := *firstSeed; seed < *firstSeed+*recoverySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runScenario(t, seed, func(w *world) { (&recoveryRun{world: w, backups: map[*node]diskImage{}}).run() })
+			runScenario(t, seed, func(w *world) {
+				(&recoveryRun{world: w, backups: map[*node]diskImage{}, hasStoredApprovals: hasStoredApprovals}).run()
+			})
 		})
 	}
 }
