@@ -15,7 +15,12 @@
 **Result.** Three runs finished in 238 to 317 s, with 53 to 73 MB. Neither 64 shards nor a move was run at that rate.
 
 **What remains.** A build that always replays did not copy 20 MB of log in 400 s, and took 23 s at 10 Mbit/s. Connections timed out and leaders changed meanwhile; the cause was not traced further.
-Keeping a silent learner for 30 s did not help. The replica's simulation with a limited link, which has no TCP, does not show it.
+Keeping a silent learner for 30 s did not help then.
+
+Later, an unchanged build replayed 10,000 payments in 145 s with 36 MB, against 6 s and 6 MB at 10 Mbit/s. With 25,000 it was not ready after 240 s.
+One cause is that a leader drops a learner after 1 s of silence. After the next admission it sends the entries again, behind their queued copies.
+With 10 s instead, one run of each took 79 and 109 s, with 19 and 27 MB. That change was not kept: the first run still sent three times too much, and its effect on moves was not tested.
+`replica.TestReplayFinishesOverTwoMegabits` is expected to fail. It models TCP's losses as periodic stalls, and shows only this cause.
 
 **Cost.** A lost probe costs one more round trip. With two operators down, a move in a node's first second waits for its end. Two sources that withhold chunks delay a fetch by 4 minutes instead of 2.
 

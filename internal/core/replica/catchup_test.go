@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestCatchUpWindowFollowsRoundTrip(t *testing.T) {
@@ -56,4 +58,40 @@ func TestProbesOfASlowFollowerDoNotRepeatTheirEntries(t *testing.T) {
 		}
 		c.waitForConvergence()
 	}
+}
+
+// checkReplayOnSlowLink gives the shard an eighth of a link of bitsPerSecond to an empty node. The link is full, so
+// the first connection loses packets: every few seconds it stalls for three of TCP's doubling timeouts.
+func checkReplayOnSlowLink(t *testing.T, bitsPerSecond int) error {
+	const entryCount, entrySize, stallDuration, stallInterval = 2500, 1000, 1400 * time.Millisecond, 3 * time.Second
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader, learner := c.nodes[0], c.nodes[4]
+	learner.crash(true)
+	c.commitEntries(entryCount, entrySize)
+	timePerByte, sentBytes := 8*8*time.Second/time.Duration(bitsPerSecond), 0
+	c.intercept = func(from, to cluster.NodeID, data []byte) []byte {
+		if bulk := (link{from, to, true}); to == learner.id && len(data) >= minBulkBytes {
+			sentBytes += len(data)
+			c.lastArrival[bulk] = max(c.lastArrival[bulk], c.now) + time.Duration(len(data))*timePerByte
+		}
+		return data
+	}
+	learner.wipe()
+	learner.start(disk.TrustProven)
+	timeout := 3 * entryCount * entrySize * timePerByte
+	for deadline := c.now + timeout; learner.status.Applied < entryCount; c.runFor(stallInterval) {
+		if c.now >= deadline {
+			return fmt.Errorf("after %v and %d sent bytes, the learner has applied %d of %d entries", timeout, sentBytes, learner.status.Applied, entryCount)
+		}
+		c.lastArrival[link{leader.id, learner.id, false}] = c.now + stallDuration
+	}
+	t.Logf("at %d bit/s the leader sent %d bytes", bitsPerSecond, sentBytes)
+	return nil
+}
+
+func TestReplayFinishesOverTwoMegabits(t *testing.T) {
+	if err := checkReplayOnSlowLink(t, 10_000_000); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, checkReplayOnSlowLink(t, 2_000_000))
 }
