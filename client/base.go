@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultAuthorizationValidity = 10 * time.Minute
+	// validityMargin allows for a local clock that is ahead of the cluster's.
+	validityMargin = 5 * time.Second
 	// defaultGasLimit covers a USDC transfer to an account without a balance.
 	defaultGasLimit = 100_000
 )
@@ -36,15 +38,26 @@ func (f builderFunc) BuildTransaction(ctx context.Context, wallet api.Address, _
 }
 
 // NewBaseAuthorizationBuilder returns the builder of EIP-3009 authorizations, as typed data in JSON, that
-// anyone can submit to the token until validity has passed: 10 minutes if it is zero. The nonce derives
-// from the request ID. The token contract expects the signature with 27 added to its last byte.
+// anyone can submit to the token until validity has passed. Zero selects 10 minutes, or less if the wallet's
+// policy requires it. The nonce derives from the request ID. The token contract expects the signature with 27
+// added to its last byte.
 func (c *Client) NewBaseAuthorizationBuilder(validity time.Duration) TransactionBuilder {
-	return authorizationBuilder{validity: cmp.Or(validity, defaultAuthorizationValidity), chain: evm.New(c.manifest.Base)}
+	return authorizationBuilder{validity: validity, chain: evm.New(c.manifest.Base)}
 }
 
 type authorizationBuilder struct {
 	validity time.Duration
 	chain    *evm.Chain
+}
+
+// maxValidityKey is the context key of the policy's limit on the validity. That does not apply to a withdrawal.
+type maxValidityKey struct{}
+
+func (b authorizationBuilder) getValidity(ctx context.Context) time.Duration {
+	if limit, hasLimit := ctx.Value(maxValidityKey{}).(time.Duration); hasLimit && b.validity == 0 {
+		return min(max(limit-min(validityMargin, limit/10).Truncate(time.Second), time.Second), defaultAuthorizationValidity)
+	}
+	return cmp.Or(b.validity, defaultAuthorizationValidity)
 }
 
 func (b authorizationBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
@@ -55,7 +68,7 @@ func (b authorizationBuilder) BuildTransaction(ctx context.Context, wallet api.A
 		return nil, fmt.Errorf("validity is %s, expected a positive duration", b.validity)
 	}
 	return b.chain.BuildAuthorization(newTransfer(ctx, wallet, intent), evm.AuthorizationOptions{
-		ValidBefore: uint64(time.Now().Add(b.validity).Unix()), Nonce: evm.DeriveNonce(requestID),
+		ValidBefore: uint64(time.Now().Add(b.getValidity(ctx)).Unix()), Nonce: evm.DeriveNonce(requestID),
 	})
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,7 +33,8 @@ func isAlwaysValid(builder TransactionBuilder, limits chain.Limits) bool {
 	case SolanaTransfer:
 		return !b.CreatePayeeAccount && b.ComputeUnitLimit == 0 && b.ComputeUnitPrice == 0 && limits.MaxFeeLamports >= solana.LamportsPerSignature
 	case authorizationBuilder:
-		return b.validity > api.MaxClockSkew && b.validity <= limits.MaxValidity-api.MaxClockSkew
+		validity := cmp.Or(b.validity, defaultAuthorizationValidity)
+		return validity > api.MaxClockSkew && validity <= limits.MaxValidity-api.MaxClockSkew
 	}
 	return false
 }

@@ -54,19 +54,41 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
 		return nil, err
 	}
-	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (payment *api.Payment, err error) {
-		request := api.PaymentRequest{Intent: intent}
-		if request.Transaction, err = w.buildTransaction(ctx, requestID, intent, builder); err != nil {
-			return nil, err
-		}
-		return w.runUntilExpiry(ctx, request.Transaction, func(ctx context.Context) (*api.Payment, error) {
-			if !isAlwaysValid(builder, w.limits) {
-				if err := w.checkTransaction(ctx, requestID, request); err != nil {
-					return nil, err
-				}
+	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, error) {
+		limits := w.policy.limits.Load()
+		payment, err := w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp)
+		if isDefaultValidityRejected(builder, err) {
+			if current, readErr := w.client.GetWallet(ctx, w.business, w.id); readErr == nil && current.Policy.Version != limits.version {
+				w.policy.storeLimits(&current.Policy)
+				payment, err = w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp)
 			}
-			return w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
-		})
+		}
+		if err == nil && payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded && payment.PolicyVersion.Wallet > limits.version {
+			w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
+		}
+		return payment, err
+	})
+}
+
+// isDefaultValidityRejected reports whether err is a dry run's rejection of a validity that derives from the policy.
+func isDefaultValidityRejected(builder TransactionBuilder, err error) bool {
+	authorization, isAuthorization := builder.(authorizationBuilder)
+	invalid, isInvalid := errors.AsType[*InvalidTransactionError](err)
+	return isAuthorization && authorization.validity == 0 && isInvalid && invalid.Code == api.ReasonFeeLimitExceeded
+}
+
+func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder, latestTimestamp int64) (_ *api.Payment, err error) {
+	request, limits := api.PaymentRequest{Intent: intent}, w.policy.limits.Load()
+	if request.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, limits.MaxValidity), requestID, intent, builder); err != nil {
+		return nil, err
+	}
+	return w.runUntilExpiry(ctx, request.Transaction, func(ctx context.Context) (*api.Payment, error) {
+		if limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
+			if err := w.checkTransaction(ctx, requestID, request); err != nil {
+				return nil, err
+			}
+		}
+		return w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
 	})
 }
 

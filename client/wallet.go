@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -24,8 +25,23 @@ type Wallet struct {
 	client       *Client
 	business, id string
 	address      api.Address
-	// limits are those of the policy when the wallet was opened. They only decide whether a dry run is needed.
-	limits chain.Limits
+	policy       *policyCache
+}
+
+// policyCache only decides whether a dry run is needed, and the default validity of an authorization.
+type policyCache struct {
+	limits atomic.Pointer[policyLimits]
+	// refusalVersion is the policy version of a fee_limit_exceeded refusal. Limits of an earlier one are out of date.
+	refusalVersion atomic.Uint64
+}
+
+type policyLimits struct {
+	chain.Limits
+	version uint64
+}
+
+func (c *policyCache) storeLimits(document *api.WalletPolicy) {
+	c.limits.Store(&policyLimits{policy.NewWallet(document).GetChainLimits(0), document.Version})
 }
 
 // TransactionBuilder makes the bytes that carry out an intent on one chain.
@@ -40,8 +56,9 @@ func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wall
 	if err != nil {
 		return nil, err
 	}
-	limits := policy.NewWallet(&confirmed.Policy).GetChainLimits(0)
-	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, limits: limits}, nil
+	cache := new(policyCache)
+	cache.storeLimits(&confirmed.Policy)
+	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, policy: cache}, nil
 }
 
 // Address returns the wallet's confirmed address.

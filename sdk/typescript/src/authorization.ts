@@ -50,21 +50,24 @@ const RECOVERY_ID_OFFSET = 27;
 
 /**
  * Returns the builder of EIP-3009 authorizations, which anyone can submit to the token until
- * `validitySeconds` have passed. The nonce derives from the request ID.
+ * `validitySeconds` have passed: by default 600, or less if the wallet's policy requires it. The nonce derives
+ * from the request ID.
  */
-export function createAuthorizationBuilder(validitySeconds = DEFAULT_VALIDITY_SECONDS): TransactionBuilder {
-  checkInteger("validitySeconds", validitySeconds, 1, 2 ** 32 - 1);
-  const build: TransactionBuilder = ({ wallet, requestId, intent }) =>
-    encodeAuthorization(wallet.baseToken, {
+export function createAuthorizationBuilder(validitySeconds?: number): TransactionBuilder {
+  const seconds = checkInteger("validitySeconds", validitySeconds ?? DEFAULT_VALIDITY_SECONDS, 1, 2 ** 32 - 1);
+  const build: TransactionBuilder = ({ wallet, requestId, intent, isWithdrawal }) => {
+    const maxSeconds = validitySeconds === undefined && !isWithdrawal ? getMaxValiditySeconds(wallet.policy) : Infinity;
+    return encodeAuthorization(wallet.baseToken, {
       from: parseBaseAddress(wallet.address),
       to: parseBaseAddress(intent.payee),
       value: parseAmount(intent.amount).toString(),
       validAfter: "0",
-      validBefore: String(Math.floor(Date.now() / 1000) + validitySeconds),
+      validBefore: String(Math.floor(Date.now() / 1000) + Math.min(seconds, maxSeconds)),
       nonce: deriveNonce(requestId),
     });
+  };
   build.isAlwaysValid = ({ max_authorization_seconds: limit = DEFAULT_MAX_AUTHORIZATION_SECONDS }) =>
-    validitySeconds > MAX_CLOCK_SKEW_SECONDS && validitySeconds <= limit - MAX_CLOCK_SKEW_SECONDS;
+    seconds > MAX_CLOCK_SKEW_SECONDS && seconds <= limit - MAX_CLOCK_SKEW_SECONDS;
   return build;
 }
 
@@ -75,7 +78,7 @@ export function deriveNonce(requestId: string): Hex {
 /** Returns the longest validity that `policy` allows, less a margin for a local clock that is ahead of the cluster's. */
 export function getMaxValiditySeconds(policy: WalletPolicy): number {
   const limit = policy.max_authorization_seconds ?? DEFAULT_MAX_AUTHORIZATION_SECONDS;
-  return limit - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limit / 10));
+  return Math.max(limit - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limit / 10)), 1);
 }
 
 /** Returns a payment's authorization with the signature as the token and x402 facilitators expect it. */

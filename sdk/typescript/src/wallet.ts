@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { base64 } from "@scure/base";
 
-import { runUntilAborted } from "./abort.js";
+import { runUntilAborted, runWithChildSignal } from "./abort.js";
 import { parseAddress } from "./address.js";
 import { formatAmount, parseAmount } from "./amount.js";
 import { deriveNonce, getLifetimeMs, type TokenDomain } from "./authorization.js";
@@ -60,6 +60,8 @@ export interface BuildRequest {
   wallet: Wallet;
   requestId: string;
   intent: Intent;
+  /** Says that the fee and validity limits of the wallet's policy do not apply. */
+  isWithdrawal?: boolean;
   /** Replaces the intent's USDC in a withdrawal of another asset. Without `token`, that is the native coin. */
   otherAsset?: { token?: string; units: bigint };
 }
@@ -86,6 +88,8 @@ export class Wallet {
   readonly #client: Client;
   readonly #connection: Connection;
   #policy: WalletPolicy;
+  /** The latest policy version under which a payment was refused with `fee_limit_exceeded`. */
+  #feeRefusalVersion = 0;
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -158,7 +162,7 @@ export class Wallet {
     options?: CallOptions,
   ): Promise<SignedPayment> {
     await this.#client.authorizeWithdrawal(this.business, this.id, requestId, withdrawal, options);
-    const request = { wallet: this, requestId, ...describeWithdrawal(withdrawal) };
+    const request = { wallet: this, requestId, isWithdrawal: true, ...describeWithdrawal(withdrawal) };
     const context = `withdrawal "${requestId}" is authorized, and this call has no signature for it: `;
     return this.#signWithdrawal(request, build, options).catch((error: unknown) => {
       throw isProblem(error, "forbidden") ? error : wrapErrorAfterEffect(error, context);
@@ -209,7 +213,7 @@ export class Wallet {
     checkTransfer(payment, request);
     const result = payment.status === "approved" ? await this.#buildAndSubmit(request, build, options) : payment;
     if (result.status === "approved") {
-      await sleep(RESUBMIT_DELAY_MS, undefined, { signal: options?.signal });
+      await runWithChildSignal((signal) => sleep(RESUBMIT_DELAY_MS, undefined, { signal }), options?.signal);
     }
     return result;
   }
@@ -224,16 +228,21 @@ export class Wallet {
     const policy = this.#policy;
     const bytes = await runUntilAborted(() => build(request), callSignal);
     const checkAndSubmit = async (signal?: AbortSignal): Promise<Payment> => {
-      const reason = build.isAlwaysValid?.(policy)
-        ? undefined
-        : await withUnknownOutcome(this.#findTransactionRefusal(request, bytes, { signal }));
+      const reason =
+        policy.version >= this.#feeRefusalVersion && build.isAlwaysValid?.(policy)
+          ? undefined
+          : await withUnknownOutcome(this.#findTransactionRefusal(request, bytes, { signal }));
       if (reason === undefined) {
         const transaction = base64.encode(bytes);
-        return this.#submitTransaction(request, transaction, {
+        const payment = await this.#submitTransaction(request, transaction, {
           signal,
           latestTimestamp,
           body: { intent: request.intent, transaction },
         });
+        if (payment.reason?.code === "fee_limit_exceeded") {
+          this.#feeRefusalVersion = Math.max(this.#feeRefusalVersion, payment.policy_version.wallet);
+        }
+        return payment;
       }
       // A builder may derive its bytes from the policy, so it runs again if that has changed.
       this.#policy = (await withUnknownOutcome(this.#client.getWallet(this.business, this.id, { signal }))).policy;

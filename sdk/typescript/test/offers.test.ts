@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { createAuthorizationBuilder } from "cuvane";
 import { fetchPurchase } from "cuvane/x402";
 
 import { decideNextPayment, getSignedTotal, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
@@ -62,6 +63,14 @@ test("an authorization's validity follows a policy that was edited after the wal
   const { admin, business, wallet, policy } = market;
   await admin.putWalletPolicy(business, wallet.id, { ...policy, version: 2, max_authorization_seconds: 45 });
   assert.equal(await buyReport(market, ORDER), "the report");
+});
+
+test("a lowered max_authorization_seconds refuses only one payment of the default builder", async (context) => {
+  const { admin, business, wallet, policy, seller } = await createBaseMarket(context);
+  await admin.putWalletPolicy(business, wallet.id, { ...policy, version: 2, max_authorization_seconds: 120 });
+  const intent = { asset: "USDC", payee: seller.offer.payTo, amount: "1" } as const;
+  await assert.rejects(wallet.pay("order-1", intent, createAuthorizationBuilder()), { name: "RefusedError" });
+  await wallet.pay("order-2", intent, createAuthorizationBuilder());
 });
 
 test(

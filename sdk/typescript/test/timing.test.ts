@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { createAuthorizationBuilder } from "../src/authorization.js";
+import { createAuthorizationBuilder, getLifetimeMs } from "../src/authorization.js";
 import { NodeDiscovery } from "../src/discovery.js";
 import { executeCall, type Session } from "../src/execution.js";
 import { List } from "../src/list.js";
 import { Router } from "../src/router.js";
 import { decodeResponse, Transport } from "../src/transport.js";
 import type { WalletPolicy } from "../src/types.js";
+import type { BuildRequest } from "../src/wallet.js";
 
 /** Returns a session whose only node appends each request's target to `targets` and never answers. */
 function createHungSession(targets: string[] = []): Session {
@@ -59,4 +60,21 @@ test("an authorization skips the dry run only if no allowed clock error matters"
   const policy = { max_authorization_seconds: 3600 } as WalletPolicy;
   const results = [300, 301, 3300, 3301].map((seconds) => createAuthorizationBuilder(seconds).isAlwaysValid?.(policy));
   assert.deepEqual(results, [false, true, true, false]);
+});
+
+test("the policy limits the default validity of a payment's authorization", async (context) => {
+  context.mock.method(Date, "now", () => 1_800_000_000_000);
+  const address = `0x${"11".repeat(20)}`;
+  const wallet = { address, baseToken: { verifyingContract: address }, policy: { max_authorization_seconds: 300 } };
+  for (const [validitySeconds, isWithdrawal, expected] of [
+    [undefined, false, 295_000],
+    [undefined, true, 600_000],
+    [600, false, 600_000],
+  ] as const) {
+    const request = { wallet, requestId: "order", intent: { payee: address, amount: "1" }, isWithdrawal };
+    assert.equal(
+      getLifetimeMs(await createAuthorizationBuilder(validitySeconds)(request as unknown as BuildRequest)),
+      expected,
+    );
+  }
 });

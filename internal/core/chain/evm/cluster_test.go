@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus/ethash"
@@ -83,6 +84,11 @@ func executeBlock(t *testing.T, accounts types.GenesisAlloc, transactions ...[]b
 
 // openBaseWallet creates a wallet that may pay transfer.Payee.
 func openBaseWallet(t *testing.T, description *devcluster.Description) (*client.Client, *client.Wallet) {
+	_, agent := createBaseWallet(t, description)
+	return agent, must(agent.OpenWallet(t.Context(), "acme", "buyer"))
+}
+
+func createBaseWallet(t *testing.T, description *devcluster.Description) (admin, agent *client.Client) {
 	config := client.Config{
 		ClusterID: description.ClusterID, RootCAs: must(client.LoadRootCAs(description.CAFile)), Key: must(client.LoadKey(description.PlatformKeyFile)),
 	}
@@ -90,12 +96,48 @@ func openBaseWallet(t *testing.T, description *devcluster.Description) (*client.
 		config.URLs = append(config.URLs, node.URL)
 	}
 	platform := must(client.Connect(t.Context(), config))
-	admin, agent := platform.WithKey(client.GenerateKey()), platform.WithKey(client.GenerateKey())
+	admin, agent = platform.WithKey(client.GenerateKey()), platform.WithKey(client.GenerateKey())
 	must(platform.PutBusiness(t.Context(), "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
 	must(admin.CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "buyer", Chain: api.ChainBase, Policy: api.WalletPolicy{
 		Version: 1, Agents: []api.Key{agent.PublicKey()}, Payees: []api.Address{transfer.Payee}, PerPaymentLimit: 100 * api.Dollar, DailyCap: 100 * api.Dollar,
 	}}}))
-	return agent, must(agent.OpenWallet(t.Context(), "acme", "buyer"))
+	return admin, agent
+}
+
+func TestDefaultValidityFollowsThePolicy(t *testing.T) {
+	ctx := t.Context()
+	nodes := must(devcluster.Start(ctx, devcluster.Options{Directory: t.TempDir(), Binary: devclustertest.BuildBinary(t), ShardCount: 1}))
+	defer nodes.Close()
+	admin, agent := createBaseWallet(t, nodes.Description())
+	intent, builder := api.Intent{Asset: api.AssetUSDC, Payee: transfer.Payee, Amount: api.Dollar}, agent.NewBaseAuthorizationBuilder(0)
+	policy := must(admin.GetWallet(ctx, "acme", "buyer")).Policy
+	setLimit := func(seconds uint32) {
+		policy.Version, policy.MaxAuthorizationSeconds = policy.Version+1, &seconds
+		must(admin.PutWalletPolicy(ctx, "acme", "buyer", policy))
+	}
+	setLimit(300)
+	wallet := must(agent.OpenWallet(ctx, "acme", "buyer"))
+	expectAccepted := func(requestID string) {
+		t.Helper()
+		if _, err := wallet.StartPayment(ctx, requestID, intent, builder); err != nil {
+			t.Error(err)
+		}
+	}
+	expectAccepted("initial-limit")
+	_, err := wallet.StartPayment(ctx, "explicit-validity", intent, agent.NewBaseAuthorizationBuilder(10*time.Minute))
+	if _, isInvalid := errors.AsType[*client.InvalidTransactionError](err); !isInvalid {
+		t.Errorf("error = %v, expected an InvalidTransactionError", err)
+	}
+	setLimit(120)
+	expectAccepted("lowered-limit")
+
+	setLimit(3600)
+	wallet = must(agent.OpenWallet(ctx, "acme", "buyer"))
+	setLimit(120)
+	if _, err := wallet.StartPayment(ctx, "without-dry-run", intent, builder); err == nil {
+		t.Error("the payment was accepted, expected a refusal")
+	}
+	expectAccepted("after-refusal")
 }
 
 func TestClusterPaysOnBase(t *testing.T) {
