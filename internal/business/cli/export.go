@@ -5,13 +5,11 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/mr-tron/base58"
@@ -56,14 +54,6 @@ type paymentExport struct {
 	header     []string
 	path       string
 	writesMark bool
-	// addresses maps a wallet's ID to its exportedAddress.
-	addresses sync.Map
-}
-
-type exportedAddress struct {
-	address api.Address
-	// isWithheld says that too few operators have confirmed the address for it to be printed.
-	isWithheld bool
 }
 
 type rowFormatter func(context.Context, *settlement.Transfer) ([]string, error)
@@ -107,12 +97,18 @@ func (e *paymentExport) writeRows(destination io.Writer, formatRow rowFormatter)
 	if err := writer.Write(e.header); err != nil {
 		return err
 	}
+	cache := newAddressCache(func(ctx context.Context, walletID string) (*api.Wallet, error) {
+		return e.session.client.GetWallet(ctx, e.session.business, walletID)
+	})
 	rowCount := 0
 	for batch, err := range e.readBatches {
 		if err != nil {
 			return err
 		}
-		rows, err := e.formatBatch(batch, formatRow)
+		if err := cache.fetchMissingAddresses(e.session.ctx, batch); err != nil {
+			return err
+		}
+		rows, err := e.formatBatch(batch, cache.addresses, formatRow)
 		if err != nil {
 			return err
 		}
@@ -144,7 +140,7 @@ func (e *paymentExport) readBatches(yield func([]api.Payment, error) bool) {
 }
 
 // formatBatch returns a row for each payment, in order. A row can need network calls, so groups run concurrently.
-func (e *paymentExport) formatBatch(batch []api.Payment, formatRow rowFormatter) ([][]string, error) {
+func (e *paymentExport) formatBatch(batch []api.Payment, addresses map[string]exportedAddress, formatRow rowFormatter) ([][]string, error) {
 	indexesByGroup := make(map[settlement.GroupKey][]int)
 	for i := range batch {
 		key := settlement.GetGroupKey(&batch[i])
@@ -156,7 +152,7 @@ func (e *paymentExport) formatBatch(batch []api.Payment, formatRow rowFormatter)
 	for _, indexes := range indexesByGroup {
 		workers.Go(func() (err error) {
 			for _, i := range indexes {
-				if rows[i], err = e.formatPayment(ctx, &batch[i], formatRow); err != nil {
+				if rows[i], err = e.formatPayment(ctx, &batch[i], addresses[batch[i].Wallet], formatRow); err != nil {
 					return err
 				}
 			}
@@ -166,11 +162,7 @@ func (e *paymentExport) formatBatch(batch []api.Payment, formatRow rowFormatter)
 	return rows, workers.Wait()
 }
 
-func (e *paymentExport) formatPayment(ctx context.Context, payment *api.Payment, formatRow rowFormatter) ([]string, error) {
-	wallet, err := e.fetchAddress(ctx, payment.Wallet)
-	if err != nil {
-		return nil, err
-	}
+func (e *paymentExport) formatPayment(ctx context.Context, payment *api.Payment, wallet exportedAddress, formatRow rowFormatter) ([]string, error) {
 	transfer, err := settlement.DecodeTransfer(payment, wallet.address)
 	if err != nil {
 		return nil, err
@@ -182,21 +174,6 @@ func (e *paymentExport) formatPayment(ctx context.Context, payment *api.Payment,
 		}
 	}
 	return cells, err
-}
-
-// fetchAddress returns the zero address for an approver, who may not read wallets.
-func (e *paymentExport) fetchAddress(ctx context.Context, walletID string) (address exportedAddress, _ error) {
-	if cached, ok := e.addresses.Load(walletID); ok {
-		return cached.(exportedAddress), nil
-	}
-	wallet, err := e.session.client.GetWallet(ctx, e.session.business, walletID)
-	if err == nil {
-		address = exportedAddress{wallet.Address, display.GetFundingAddress(wallet) != wallet.Address}
-	} else if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.ProblemForbidden {
-		return address, err
-	}
-	e.addresses.Store(walletID, address)
-	return address, nil
 }
 
 func formatExportRow(transfer *settlement.Transfer) []string {

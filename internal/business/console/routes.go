@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/operator/health"
@@ -48,17 +47,13 @@ func (s *Server) getBudget(request *http.Request) (any, error) {
 	return s.Client.GetBusinessBudget(request.Context(), s.Business)
 }
 
-// getPage returns the page of list that the request's cursor selects, with each item converted.
-func getPage[T, R any](request *http.Request, list *client.List[T], limit int, convert func(*T) R) (any, error) {
-	page, err := list.GetPage(request.Context(), request.FormValue("cursor"), limit)
-	if err != nil {
-		return nil, err
-	}
+// convertPage returns page with each item converted.
+func convertPage[T, R any](page *api.Page[T], convert func(*T) R) api.Page[R] {
 	converted := api.Page[R]{Items: make([]R, len(page.Items)), NextCursor: page.NextCursor}
 	for i := range page.Items {
 		converted.Items[i] = convert(&page.Items[i])
 	}
-	return converted, nil
+	return converted
 }
 
 // walletSummary omits the policy, which can hold 10,000 payees.
@@ -76,12 +71,16 @@ type walletSummary struct {
 }
 
 func (s *Server) listWallets(request *http.Request) (any, error) {
-	return getPage(request, s.Client.SearchWallets(s.Business, request.FormValue("search")), pageSize, func(wallet *api.Wallet) walletSummary {
+	page, err := fetchWalletPage(request.Context(), s.Client.SearchWallets(s.Business, request.FormValue("search")).GetPage, request.FormValue("cursor"))
+	if err != nil {
+		return nil, err
+	}
+	return convertPage(page, func(wallet *api.Wallet) walletSummary {
 		return walletSummary{
 			wallet.ID, wallet.Chain, display.GetFundingAddress(wallet), wallet.Budget, wallet.Policy.Frozen || wallet.Budget.IsBusinessFrozen, wallet.Closed,
 			wallet.UnconfirmedOperators, wallet.AddressMayHaveChanged, display.IsFeeCapExhausted(wallet),
 		}
-	})
+	}), nil
 }
 
 // getWalletFilter returns the request's wallet, or "" for all wallets.
@@ -108,10 +107,14 @@ func (s *Server) listPayments(request *http.Request) (_ any, err error) {
 			return nil, api.NewProblem(api.ProblemInvalidRequest, "%s %.80q must be an RFC 3339 time", name, text)
 		}
 	}
-	return getPage(request, s.Client.ListPayments(s.Business, filter), pageSize, func(payment *api.Payment) *api.Payment {
+	page, err := s.Client.ListPayments(s.Business, filter).GetPage(request.Context(), request.FormValue("cursor"), pageSize)
+	if err != nil {
+		return nil, err
+	}
+	return convertPage(page, func(payment *api.Payment) *api.Payment {
 		payment.Transaction, payment.Signature = nil, nil
 		return payment
-	})
+	}), nil
 }
 
 // decidePayment signs the intent that the page displayed, and never one that it fetches itself. It signs nothing after
