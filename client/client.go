@@ -35,6 +35,8 @@ import (
 const (
 	defaultHedgeDelay = 400 * time.Millisecond
 	defaultTimeout    = 30 * time.Second
+	// maxConfigDuration limits HedgeDelay and Timeout, so that their sums and multiples do not overflow.
+	maxConfigDuration = 10 * 365 * 24 * time.Hour
 )
 
 // Config describes a cluster and the caller.
@@ -112,8 +114,8 @@ func newClient(config Config) (*Client, error) {
 		clusterID:         config.ClusterID,
 		transport:         newTransport(config.RootCAs),
 		router:            nodes,
-		hedgeDelay:        cmp.Or(config.HedgeDelay, defaultHedgeDelay),
-		timeout:           cmp.Or(config.Timeout, defaultTimeout),
+		hedgeDelay:        min(cmp.Or(config.HedgeDelay, defaultHedgeDelay), maxConfigDuration),
+		timeout:           min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
 		blockhashLifetime: defaultBlockhashLifetime,
 	}}
 	c.background, c.stopBackground = context.WithCancel(context.Background())

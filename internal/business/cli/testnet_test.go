@@ -68,7 +68,7 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 		expectToolResult(t, session, "pay", newOrder("excessive", "501"), `^error: .*per_payment_limit_exceeded`)
 		expectToolResult(t, session, "pay", newOrder("large", "300"), `"status":"pending_approval"`)
 		runCommand(0, "approve --key approver --yes --amount 300 --to", payee, chain, "large")
-		expectToolResult(t, session, "get_payment", map[string]any{"request_id": "large", "wait_seconds": 600}, `"status":"approved"`)
+		expectToolResult(t, session, "get_payment", map[string]any{"request_id": "large", "wait_seconds": 86400}, `"status":"approved"`)
 		expectToolResult(t, session, "pay", newOrder("large", "300"), `^\{.*It was submitted`)
 		expectToolResult(t, session, "get_budget", nil, `"remaining":"687.500000"`)
 	}

@@ -37,7 +37,7 @@ type payInput struct {
 
 type getPaymentInput struct {
 	RequestID   string `json:"request_id"`
-	WaitSeconds uint16 `json:"wait_seconds,omitempty" jsonschema:"How long to wait for approvers. Values above 30 count as 30."`
+	WaitSeconds uint64 `json:"wait_seconds,omitempty" jsonschema:"How long to wait for approvers. Values above 30 count as 30."`
 }
 
 type paymentOutput struct {
@@ -53,7 +53,7 @@ type budgetOutput struct {
 	Policy               api.WalletPolicy `json:"policy"`
 }
 
-const maxWait = 30 * time.Second
+const maxWaitSeconds = 30
 
 var nextSteps = map[api.Status]string{
 	api.StatusPendingApproval: "A person must approve. Wait with get_payment, then repeat pay with the same arguments.",
@@ -141,7 +141,7 @@ func addNextStep(err error) error {
 }
 
 func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, error) {
-	payment, err := w.Handle.GetPayment(ctx, input.RequestID, min(time.Duration(input.WaitSeconds)*time.Second, maxWait))
+	payment, err := w.Handle.GetPayment(ctx, input.RequestID, time.Duration(min(input.WaitSeconds, maxWaitSeconds))*time.Second)
 	if err != nil {
 		return nil, err
 	}
