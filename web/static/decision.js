@@ -136,7 +136,10 @@ function describeOutcome(payment, decision, session) {
   const status = `${payment.status}${payment.reason ? ` (${payment.reason.code})` : ""}`.replaceAll("_", " ");
   const text = `Payment ${payment.request_id} is ${status}.`;
   if (!isInEffect && payment.status === "signing") {
-    return { text: `${text} Your decision had no effect. If the signing times out, the payment waits again, and you can repeat it.`, canRetry: true };
+    if (decision !== "approve") {
+      return { text: `${text} Your decision came too late to stop the signing. If that times out, the payment is refused. Repeat your decision to see the result.`, canRetry: true };
+    }
+    return { text: `${text} Your decision had no effect. If the signing times out, the payment may wait again, and you can then repeat it.`, canRetry: true };
   }
   if (payment.status === "failed") return { text: `${text} ${FAILURE_HINT}` };
   if (!isInEffect) return { text: `Your decision came too late. ${text}` };

@@ -80,13 +80,13 @@ test("an approval and a retraction that leave the same status have different mes
   assert.match(await page.locator(".toasts .notice").innerText(), /pending approval. You retracted your approval/);
 });
 
-test("a rejection can be repeated after a quota, and after a signing that times out", async () => {
+test("a rejection can be repeated after a quota, and during signing", async () => {
   const payment = JSON.parse(fixture.run("show tiers messages --json"));
   await loadPage("#approvals");
   await clickCardButton("Two messages", "Reject");
   for (const { expectedText, ...response } of [
     { status: 429, json: { code: "quota_exceeded", detail: "Try again in 5m0s." }, expectedText: "This attempt had no effect. Try again in 5m0s." },
-    { json: { ...payment, status: "signing" }, expectedText: "If the signing times out, the payment waits again" },
+    { json: { ...payment, status: "signing" }, expectedText: "If that times out, the payment is refused" },
   ]) {
     await page.route("**/approvals?*", (route) => route.fulfill(response), { times: 1 });
     await clickButton("Reject payment");
