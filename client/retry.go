@@ -288,6 +288,9 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if problem != nil {
 			e.setClass(classUnavailable)
 		}
+	case problem.Code == api.ProblemUnauthenticated && finished.isStaleRead():
+		router.recordAnswer(finished.node)
+		e.signedAt = time.Time{}
 	case problem.Status == http.StatusTooManyRequests && problem.Code != api.ProblemQuotaExceeded:
 		router.recordAnswer(finished.node)
 		e.isOverloaded, e.retryAt = true, time.Now().Add(answer.retryAfter)
@@ -315,6 +318,13 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		e.timer.Reset(time.Until(e.nextRoundAt))
 	}
 	return false
+}
+
+// isStaleRead reports whether a is a read whose timestamp is old by the wall clock, as after a suspend. A mutation
+// from before a suspend may no longer be intended.
+func (a *attempt) isStaleRead() bool {
+	timestamp, err := strconv.ParseInt(a.header.Get(api.HeaderTimestamp), 10, 64)
+	return err == nil && !a.request.isMutation && time.Since(time.UnixMilli(timestamp)) > resignInterval
 }
 
 // hasExpiredInTransit reports whether problem rejects a timestamp that may have been valid when a started.

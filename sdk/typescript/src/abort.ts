@@ -3,6 +3,46 @@ export function combineSignals(...signals: (AbortSignal | null | undefined)[]): 
   return AbortSignal.any(signals.filter((signal) => signal !== undefined && signal !== null));
 }
 
+const listenersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
+
+function dispatchAbort(this: AbortSignal): void {
+  listenersBySignal.get(this)?.forEach((listener) => listener());
+}
+
+/** Adds one event listener for all callers, because an EventTarget searches its list on each addition and removal. */
+export function addAbortListener(signal: AbortSignal | undefined, listener: () => void): void {
+  if (signal !== undefined) {
+    const listeners = listenersBySignal.get(signal) ?? new Set();
+    if (listeners.size === 0) {
+      listenersBySignal.set(signal, listeners);
+      signal.addEventListener("abort", dispatchAbort);
+    }
+    listeners.add(listener);
+  }
+}
+
+/** Reverts {@link addAbortListener}. Node does not collect a combined signal that still has an event listener. */
+export function removeAbortListener(signal: AbortSignal | undefined, listener: () => void): void {
+  const listeners = signal && listenersBySignal.get(signal);
+  if (listeners?.delete(listener) && listeners.size === 0) {
+    signal?.removeEventListener("abort", dispatchAbort);
+  }
+}
+
+/** Runs an operation that adds its own event listeners, with a signal that follows `signal` until it settles. */
+export function runWithChildSignal<T>(
+  operation: (signal?: AbortSignal) => Promise<T>,
+  signal?: AbortSignal,
+): Promise<T> {
+  if (signal === undefined || signal.aborted) {
+    return operation(signal);
+  }
+  const controller = new AbortController();
+  const handleAbort = (): void => controller.abort(signal.reason);
+  addAbortListener(signal, handleAbort);
+  return operation(controller.signal).finally(() => removeAbortListener(signal, handleAbort));
+}
+
 /** Runs an operation that takes no signal, and throws the reason of `signal` as soon as that aborts. */
 export async function runUntilAborted<T>(operation: () => T | Promise<T>, signal?: AbortSignal): Promise<T> {
   signal?.throwIfAborted();
@@ -10,10 +50,10 @@ export async function runUntilAborted<T>(operation: () => T | Promise<T>, signal
   const aborted = new Promise<never>((_resolve, reject) => {
     handleAbort = () => reject(signal?.reason as Error);
   });
-  signal?.addEventListener("abort", handleAbort);
+  addAbortListener(signal, handleAbort);
   try {
     return await Promise.race([aborted, Promise.resolve().then(operation)]);
   } finally {
-    signal?.removeEventListener("abort", handleAbort);
+    removeAbortListener(signal, handleAbort);
   }
 }

@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { stringify } from "lossless-json";
 
+import { runWithChildSignal } from "./abort.js";
 import { NodeDiscovery } from "./discovery.js";
 import { formatValue, OutcomeUnknownError, PendingChangeError, ProblemError } from "./errors.js";
 import { executeCall, measureElapsedMs, type Session } from "./execution.js";
@@ -145,7 +146,9 @@ export class Connection {
       }
       const { signal } = options;
       const delayMs = Math.min(getRemainingMs(), POLL_WAIT_MS);
-      await sleep(delayMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
+      await runWithChildSignal((child) => sleep(delayMs, undefined, { signal: child }), signal).catch(() =>
+        signal?.throwIfAborted(),
+      );
     }
     return this.#pollPayment(resource, { ...options, waitMs });
   }

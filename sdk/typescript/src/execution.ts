@@ -1,5 +1,6 @@
 import assert from "node:assert";
 
+import { addAbortListener, removeAbortListener } from "./abort.js";
 import {
   EXTRA_ANSWER_CREDIT,
   FIRST_ANSWER_CREDIT,
@@ -8,7 +9,7 @@ import {
   type ShardBudgets,
 } from "./budget.js";
 import { DownloadSet, MAX_CONCURRENT_ATTEMPTS, STALL_TIMEOUT_MS } from "./download.js";
-import { getErrorMessage, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
+import { getErrorMessage, isProblem, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
 import { getCheckIntervalMs, probeNode } from "./liveness.js";
 import { InvalidReceiptError } from "./receipt.js";
 import type { ClusterNode, Router } from "./router.js";
@@ -141,7 +142,7 @@ class Execution<T> {
       this.#avoidRunningNodes();
       this.#abandon(new TimeoutError(`no answer within ${timeoutMs} ms (last error: ${this.#lastError})`));
     }, timeoutMs);
-    this.call.signal?.addEventListener("abort", this.#handleAbort);
+    addAbortListener(this.call.signal, this.#handleAbort);
     if (this.call.signal?.aborted) {
       this.#handleAbort();
     } else {
@@ -315,8 +316,19 @@ class Execution<T> {
     if (error instanceof ProblemError && error.status === 408 && Number.isSafeInteger(error.cluster_time)) {
       this.session.clusterTimeOffsetMs = Number(error.cluster_time) - performance.now();
     }
+    // A suspend ages the timestamp, but not `#signedAt`. A mutation from before it may no longer be intended.
+    const isStaleRead =
+      !this.call.isMutation &&
+      isProblem(error, "unauthenticated") &&
+      Date.now() - attempt.timestamp > RESIGN_INTERVAL_MS;
+    if (isStaleRead) {
+      this.#signedAt = -Infinity;
+    }
     const problem =
-      error instanceof ProblemError && error.status < 500 && !TRANSPORT_FAILURE_STATUSES.includes(error.status)
+      error instanceof ProblemError &&
+      !isStaleRead &&
+      error.status < 500 &&
+      !TRANSPORT_FAILURE_STATUSES.includes(error.status)
         ? error
         : undefined;
     if (problem === undefined) {
@@ -383,6 +395,6 @@ class Execution<T> {
     this.#budget?.withdrawRequest(this.#startExtraAttempt);
     clearTimeout(this.#attemptTimer);
     clearTimeout(this.#deadlineTimer);
-    this.call.signal?.removeEventListener("abort", this.#handleAbort);
+    removeAbortListener(this.call.signal, this.#handleAbort);
   }
 }

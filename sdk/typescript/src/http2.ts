@@ -1,17 +1,21 @@
 import { once } from "node:events";
 import { connect as startSession, type ClientHttp2Session, type ClientHttp2Stream } from "node:http2";
-import { isIP } from "node:net";
+import { getDefaultAutoSelectFamilyAttemptTimeout, isIP } from "node:net";
 import { connect as connectTls, type SecureContext, type TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 
 /** Is short because the kernel repeats a lost SYN after 1 s, and then only after 3 s. */
 const CONNECT_TIMEOUT_MS = 2000;
+/** Node abandons each address of a name but the last after this time. Its default of 250 ms excludes distant nodes. */
+export const ADDRESS_TIMEOUT_MS = Math.max(750, getDefaultAutoSelectFamilyAttemptTimeout());
 const HANDSHAKE_TIMEOUT_MS = 3000;
 /** Is below the server's, so the client does not send on a connection that is closing. */
 export const IDLE_TIMEOUT_MS = 90_000;
 /** Node's defaults would slow large responses, and fail calls beside a large request. */
 const WINDOW_SIZE = 16 << 20;
 const MAX_SESSION_MEMORY_MB = 1024;
+/** Stream IDs end at 2^31, and Node keeps such a session open although each new stream fails. */
+const MAX_STREAM_ID = 2 ** 30;
 
 /** Keeps the HTTP/2 connections to one node. It opens one at a time, and only when all others are full. */
 export class Http2Pool {
@@ -51,6 +55,7 @@ export class Http2Pool {
       host,
       port: Number(port ?? 443),
       servername: isIP(host) === 0 ? host : undefined,
+      ...{ autoSelectFamilyAttemptTimeout: ADDRESS_TIMEOUT_MS }, // The type lacks the options of `socket.connect`.
       secureContext: this.secureContext,
       session: this.#tlsSession,
       ALPNProtocols: ["h2", "http/1.1"],
@@ -99,6 +104,7 @@ export class Http2Pool {
 /** One connection, which ends when it goes silent. TCP would take minutes to give up, and seconds to retransmit. */
 export class Http2Connection {
   #streamCount = 0;
+  #lastStreamId = 0;
   #usedAt = performance.now();
   #inputDeadline = Infinity;
   #silenceTimer?: NodeJS.Timeout;
@@ -116,13 +122,18 @@ export class Http2Connection {
       this.destroy("the connection was idle");
     }
     const isOpen = !session.closed && !session.destroyed && !this.socket.destroyed;
-    return isOpen && this.#streamCount < Math.max(session.remoteSettings.maxConcurrentStreams ?? 1, 1);
+    return (
+      isOpen &&
+      this.#lastStreamId < MAX_STREAM_ID &&
+      this.#streamCount < Math.max(session.remoteSettings.maxConcurrentStreams ?? 1, 1)
+    );
   }
 
   /** Starts a call. If the connection then delivers nothing for `silenceTimeoutMs`, all its calls fail. */
   openStream(headers: Record<string, string>, silenceTimeoutMs: number, signal?: AbortSignal): ClientHttp2Stream {
     const stream = this.session.request(headers, { endStream: false, signal });
     this.#streamCount++;
+    this.#lastStreamId = stream.id ?? this.#lastStreamId;
     this.#usedAt = performance.now();
     if (this.#usedAt + silenceTimeoutMs < this.#inputDeadline) {
       this.#inputDeadline = this.#usedAt + silenceTimeoutMs;

@@ -5,8 +5,9 @@ import { createSecureContext, type SecureContext } from "node:tls";
 
 import { isSafeNumber, parse } from "lossless-json";
 
+import { runWithChildSignal } from "./abort.js";
 import { formatValue, getErrorMessage, ProblemError, QuotaError } from "./errors.js";
-import { Http2Pool, IDLE_TIMEOUT_MS } from "./http2.js";
+import { ADDRESS_TIMEOUT_MS, Http2Pool, IDLE_TIMEOUT_MS } from "./http2.js";
 import type { Problem } from "./types.js";
 
 /** Leaves a margin over the 2 s within which a node answers or says 503. */
@@ -77,6 +78,7 @@ export class Transport {
     this.#secureContext = createSecureContext({ ca });
     this.#agent = new Agent({
       secureContext: this.#secureContext,
+      autoSelectFamilyAttemptTimeout: ADDRESS_TIMEOUT_MS,
       keepAlive: true,
       timeout: IDLE_TIMEOUT_MS,
       maxSockets: MAX_HTTP1_CONNECTIONS,
@@ -84,7 +86,19 @@ export class Transport {
   }
 
   /** With `onProgress`, the attempt's timeout restarts whenever the response makes progress. */
-  async send(
+  send(
+    nodeUrl: string,
+    request: HttpRequest,
+    headers: Record<string, string>,
+    onProgress?: ProgressListener,
+  ): Promise<HttpResponse> {
+    return runWithChildSignal(
+      (signal) => this.#sendAttempt(nodeUrl, { ...request, signal }, headers, onProgress),
+      request.signal,
+    );
+  }
+
+  async #sendAttempt(
     nodeUrl: string,
     request: HttpRequest,
     headers: Record<string, string>,

@@ -248,3 +248,25 @@ test("over HTTP/1.1, long polls leave a failed node without a burst of connectio
   assert(calls.every(({ durationMs }) => durationMs !== undefined));
   assert(maxRunningCount <= 64, `${maxRunningCount} retries ran at once`);
 });
+
+for (const [suspendMs, isMutation, expectedCount] of [
+  [3_600_000, false, 2],
+  [3_600_000, true, 1],
+  [0, false, 1],
+] as const) {
+  test(`a ${isMutation ? "payment" : "read"} with a 401 after a suspend of ${suspendMs} ms has ${expectedCount} signatures`, async (context) => {
+    let [wallTime, signatureCount] = [Date.now(), 0];
+    context.mock.method(Date, "now", () => wallTime);
+    const { startCall, advanceClock } = createSimulation(context, () =>
+      respondAfter(STEP_MS, signatureCount === 1 ? createProblem(401, "unauthenticated") : OK),
+    );
+    const signRequest = (): Record<string, string> => {
+      signatureCount++;
+      return { "Cuvane-Timestamp": String(wallTime) };
+    };
+    const call = startCall({ isMutation, resolvesConflict: true, route: { shard: 0, signRequest } });
+    wallTime += suspendMs;
+    await advanceClock(1000);
+    assert.deepEqual([signatureCount, call.durationMs !== undefined], [expectedCount, expectedCount === 2]);
+  });
+}

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createSecureServer, type Http2ServerResponse, type ServerHttp2Session } from "node:http2";
+import { getEventListeners, once } from "node:events";
+import http2, { createSecureServer, type Http2ServerResponse, type ServerHttp2Session } from "node:http2";
 import { get } from "node:https";
 import type { IncomingMessage } from "node:http";
+import { syncBuiltinESMExports } from "node:module";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
@@ -66,6 +67,39 @@ test("concurrent calls fill one connection before they open another", async (con
   node.respond = (response) => held.push(response) === 100 && held.forEach((each) => each.end("{}"));
   await startCalls(node, 100);
   assert.deepEqual(node.resumptions, [false, true, true]);
+});
+
+test("calls that share a signal add one listener to it, and all end when it aborts", async (context) => {
+  const node = await startMockNode(context);
+  const controller = new AbortController();
+  const { signal } = controller;
+  node.respond = (response) => response.end("{}");
+  await node.client.getBusiness("acme", { signal });
+  assert.equal(getEventListeners(signal, "abort").length, 0);
+
+  const closeEvents: Promise<unknown>[] = [];
+  node.respond = (response) => closeEvents.push(once(response, "close"));
+  const calls = Promise.allSettled(Array.from({ length: 50 }, () => node.client.getBusiness("acme", { signal })));
+  while (closeEvents.length < 50) {
+    await sleep(10);
+  }
+  const listenerCount = getEventListeners(signal, "abort").length;
+  controller.abort("shutdown");
+  assert.deepEqual(await calls, Array(50).fill({ status: "rejected", reason: "shutdown" }));
+  await Promise.all(closeEvents);
+  assert.equal(listenerCount, 1);
+});
+
+test("a connection is replaced before its stream IDs are exhausted", async (context) => {
+  const connectMock = context.mock.method(http2, "connect").mock;
+  syncBuiltinESMExports();
+  const node = await startMockNode(context);
+  (connectMock.calls[0]?.result as unknown as { setNextStreamID: (id: number) => void }).setNextStreamID(2 ** 31 - 9);
+  connectMock.restore();
+  syncBuiltinESMExports();
+  node.respond = (response) => response.end("{}");
+  await startCalls(node, 20);
+  assert.deepEqual(node.resumptions, [false, true]);
 });
 
 test("a silent connection is replaced, but not after a canceled call", async (context) => {
