@@ -1,7 +1,10 @@
 package server
 
 import (
+	"context"
+
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/wire"
 )
@@ -13,7 +16,7 @@ func (s *Server) describeProblem(c *call, problem *api.Problem) response {
 	if c.routeIndex == paymentRoute || !answer.deniesEffect() { // A payment's copy gets the payment, even from a revoked key.
 		return answer
 	}
-	if isExecuted, err := s.findEarlierCopy(c, (*ledger.Ledger).HasExecuted); err != nil {
+	if isExecuted, err := s.findEarlierCopy(c, s.config.Backend.ReadReplica, (*ledger.Ledger).HasExecuted); err != nil {
 		return s.newErrorResponse(c, err)
 	} else if !isExecuted {
 		return answer
@@ -34,12 +37,15 @@ func (s *Server) mayHaveSubmittedCopy(c *call) bool {
 	if c.routeIndex == paymentRoute || c.getRoute().path == withdrawalTransactionPath {
 		lookUp = (*ledger.Ledger).HasSubmittedPayment
 	}
-	isFound, err := s.findEarlierCopy(c, lookUp)
+	// The barrier makes a new leader apply all that an earlier one may have committed.
+	isFound, err := s.findEarlierCopy(c, s.config.Backend.Read, lookUp)
 	return isFound || err != nil || s.admittedChanges.Contains(hashSignature(c)) || s.callsWithinDeadline.Contains(hashSignature(c))
 }
 
-// findEarlierCopy runs lookUp on this node's replica.
-func (s *Server) findEarlierCopy(c *call, lookUp func(*ledger.Ledger, *wire.Request) (bool, error)) (bool, error) {
+// findEarlierCopy runs lookUp on the ledger that read passes.
+func (s *Server) findEarlierCopy(
+	c *call, read func(context.Context, cluster.Shard, func(*ledger.Ledger)) error, lookUp func(*ledger.Ledger, *wire.Request) (bool, error),
+) (bool, error) {
 	request, err := wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 	if err != nil {
 		return false, err
@@ -47,7 +53,7 @@ func (s *Server) findEarlierCopy(c *call, lookUp func(*ledger.Ledger, *wire.Requ
 	// The read may outlast the call, so its results are used only if ReadReplica succeeds.
 	var isExecuted bool
 	var ledgerErr error
-	if err := s.config.Backend.ReadReplica(s.deadlines.getContext(c.deadline), c.shard, func(l *ledger.Ledger) {
+	if err := read(s.deadlines.getContext(c.deadline), c.shard, func(l *ledger.Ledger) {
 		isExecuted, ledgerErr = lookUp(l, request)
 	}); err != nil {
 		return false, err

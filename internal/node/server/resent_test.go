@@ -172,3 +172,15 @@ func TestLargeUnfreezeDoesNotWaitForThePenaltyOfItsConflict(t *testing.T) {
 	f.expect(200, admin, "PUT", walletPath+"/policy?freeze_id="+conflict.FreezeID.String(), body)
 	f.expect(429, admin, "PUT", walletPath+"/policy", body)
 }
+
+func TestLaggingNewLeaderReportsNoResentPaymentAsUnsubmitted(t *testing.T) {
+	f := newFixture(t, 4)
+	request := f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar))
+	f.expectAnswer(200, f.copyRequest(request))
+	earlier := newSerialFixture(t, 0)
+	if err := earlier.entry.ReadReplica(t.Context(), 0, f.entry.OwnReplica.Store); err != nil {
+		t.Fatal(err)
+	}
+	f.SetLeader(f.entry)
+	f.expectMissedDeadline(request, false)
+}
