@@ -102,6 +102,9 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 			return err
 		}
 		err = review.Send(s.ctx, s.client, s.business, change)
+		if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
+			err = adjustExitOfUnfreeze(err)
+		}
 	} else {
 		err = s.checkNotReplaced(change)
 	}

@@ -101,3 +101,37 @@ func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
 		runCommand(6, command)
 	}
 }
+
+// The answer to the first attempt is lost, and the next one gets the conflict with a later freeze.
+func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
+	defer cluster.Close()
+	var forge atomic.Pointer[forgery]
+	proxyURL, caFile := startForgingProxy(t, cluster, &forge)
+	runCommand := newCommandRunner(t, binary)
+	runCommand(0, "key generate admin second")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "profile set dev", "--url", proxyURL, "--ca-file", caFile)
+	runCommand(0, "business create acme --admin admin --admin second --admin-quorum 2")
+	runCommand(0, "freeze --all")
+	changeID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
+
+	for _, command := range []string{"change sign --yes " + changeID, "unfreeze --all --yes"} {
+		var putCount atomic.Int32
+		forge.Store(new(forgery(func(response *http.Response, body string) string {
+			if response.Request.Method != http.MethodPut {
+				return body
+			}
+			problem := api.NewProblem(api.ProblemVersionConflict, "injected")
+			if putCount.Add(1) == 1 {
+				problem = api.NewProblem(api.ProblemUnavailable, "injected")
+			}
+			response.StatusCode = problem.Status
+			return string(must(api.Encode(problem)))
+		})))
+		if output := runCommand(5, command); !strings.Contains(output, "can lift that freeze") || strings.Contains(output, "unchanged") {
+			t.Errorf("cuvane %s printed no warning against a repetition: %s", command, output)
+		}
+	}
+}

@@ -78,6 +78,14 @@ func newExitError(err error) error {
 	return &exitError{exitInvalid, err}
 }
 
+// adjustExitOfUnfreeze replaces the advice for an unknown outcome, because a repetition is later than every freeze so far.
+func adjustExitOfUnfreeze(err error) error {
+	if !errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	return &exitError{exitOutcomeUnknown, fmt.Errorf("%w; first ask whether an admin has sent a freeze meanwhile, because a repetition of this command can lift that freeze", err)}
+}
+
 // adjustExitAfterEffect replaces the exit code that says that nothing changed, for a command whose earlier
 // call has taken effect or may have.
 func adjustExitAfterEffect(err error) error {

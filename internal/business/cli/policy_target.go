@@ -219,5 +219,5 @@ func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
 	if err := t.confirm(isConfirmed, "Let "+t.name+" pay again under this policy?"); err != nil {
 		return err
 	}
-	return t.putNextVersion(current)
+	return adjustExitOfUnfreeze(t.putNextVersion(current))
 }
