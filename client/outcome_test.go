@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var failingTransfer = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
@@ -159,4 +160,25 @@ func TestTimestampThatExpiresDuringACallIsAnUnknownOutcome(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second copy's answer equals that to a client whose clock is slow.
+func TestClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if answer := forward(); request.Method != http.MethodPut {
+			return answer
+		}
+		return editReply(newProblemReply(api.ProblemUnauthenticated), func(problem *api.Problem) {
+			problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + time.Minute).Milliseconds()
+		})
+	})
+	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
+	if version := must(f.admin.GetWallet(t.Context(), "acme", "travel")).Policy.Version; version != 2 {
+		t.Fatalf("the policy has version %d, expected 2", version)
+	}
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		err = nil
+	}
+	knownbug.ExpectFailure(t, err)
 }

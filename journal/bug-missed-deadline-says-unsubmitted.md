@@ -7,8 +7,9 @@
 **Cause.** The leader set that field unconditionally.
 
 **Fix.** It uses the same check as for a paced edit. It omits the field if it has recently admitted the signature, or if the ledger has a payment of that key with the request ID.
+The read has a barrier, because a new leader could otherwise miss a copy that it has not applied yet.
 
 **Cost.** 1 MiB on each node, and a signature check and a read for each missed deadline. When a slow clock's first call resumes a payment, a rejection becomes an unknown outcome.
-A new leader misses a copy that it has not applied yet.
+The barrier adds a round trip to that 408, and to a paced change's 429.
 
-**Tests.** `server.TestResentTransactionIsNotReportedAsUnsubmittedAfterItsDeadline`, `server.TestLeaderChecksTheDeadlineOfAForwardedCall`.
+**Tests.** `server.TestLaggingNewLeaderReportsNoResentPaymentAsUnsubmitted`, `server.TestResentTransactionIsNotReportedAsUnsubmittedAfterItsDeadline`, `server.TestLeaderChecksTheDeadlineOfAForwardedCall`.

@@ -11,3 +11,4 @@
 **Cost.** A clock that is 300 to 305 s slow also gives an unknown outcome, whose text has the 401. A forward step of the cluster's time by more than 5 s between the two copies can still hide the effect.
 
 **Tests.** `server.TestExpiredTimestampIsReportedWithTheClusterTime`, `client.TestTimestampThatExpiresDuringACallIsAnUnknownOutcome`, and TypeScript's `execution.test.ts`.
+`client.TestClockStepBetweenResentCopiesIsAnUnknownOutcome` is expected to fail.

@@ -89,3 +89,27 @@ func TestPaymentDoesNotWaitForALargeEdit(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// The uplink queues maxQueueDuration of data. While a bulk connection exceeds that, the consensus connection loses
+// packets, and stalls for three of TCP's doubling timeouts.
+func TestLargeEditOnALossyUplinkKeepsItsLeader(t *testing.T) {
+	const maxQueueDuration = 500 * time.Millisecond
+	runScript(t, func(s *scenario) {
+		leader := s.nodes[0]
+		s.limitBandwidth(leader, 4*time.Microsecond)
+		firstTerm := s.nodes[1].getStatus(0).Term
+		s.startLargeEdit()
+		for end := s.now + 3*time.Second; s.now < end; s.runFor(10 * time.Millisecond) {
+			for _, l := range leader.process.links {
+				if l.lastArrival[1] > s.now+maxQueueDuration && l.lastArrival[0] < s.now+10*time.Millisecond {
+					l.lastArrival[0] = s.now + 7*retransmissionTimeout
+				}
+			}
+		}
+		var violation error
+		if s.nodes[1].getStatus(0).Term != firstTerm {
+			violation = errors.New("a term began during the transfer")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
