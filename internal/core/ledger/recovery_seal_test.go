@@ -56,7 +56,7 @@ func TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment(t *testing.T) {
 		"frozen again": {[]bool{true, false, true}, "business_frozen"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, upgraded := newFixture(t), newEmptyFixture(t, 1)
+			f := newFixture(t)
 			f.reserve("pending", 300)
 			f.recoverAfter(time.Second)
 			freezeTime := f.now - time.Second.Milliseconds()
@@ -64,10 +64,7 @@ func TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment(t *testing.T) {
 			for _, isFrozen := range c.frozenValues {
 				f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = isFrozen }), "ok")
 			}
-			for _, entry := range f.entries {
-				upgraded.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
-			}
-			upgraded.now = f.now
+			upgraded := f.replayInVersion2()
 			upgraded.expect(upgraded.getPayment("pending"), "pending_approval")
 			upgraded.expect(upgraded.getPayment("resent"), "business_frozen")
 			upgraded.expect(upgraded.reserve("lost", 1), c.expected)

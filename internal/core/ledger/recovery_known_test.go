@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
+)
+
+// The lost log signed "order" on the day of the recovery.
+func TestEveryResentPaymentCountsOnTheDayOfTheRecovery(t *testing.T) {
+	for name, applyLastEntry := range map[string]func(*fixture){
+		"signed on an earlier day": func(f *fixture) { f.expect(f.finish(f.reserve("order", 100)), "signed") },
+		"closed wallet":            func(f *fixture) { f.expect(f.call(admin1, "POST", "/wallets/w/close", nil), "ok") },
+	} {
+		f := newFixture(t)
+		applyLastEntry(f)
+		f.recoverWithUncommitted(f.now)
+		f.advance(24 * time.Hour)
+		f.put(agent1, "order", f.newPayment("w", "other bytes", 0, 100))
+		var violation error
+		if total := f.loadBusiness("acme").signed.Get(f.now); total != 100 {
+			violation = fmt.Errorf("%s: the business's total is %d, expected 100", name, total)
+		}
+		knownbug.ExpectFailure(t, violation)
+	}
+}
+
+func TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.reserve("uncommitted", 1_000_000), "per_payment_limit_exceeded")
+	f.advance(time.Second)
+	f.recoverAfter(time.Second)
+	upgraded := f.replayInVersion2()
+	upgraded.advance(time.Second)
+	var violation error
+	if status := upgraded.getPayment("uncommitted").Payment.Status; status != api.StatusFailed {
+		violation = fmt.Errorf("the payment is %s, although the lost log may have signed it", status)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// replayInVersion2 returns a ledger that has applied f's entries under the rules of entry version 2.
+func (f *fixture) replayInVersion2() *fixture {
+	replayed := newEmptyFixture(f.t, 1)
+	for _, entry := range f.entries {
+		replayed.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
+	}
+	replayed.now = f.now
+	return replayed
+}
