@@ -131,6 +131,9 @@ func (f *Fetcher) describeOffers() error {
 
 func (f *Fetcher) fail(reason error) { f.state, f.failure = Failed, reason }
 
+// HasStartedDownload reports whether three operators have signed a checkpoint, so that chunks were requested.
+func (f *Fetcher) HasStartedDownload() bool { return f.receiver != nil }
+
 // GetFailure returns why the state is Failed.
 func (f *Fetcher) GetFailure() error { return f.failure }
 

@@ -28,6 +28,9 @@ const (
 	// the node's start, and for reconnectTimeout if the connection ends during that wait.
 	connectTimeout   = time.Second
 	reconnectTimeout = 5 * time.Second
+	// signerTimeout bounds that whole wait. It counts from the join or from the end of the node's downloads,
+	// which delay the statuses on a slow link.
+	signerTimeout = 5 * time.Second
 	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
 	refetchDelay = time.Minute
 	// fetchWarningInterval is the least time between two log lines about a shard's failed fetches.
@@ -46,6 +49,8 @@ type lifecycle struct {
 	extension                   *ledger.ExtensionCheck
 	extensionIndex              uint64
 	refetchAt, nextFetchWarning time.Duration
+	// joinedAt is the time at which join set isAssigned.
+	joinedAt time.Duration
 	// reconnectDeadlines holds the end of each operator's reconnectTimeout.
 	reconnectDeadlines [cluster.OperatorCount]time.Duration
 	// omitsLog says that the next fetch asks for the state alone. Heads cover neither terms nor Raft's own
@@ -84,8 +89,8 @@ func (s *Shard) getCheckpointEnvironment() checkpoint.Environment {
 
 // join makes the node obtain a replica, unless it has one.
 func (s *Shard) join() {
-	if !s.isBusy && s.set.config.Clock.GetMonotonicTime() >= s.rejoinAt {
-		s.isAssigned = true
+	if now := s.set.config.Clock.GetMonotonicTime(); !s.isAssigned && !s.isBusy && now >= s.rejoinAt {
+		s.isAssigned, s.joinedAt = true, now
 	}
 }
 
@@ -187,6 +192,9 @@ func (s *Shard) canReplay(now time.Duration) bool {
 
 // trackLateOperators returns the unresponsive operators whose status may only be late, as it is on a congested link.
 func (s *Shard) trackLateOperators(now time.Duration) (late cluster.OperatorSet) {
+	if now >= max(s.joinedAt, time.Duration(s.set.lastDownloadAt.Load()))+signerTimeout {
+		return 0
+	}
 	view := s.set.Peers.GetView()
 	for _, peer := range view.Peers {
 		s.reconnectDeadlines[peer.ID.Operator()-1] = now + reconnectTimeout
@@ -239,6 +247,9 @@ func (s *Shard) startFetch(now time.Duration) error {
 func (s *Shard) advanceFetch(now time.Duration) error {
 	fetcher, extension, m := s.fetcher, s.extension, s.member
 	state, err := fetcher.Tick(now, s.set.Peers.GetView().ListReplicaNodes(s.id))
+	if fetcher.HasStartedDownload() {
+		s.set.lastDownloadAt.Store(int64(now))
+	}
 	if state == checkpoint.Fetching || state == checkpoint.Verified && m != nil && !m.checkpoints.ReleaseUnused(now) {
 		return err
 	}

@@ -80,6 +80,8 @@ type Set struct {
 	isStopping, isDraining atomic.Bool
 	meter                  latencyMeter
 	fetchCount             atomic.Int32
+	// lastDownloadAt is the latest monotonic time at which any shard was downloading a checkpoint.
+	lastDownloadAt atomic.Int64
 	// isStatusStale asks the next tick to send this node's status early.
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
