@@ -22,7 +22,7 @@ import (
 
 const (
 	drainPollInterval = 250 * time.Millisecond
-	// drainTargetTimeout is the time that a node has to learn of a sibling's canceled drain.
+	// drainTargetTimeout is the time that a node has to hear from a slow sibling, or to learn of its canceled drain.
 	drainTargetTimeout = 3 * time.Second
 )
 
@@ -115,17 +115,27 @@ func drainNode(ctx context.Context, nodeConfig *config.Node, caFile string, outp
 	return nil
 }
 
-// listSiblings returns the other responsive nodes of the operator.
+// listSiblings returns the other connected nodes of the operator.
 func listSiblings(status *api.NodeStatus) []api.PeerStatus {
 	operator, _, _ := strings.Cut(status.Node, ".")
 	return slices.DeleteFunc(slices.Clone(status.Peers), func(peer api.PeerStatus) bool {
-		return !peer.IsResponsive || peer.Node == status.Node || !strings.HasPrefix(peer.Node, operator+".")
+		return peer.Node == status.Node || !strings.HasPrefix(peer.Node, operator+".")
 	})
 }
 
-// lacksDrainTarget reports whether the node has replicas that no sibling takes.
-func lacksDrainTarget(status *api.NodeStatus) bool {
-	return len(status.Replicas) > 0 && !slices.ContainsFunc(listSiblings(status), func(peer api.PeerStatus) bool { return !peer.IsDraining })
+// checkDrainTarget returns an error with the reason and the remedy if no responsive sibling takes replicas.
+func checkDrainTarget(status *api.NodeStatus) error {
+	siblings := listSiblings(status)
+	targets := slices.DeleteFunc(slices.Clone(siblings), func(peer api.PeerStatus) bool { return peer.IsDraining })
+	switch operator, _, _ := strings.Cut(status.Node, "."); {
+	case len(siblings) == 0:
+		return fmt.Errorf("node %s is the only running node of operator %s, or cannot reach the others: start another one, or check its link", status.Node, operator)
+	case len(targets) == 0:
+		return fmt.Errorf("every other connected node of operator %s is drained or draining: run drain --cancel on one, or start another one", operator)
+	case !slices.ContainsFunc(targets, func(peer api.PeerStatus) bool { return peer.IsResponsive }):
+		return fmt.Errorf("node %s is connected, but its status is late: if this lasts, check its load and its link", targets[0].Node)
+	}
+	return nil
 }
 
 // waitForDrainTarget returns the node's status once a sibling takes its replicas.
@@ -135,13 +145,11 @@ func waitForDrainTarget(ctx context.Context, c *client.Client, nodeURL string) (
 		if err != nil {
 			return nil, err
 		}
-		switch operator, _, _ := strings.Cut(status.Node, "."); {
-		case len(listSiblings(status)) == 0:
-			return nil, fmt.Errorf("node %s is the only running node of operator %s: start another one first", status.Node, operator)
-		case !lacksDrainTarget(status):
+		switch err := checkDrainTarget(status); {
+		case err == nil || len(status.Replicas) == 0 && len(listSiblings(status)) > 0:
 			return status, nil
-		case time.Now().After(deadline):
-			return nil, fmt.Errorf("every other running node of operator %s is drained or draining: run drain --cancel on one, or start another one first", operator)
+		case len(listSiblings(status)) == 0 || time.Now().After(deadline):
+			return nil, err
 		}
 	}
 }
@@ -153,8 +161,9 @@ func waitUntilDrained(ctx context.Context, c *client.Client, nodeURL string, out
 		if status, err := c.GetStatus(ctx, nodeURL); err == nil && status.IsDrained() {
 			return nil
 		} else if err == nil {
-			if progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas)); lacksDrainTarget(status) {
-				progress += ". No other node takes them: start one, or run drain --cancel on one."
+			progress = fmt.Sprintf("Replicas left: %d", len(status.Replicas))
+			if err := checkDrainTarget(status); err != nil && len(status.Replicas) > 0 {
+				progress += fmt.Sprintf(" (%v)", err)
 			}
 		}
 		if progress != previous && ctx.Err() == nil {
