@@ -18,9 +18,13 @@
 Keeping a silent learner for 30 s did not help then.
 
 Later, an unchanged build replayed 10,000 payments in 145 s with 36 MB, against 6 s and 6 MB at 10 Mbit/s. With 25,000 it was not ready after 240 s.
-One cause is that a leader drops a learner after 1 s of silence. After the next admission it sends the entries again, behind their queued copies.
-With 10 s instead, one run of each took 79 and 109 s, with 19 and 27 MB. That change was not kept: the first run still sent three times too much, and its effect on moves was not tested.
-`replica.TestReplayFinishesOverTwoMegabits` is expected to fail. It models TCP's losses as periodic stalls, and shows only this cause.
+One cause was that a leader dropped a learner after 1 s of silence. After the next admission it sent the entries again, behind their queued copies.
+It now keeps the learner's progress for 10 s. After 1 s that learner blocks no other move or transfer, as before; a longer timeout alone blocked them.
+`replica.TestReplayFinishesOverTwoMegabits` models TCP's losses as periodic stalls, and `replica.TestSilentLearnerBlocksNoMoveOrTransfer` covers the moves.
+
+That is only part of the problem. With 10 s, the smaller replay took 79 and 135 s. The larger took 109 s once, and was once not ready after 240 s.
+The reports that answer the polls of eight learners take 0.74 Mbit/s without headers, so `replica.TestReportsLeaveMostOfTwoMegabitsToAReplay` is expected to fail.
+Polling every 500 ms during a replay gave 73 and 185 s, in one run each. That change was not kept: the link stayed full for 35 s after the logs had arrived, for a reason that was not traced.
 
 **Cost.** A lost probe costs one more round trip. With two operators down, a move in a node's first second waits for its end. Two sources that withhold chunks delay a fetch by 4 minutes instead of 2.
 

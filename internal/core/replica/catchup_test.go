@@ -7,7 +7,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestCatchUpWindowFollowsRoundTrip(t *testing.T) {
@@ -90,8 +89,9 @@ func checkReplayOnSlowLink(t *testing.T, bitsPerSecond int) error {
 }
 
 func TestReplayFinishesOverTwoMegabits(t *testing.T) {
-	if err := checkReplayOnSlowLink(t, 10_000_000); err != nil {
-		t.Fatal(err)
+	for _, bitsPerSecond := range []int{10_000_000, 2_000_000} {
+		if err := checkReplayOnSlowLink(t, bitsPerSecond); err != nil {
+			t.Errorf("at %d bit/s: %v", bitsPerSecond, err)
+		}
 	}
-	knownbug.ExpectFailure(t, checkReplayOnSlowLink(t, 2_000_000))
 }

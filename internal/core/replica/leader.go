@@ -57,6 +57,8 @@ type follower struct {
 	hasOutgoing   bool
 }
 
+func (f *follower) isIdleLearner() bool { return f.isLearner && f.idleTicks >= learnerIdleTicks }
+
 func (r *Replica) findFollower(id ID) *follower {
 	for i := range r.followers {
 		if r.followers[i].id == id {
@@ -114,7 +116,7 @@ func (r *Replica) tickLeader() {
 	r.resignOnShortLog()
 	if r.membership.isJoint() {
 		r.proposeOrTransfer(encodeChange(changeLeaveJoint, nil), !r.membership.getNextVoters().contains(r.id))
-	} else if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.idleTicks >= learnerIdleTicks }); i >= 0 {
+	} else if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.idleTicks >= learnerRetentionTicks }); i >= 0 {
 		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
 	}
 }

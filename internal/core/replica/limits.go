@@ -30,8 +30,11 @@ const (
 	maxWriteTicks = 50
 	// commitSaveTicks is how long a new commit index waits for a write that can carry it.
 	commitSaveTicks = 4
-	// learnerIdleTicks is the time without a response after which a leader drops a learner.
+	// learnerIdleTicks is the time without a response after which a learner blocks no other move or transfer.
 	learnerIdleTicks = 50
+	// learnerRetentionTicks is the time without a response after which a leader drops a learner. It outlasts TCP's
+	// stalls on a full link, because after a new admission the leader repeats entries that are still queued.
+	learnerRetentionTicks = 500
 	// trustAnchorTicks is the time without a leader after which a replica whose disk is proven
 	// votes by Raft's rules alone.
 	trustAnchorTicks = 50

@@ -8,13 +8,13 @@ import (
 )
 
 // admitLearner starts to replicate to id. Each operator has at most one learner. A later replica on
-// the same node displaces it, and so does any other while it waits for a checkpoint, which may need that other's vote.
+// the same node displaces it, and so does any other while it is idle or waits for a checkpoint, which may need that other's vote.
 func (r *Replica) admitLearner(id ID) {
 	if r.role != raft.StateLeader || r.membership.isJoint() || r.findFollower(id) != nil {
 		return
 	}
 	if i := slices.IndexFunc(r.followers, func(f follower) bool { return f.isLearner && f.id.getSlot() == id.getSlot() }); i >= 0 {
-		if r.followers[i].id.Node() != id.Node() && !r.followers[i].isBehindBase {
+		if f := &r.followers[i]; f.id.Node() != id.Node() && !f.isBehindBase && !f.isIdleLearner() {
 			return
 		}
 		r.changeLearner(raftpb.ConfChangeRemoveNode, r.followers[i].id)
@@ -44,7 +44,7 @@ func (r *Replica) handlePromote(m *message) error {
 	}
 	// Other operators' learners are promoted first. Otherwise two voters that are both being replaced would
 	// pass the leadership back and forth.
-	isOtherLearner := func(other follower) bool { return other.isLearner && other.id != m.from }
+	isOtherLearner := func(other follower) bool { return other.isLearner && !other.isIdleLearner() && other.id != m.from }
 	isDeferred := r.leadingTicks < minLeadingTicks && slices.ContainsFunc(r.followers, isOtherLearner)
 	if removesSelf := m.from.getSlot() == r.id.getSlot(); !removesSelf || !isDeferred {
 		r.proposeOrTransfer(change, removesSelf)

@@ -36,10 +36,10 @@ func (r *Replica) startTransfer(successor *follower) {
 	}
 }
 
-// isReplacingVoter reports whether a leader tracks a learner or an incoming voter of operator.
+// isReplacingVoter reports whether a leader tracks a responsive learner or an incoming voter of operator.
 func (r *Replica) isReplacingVoter(operator cluster.Operator) bool {
 	return slices.ContainsFunc(r.followers, func(f follower) bool {
-		return f.id.Node().Operator() == operator && !r.membership.hasVoter(f.id)
+		return f.id.Node().Operator() == operator && !r.membership.hasVoter(f.id) && !f.isIdleLearner()
 	})
 }
 
