@@ -18,7 +18,7 @@ import (
 
 const certificatePollInterval = time.Second
 
-// runCertificateTask also reports an expired intermediate, which must not fail the node's start.
+// runCertificateTask also reports an intermediate outside its validity period, which must not fail the node's start.
 func (n *Node) runCertificateTask(context.Context) error {
 	err := n.loadCertificate()
 	return errors.Join(err, checkIntermediateExpiry(n.certificate.Load(), nil))
@@ -53,14 +53,7 @@ func (n *Node) loadCertificate() error {
 	}
 	completed := loaded
 	retainedSubjects := retainIntermediates(&completed, previous)
-	if last := findPathEnd(&loaded); hasIntermediateFor(previous, last) {
-		n.missingIssuer = last.RawIssuer
-		n.missingIssuerErr = fmt.Errorf("lacks the intermediate certificate %q of the previous chain, which the node sends only until "+
-			"it expires or the node restarts", last.Issuer)
-	} else if mayLackNewIntermediate(&loaded, previous, nil) {
-		n.missingIssuer = last.RawIssuer
-		n.missingIssuerErr = fmt.Errorf("is in use, but clients reject it unless they have its new issuer %q", last.Issuer)
-	}
+	n.lastCompleteChain = cmp.Or(n.lastCompleteChain, previous)
 	if isSameChain(previous, &completed) {
 		return n.checkMissingIssuer(&loaded)
 	} else if len(retainedSubjects) > 0 {
@@ -74,15 +67,20 @@ func (n *Node) loadCertificate() error {
 	return n.checkMissingIssuer(&loaded)
 }
 
-// checkMissingIssuer reports a file whose chain still ends below n.missingIssuer, also after that has expired.
+// checkMissingIssuer reports a file whose chain ends below an intermediate of n.lastCompleteChain or of the served
+// chain, also after that has expired, or that may lack a new one.
 func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
-	if n.missingIssuer == nil {
-		return nil
+	const advice = "append it to the file, or its self-signed copy if it is a root"
+	if last := findPathEnd(chain); n.lastCompleteChain != nil && needsIssuer(last, nil) && !hasIntermediateFor(chain, last) {
+		if hasIntermediateFor(n.lastCompleteChain, last) || hasIntermediateFor(n.certificate.Load(), last) {
+			return fmt.Errorf("tls_cert_file = %q lacks the intermediate certificate %q of the previous chain, which the node sends only until "+
+				"it expires or the node restarts: %s", n.settings.TLSCertFile, last.Issuer, advice)
+		}
+		if mayLackNewIntermediate(chain, n.lastCompleteChain, nil) {
+			return fmt.Errorf("tls_cert_file = %q is in use, but clients reject it unless they have its new issuer %q: %s", n.settings.TLSCertFile, last.Issuer, advice)
+		}
 	}
-	if last := findPathEnd(chain); bytes.Equal(last.RawIssuer, n.missingIssuer) && needsIssuer(last, nil) {
-		return fmt.Errorf("tls_cert_file = %q %w: append it to the file, or its self-signed copy if it is a root", n.settings.TLSCertFile, n.missingIssuerErr)
-	}
-	n.missingIssuer = nil
+	n.lastCompleteChain = nil
 	return nil
 }
 
@@ -98,11 +96,11 @@ func mayLackNewIntermediate(chain, previous *tls.Certificate, roots *x509.CertPo
 	return !isIssuerKnown && (len(path) < len(previousPath) || reachesRoot(previousPath, roots))
 }
 
-// checkIntermediateExpiry detects an expired intermediate on the path of chain, unless the path reaches a root before it.
-// If roots is nil, the system's are used.
+// checkIntermediateExpiry detects an intermediate on the path of chain that is expired or not yet valid, unless the path
+// reaches a root before it. If roots is nil, the system's are used.
 func checkIntermediateExpiry(chain *tls.Certificate, roots *x509.CertPool) error {
 	path := findPath(chain)
-	index := 1 + slices.IndexFunc(path[1:], isExpired)
+	index := 1 + slices.IndexFunc(path[1:], func(c *x509.Certificate) bool { return checkValidityPeriod(c) != nil })
 	if index == 0 || reachesRoot(path[:index], roots) {
 		return nil
 	}
@@ -112,7 +110,7 @@ func checkIntermediateExpiry(chain *tls.Certificate, roots *x509.CertPool) error
 
 // hasIntermediateFor reports whether chain, which may be nil, has a valid or expired intermediate that issued c.
 func hasIntermediateFor(chain *tls.Certificate, c *x509.Certificate) bool {
-	return chain != nil && slices.ContainsFunc(findPath(chain)[1:], func(issuer *x509.Certificate) bool { return !isSelfIssued(issuer) && isIssuer(issuer, c) })
+	return chain != nil && slices.ContainsFunc(findPath(chain)[1:], func(issuer *x509.Certificate) bool { return !isSelfSigned(issuer) && isIssuer(issuer, c) })
 }
 
 func isSameChain(previous, chain *tls.Certificate) bool {
@@ -145,11 +143,11 @@ func checkPEMBlocks(text []byte) error {
 func retainIntermediates(chain, previous *tls.Certificate) (subjects []string) {
 	path := findPath(chain)
 	last := path[len(path)-1]
-	if previous == nil || isSelfIssued(last) {
+	if previous == nil || isSelfSigned(last) {
 		return nil
 	}
 	candidates := slices.DeleteFunc(findPath(previous)[1:], func(c *x509.Certificate) bool {
-		return isSelfIssued(c) || checkValidityPeriod(c) != nil || slices.ContainsFunc(path, c.Equal)
+		return isSelfSigned(c) || checkValidityPeriod(c) != nil || slices.ContainsFunc(path, c.Equal)
 	})
 	for _, c := range followSignatures(last, candidates)[1:] {
 		chain.Certificate, subjects = append(chain.Certificate, c.Raw), append(subjects, c.Subject.String())
@@ -188,10 +186,14 @@ func checkPreviousIssuerKey(chain, previous *tls.Certificate) error {
 
 // needsIssuer reports whether c is neither a root nor issued by one of roots. If roots is nil, the system's are used.
 func needsIssuer(c *x509.Certificate, roots *x509.CertPool) bool {
-	if isSelfIssued(c) {
+	if isSelfSigned(c) {
 		return false
 	}
-	_, err := c.Verify(x509.VerifyOptions{Roots: roots})
+	options := x509.VerifyOptions{Roots: roots}
+	if isExpired(c) { // A report must outlast the chain with which the file is compared.
+		options.CurrentTime = c.NotAfter
+	}
+	_, err := c.Verify(options)
 	return err != nil
 }
 
@@ -246,6 +248,13 @@ func hasIssuerName(issuer, issued *x509.Certificate) bool {
 }
 
 func isSelfIssued(c *x509.Certificate) bool { return hasIssuerName(c, c) }
+
+// isSelfSigned tells a root from a key rollover certificate, which is self-issued too. Clients do not verify
+// a root's own signature, so its algorithm may be obsolete.
+func isSelfSigned(c *x509.Certificate) bool {
+	isUnverifiable := c.SignatureAlgorithm == x509.MD5WithRSA || c.SignatureAlgorithm == x509.UnknownSignatureAlgorithm
+	return isIssuer(c, c) || isUnverifiable && isSelfIssued(c)
+}
 
 func isIssuer(issuer, issued *x509.Certificate) bool {
 	return hasIssuerName(issuer, issued) && issuer.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature) == nil

@@ -9,28 +9,34 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 // certificateFactory issues certificates that are valid for lifetime, and keeps their private keys.
 type certificateFactory struct {
-	t        *testing.T
-	keys     map[*x509.Certificate]ed25519.PrivateKey
-	lifetime time.Duration
+	t         *testing.T
+	keys      map[*x509.Certificate]ed25519.PrivateKey
+	lifetime  time.Duration
+	notBefore time.Time
 }
 
 func newCertificateFactory(t *testing.T) *certificateFactory {
-	return &certificateFactory{t, make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour}
+	return &certificateFactory{t, make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour, time.Time{}}
 }
 
 // issueCertificate generates a key if key is nil, and returns a root if issuer is nil.
 func (f *certificateFactory) issueCertificate(subject string, key ed25519.PrivateKey, issuer *x509.Certificate) *x509.Certificate {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotAfter: time.Now().Add(f.lifetime), IsCA: true, BasicConstraintsValid: true}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, NotBefore: f.notBefore, NotAfter: time.Now().Add(f.lifetime), IsCA: true, BasicConstraintsValid: true}
 	if key == nil {
 		_, key, _ = ed25519.GenerateKey(rand.Reader)
 	}
@@ -71,7 +77,9 @@ func (f *certificateFactory) startNode(chains ...*tls.Certificate) *Node {
 // checkTaskError expects no error if expected is empty.
 func checkTaskError(t *testing.T, name string, n *Node, expected string) {
 	t.Helper()
-	if err := n.runCertificateTask(t.Context()); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+	tasks := n.listTasks()
+	certificateTask := tasks[slices.IndexFunc(tasks, func(candidate *task) bool { return candidate.name == "certificate" })]
+	if err := certificateTask.run(t.Context()); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 		t.Errorf("%s: error = %v, expected %q", name, err, expected)
 	}
 }
@@ -89,6 +97,7 @@ func TestShorterChainOfAnUnknownIssuerIsReported(t *testing.T) {
 	previous, truncated := f.makeChain(lower, lower, upper), f.makeChain(renamedLower, renamedLower)
 	checkTaskError(t, "truncated", f.startNode(previous, truncated), `"CN=upper 2"`)
 	checkTaskError(t, "truncated twice", f.startNode(previous, truncated, f.makeChain(renamedLower, renamedLower)), `"CN=upper 2"`)
+	checkTaskError(t, "truncated twice, with other names", f.startNode(previous, truncated, f.makeChain(newLower, newLower)), `"CN=upper 3"`)
 	for name, chain := range map[string]*tls.Certificate{
 		"the previous chain":                 previous,
 		"renamed intermediates":              f.makeChain(renamedLower, renamedLower, renamedUpper),
@@ -104,6 +113,11 @@ func TestShorterChainOfAnUnknownIssuerIsReported(t *testing.T) {
 	roots.AddCert(root)
 	if !mayLackNewIntermediate(truncated, f.makeChain(upper, upper), roots) {
 		t.Error("a chain of the same length that has left the system's roots is not reported")
+	}
+	f.lifetime = -time.Hour
+	expired := f.issueCertificate("expired", nil, root)
+	if f.lifetime = time.Hour; !mayLackNewIntermediate(truncated, f.makeChain(expired, expired), roots) {
+		t.Error("a chain that has left the system's roots is not reported after the previous one has expired")
 	}
 	if roots.AddCert(newRoot); mayLackNewIntermediate(f.makeChain(newUpper, newUpper), previous, roots) {
 		t.Error("a shorter chain of another system root is reported")
@@ -134,4 +148,76 @@ func TestExpiredIntermediateIsReported(t *testing.T) {
 			t.Errorf("a cross-signed copy of a system root: error = %v, expected nil", err)
 		}
 	})
+}
+
+func TestIntermediateThatIsNotYetValidIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCertificateFactory(t)
+		root := f.issueCertificate("root", nil, nil)
+		f.notBefore = time.Now().Add(time.Minute)
+		issuer := f.issueCertificate("issuer", nil, root)
+		f.notBefore = time.Time{}
+		n := f.startNode(f.makeChain(issuer, issuer))
+		checkTaskError(t, "before its period", n, `"CN=issuer" is valid only`)
+		time.Sleep(2 * time.Minute)
+		checkTaskError(t, "within its period", n, "")
+	})
+}
+
+// A key rollover certificate has its root's name as subject and as issuer, but the root's previous key signs it.
+func TestLostKeyRolloverCertificateIsRetainedAndReported(t *testing.T) {
+	f := newCertificateFactory(t)
+	root := f.issueCertificate("root", nil, nil)
+	first := f.issueCertificate("root", nil, root)
+	second := f.issueCertificate("root", nil, first)
+	issuer, oldIssuer := f.issueCertificate("issuer", nil, second), f.issueCertificate("old issuer", nil, root)
+	complete := f.makeChain(issuer, issuer, second, first)
+	for name, truncated := range map[string]*tls.Certificate{"one lost": f.makeChain(issuer, issuer, second), "both lost": f.makeChain(issuer, issuer)} {
+		n := f.startNode(complete, truncated)
+		checkTaskError(t, name, n, `lacks the intermediate certificate "CN=root"`)
+		if count := len(n.certificate.Load().Certificate); count != len(complete.Certificate) {
+			t.Errorf("%s: the node serves %d certificates, expected %d", name, count, len(complete.Certificate))
+		}
+		checkTaskError(t, name+", then repaired", f.startNode(complete, truncated, complete), "")
+	}
+	checkTaskError(t, "with the new root", f.startNode(complete, f.makeChain(issuer, issuer, f.issueCertificate("root", f.keys[second], nil))), "")
+	reversed := f.issueCertificate("root", f.keys[root], first)
+	checkTaskError(t, "in both directions", f.startNode(complete, f.makeChain(issuer, issuer, second, first, reversed)), "")
+	checkTaskError(t, "of the old root", f.startNode(complete, f.makeChain(oldIssuer, oldIssuer)), "")
+}
+
+func TestCertificateMetricsCoverIntermediates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCertificateFactory(t)
+		f.lifetime = time.Minute
+		issuer := f.issueCertificate("issuer", nil, f.issueCertificate("root", nil, nil))
+		f.lifetime = time.Hour
+		chain := f.makeChain(issuer, issuer)
+		n := f.startNode(chain)
+		checkGauge(t, n, "cuvane_certificate_expiry_timestamp_seconds", issuer.NotAfter.Unix())
+		checkGauge(t, n, "cuvane_certificate_intermediate_expired", 0)
+		time.Sleep(2 * time.Minute)
+		checkGauge(t, n, "cuvane_certificate_expiry_timestamp_seconds", chain.Leaf.NotAfter.Unix())
+		checkGauge(t, n, "cuvane_certificate_intermediate_expired", 1)
+	})
+}
+
+func checkGauge(t *testing.T, n *Node, name string, expected int64) {
+	t.Helper()
+	metrics := make(chan prometheus.Metric)
+	go func() {
+		defer close(metrics)
+		collector{n}.collectNode(metrics, new(api.NodeStatus))
+	}()
+	var sample dto.Metric
+	for metric := range metrics {
+		if strings.Contains(metric.Desc().String(), `"`+name+`"`) {
+			if err := metric.Write(&sample); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	if sample.Gauge == nil || sample.Gauge.GetValue() != float64(expected) {
+		t.Errorf("%s = %v, expected %d", name, sample.Gauge, expected)
+	}
 }

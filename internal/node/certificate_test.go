@@ -187,7 +187,7 @@ func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
 	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
 	expiredUpper := issueCertificate("upper", keys[upper], root)
 	factory.lifetime = time.Hour
-	n.missingIssuer = nil
+	n.lastCompleteChain = nil
 	n.certificate.Store(makeChain(lower, lower, expiredUpper))
 	if chain := makeChain(lower, lower); errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()) == nil {
 		t.Error("a file that has only lost its expired intermediate gives no error")

@@ -76,10 +76,9 @@ type Node struct {
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
 	retirements *retirements
-	// missingIssuer is the raw subject of an intermediate that tls_cert_file has lost or may lack, and missingIssuerErr
-	// says which of the two. Only loadCertificate uses them.
-	missingIssuer    []byte
-	missingIssuerErr error
+	// lastCompleteChain is the chain that the node served before tls_cert_file lost an intermediate, or may have.
+	// It is nil otherwise. Only loadCertificate uses it.
+	lastCompleteChain *tls.Certificate
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
