@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -38,6 +39,15 @@ func TestNoExitCodeDeniesAnEarlierEffect(t *testing.T) {
 	} {
 		if coded, _ := errors.AsType[*exitError](adjustExitAfterEffect(newExitError(err))); coded.GetExitCode() != expected {
 			t.Errorf("%v has exit code %d after an effect, expected %d", err, coded.GetExitCode(), expected)
+		}
+	}
+}
+
+func TestRemovedAgentIsNotToldToRepeatTheCommand(t *testing.T) {
+	for err, expectsRepeat := range map[error]bool{client.ErrOutcomeUnknown: true, client.ErrAccessRevoked: false} {
+		coded, _ := errors.AsType[*exitError](newExitError(fmt.Errorf("pay: %w", err)))
+		if coded.GetExitCode() != 5 || strings.Contains(coded.Error(), "repeat this command") != expectsRepeat {
+			t.Errorf("%q has exit code %d, expected 5 and advice to repeat: %t", coded, coded.GetExitCode(), expectsRepeat)
 		}
 	}
 }

@@ -2,10 +2,14 @@ package mcpserver
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/cuvane/cuvane/client"
 )
 
 func TestShutdownCancelsRunningToolCalls(t *testing.T) {
@@ -33,4 +37,15 @@ func TestShutdownCancelsRunningToolCalls(t *testing.T) {
 			t.Error("the tool call still runs after the server's context has ended")
 		}
 	})
+}
+
+func TestRemovedAgentIsNotToldToRepeatPay(t *testing.T) {
+	for err, expected := range map[error]string{
+		client.ErrOutcomeUnknown: "Repeat pay with the same arguments",
+		client.ErrAccessRevoked:  "Do not repeat pay or use a new request_id",
+	} {
+		if message := addNextStep(fmt.Errorf("pay: %w", err)).Error(); !strings.Contains(message, expected) {
+			t.Errorf("message = %q, expected %q in it", message, expected)
+		}
+	}
 }

@@ -216,6 +216,22 @@ func TestConnectionsFromAClientsAddressDoNotDisplaceItBeforeItsHello(t *testing.
 	})
 }
 
+// With more hosts than mockConnectionLimit, no flooding host holds more connections than the client's.
+func TestConnectionsFromManyOtherHostsDoNotDisplaceAClientBeforeItsHello(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newMockPort()
+		client := p.openConnection(clientAddress, false)
+		for index := range 250 {
+			p.openConnection(fmt.Sprint("198.51.100.", index), false)
+		}
+		var violation error
+		if !client.isOpen() {
+			violation = errors.New("the client's connection was closed before firstCallTimeout")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
 // In each case, the largest group consists of one host's handshakes.
 func TestHandshakesDoNotExposeDelayedHellosToAFlood(t *testing.T) {
 	for name, testCase := range map[string]struct {
