@@ -13,17 +13,33 @@ const heldToFreeRatio = 16
 // shed, so one sender's could otherwise shed all other calls.
 const limitToReserveRatio = 8
 
-// Sender identifies the tenant and the member as which the source of a call has authenticated. Zero means none.
+// Sender identifies the tenant and the member as which the source of a call has last authenticated, and counts
+// the source's calls that were denied since then. Zero means none.
 type Sender uint64
 
-const senderMemberBits = 16
+const senderMemberBits, senderDenialBits = 16, 4
+
+// MaxDenialCount is the number of denials from which the tenants that a Sender names are presumed to be false.
+const MaxDenialCount = 1<<senderDenialBits - 1
 
 // NewSender returns a Sender that is not zero, from hashes of a tenant and of its member.
 func NewSender(tenant uint64, member uint16) Sender {
-	return Sender((tenant|1)<<senderMemberBits | uint64(member))
+	return Sender((tenant|1)<<senderMemberBits|uint64(member)) << senderDenialBits
 }
 
-func (s Sender) getTenant() uint64 { return uint64(s >> senderMemberBits) }
+// AddDenial returns s after one more call that lacked a role or a valid signature.
+func (s Sender) AddDenial() Sender {
+	if s == 0 || s.hasMaxDenials() {
+		return s
+	}
+	return s + 1
+}
+
+func (s Sender) hasMaxDenials() bool { return s&MaxDenialCount == MaxDenialCount }
+
+func (s Sender) getMember() uint64 { return uint64(s >> senderDenialBits) }
+
+func (s Sender) getTenant() uint64 { return s.getMember() >> senderMemberBits }
 
 // Limiter bounds the total cost of the calls that a process holds, whatever they wait for. It never makes a call
 // wait, and its decisions depend only on the calls that it holds now. Its methods are safe for concurrent use.
@@ -67,7 +83,10 @@ func (l *Limiter) TryAcquire(request Request) (retryDelay time.Duration, isAcqui
 	defer l.mutex.Unlock()
 	tenantAllowance := heldToFreeRatio*(limit-l.cost) - l.tenantCosts[request.Tenant]
 	// Of the senders that name one member, the heaviest stops first, and leaves room for the others.
-	senderCost := (l.senderTenantCosts[request.Sender.getTenant()] + l.senderCosts[uint64(request.Sender)]) / 2
+	senderCost := (l.senderTenantCosts[request.Sender.getTenant()] + l.senderCosts[request.Sender.getMember()]) / 2
+	if !request.Sender.hasMaxDenials() { // One sender may serve a heavy tenant and many light ones.
+		senderCost = min(senderCost, l.tenantCosts[request.Tenant])
+	}
 	if request.IsEssential || l.memberCosts[request.hashMember()]+senderCost < tenantAllowance {
 		l.addCost(&request, request.Cost)
 		return 0, true
@@ -103,7 +122,7 @@ func (l *Limiter) addCost(request *Request, cost int) {
 	addMapCost(l.memberCosts, request.hashMember(), cost)
 	if request.Sender != 0 {
 		addMapCost(l.senderTenantCosts, request.Sender.getTenant(), cost)
-		addMapCost(l.senderCosts, uint64(request.Sender), cost)
+		addMapCost(l.senderCosts, request.Sender.getMember(), cost)
 	}
 }
 

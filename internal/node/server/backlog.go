@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/node/admission"
@@ -21,6 +22,14 @@ func authenticateConnection(connection net.Conn, c *call) {
 	business, wallet := sha256.Sum256([]byte(c.business)), sha256.Sum256([]byte(c.wallet))
 	connlimit.SetSender(connection, uint64(admission.NewSender(binary.BigEndian.Uint64(business[:]), binary.BigEndian.Uint16(wallet[:]))))
 	connlimit.MarkAuthenticated(connection)
+}
+
+// countDenial updates the sender of connection if answer says that a payment lacked a role or a valid signature.
+// A concurrent update may be lost, which affects only the order of shedding until the next completed call.
+func countDenial(connection net.Conn, answer *response) {
+	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden {
+		connlimit.SetSender(connection, uint64(admission.Sender(connlimit.GetSender(connection)).AddDenial()))
+	}
 }
 
 // chooseLimiter returns the limiter of a payment's chain, and the payment's request to it.

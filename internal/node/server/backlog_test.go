@@ -270,9 +270,8 @@ func TestRolelessCallsUseNoBacklogOfTheNamedWallet(t *testing.T) {
 	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
 	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
 		for name, getWalletPath := range map[string]func(int) string{
-			"the wallet":      getTravelWalletPath,
-			"many wallets":    func(index int) string { return fmt.Sprint("acme/wallets/", index) },
-			"many businesses": getUnknownBusinessPath,
+			"the wallet":   getTravelWalletPath,
+			"many wallets": func(index int) string { return fmt.Sprint("acme/wallets/", index) },
 		} {
 			if err := checkPaymentsAfterFlood(acceptAuthenticatedConnection(t, sender), connection, getWalletPath); err != nil {
 				t.Errorf("a key of %s/%s names %s: %v", sender.business, sender.wallet, name, err)
@@ -296,4 +295,77 @@ func TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet(t *testing.T) 
 		}
 		return getUnknownBusinessPath(index)
 	}))
+}
+
+func TestBurstOnASharedConnectionShedsNoLightBusiness(t *testing.T) {
+	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: leaderlessBackend{}, Logger: slog.New(slog.DiscardHandler)})
+	tryAcquire := func(connection net.Conn, business string) bool {
+		limiter, request := s.chooseLimiter(&call{routeIndex: paymentRoute, business: business, sender: admission.Sender(connlimit.GetSender(connection))})
+		_, isAcquired := limiter.TryAcquire(request)
+		return isAcquired
+	}
+	for _, denialCount := range []int{0, admission.MaxDenialCount - 1} {
+		s.queues.initialize(leaderlessBackend{}, 1)
+		shared := acceptAuthenticatedConnection(t, &call{business: "heavy"})
+		sendDeniedPayments(t, shared, 2*admission.MaxDenialCount)
+		authenticateConnection(shared, &call{business: "heavy"})
+		sendDeniedPayments(t, shared, denialCount)
+		for range maxBacklogCount / 2 {
+			tryAcquire(shared, "heavy")
+		}
+		others := make([]net.Conn, 4)
+		for index := range others {
+			others[index] = acceptAuthenticatedConnection(t, &call{business: fmt.Sprint(index)})
+		}
+		for index := range maxBacklogCount {
+			tryAcquire(others[index%len(others)], fmt.Sprint(index%len(others)))
+		}
+		for index := range 30 {
+			if !tryAcquire(shared, fmt.Sprint("light-", index%10)) {
+				t.Fatalf("denialCount = %d: light payment %d was shed", denialCount, index)
+			}
+		}
+	}
+}
+
+// sendDeniedPayments sends count payments without a signature on connection.
+func sendDeniedPayments(t *testing.T, connection net.Conn, count int) {
+	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: leaderlessBackend{}, Logger: slog.New(slog.DiscardHandler)})
+	for range count {
+		request := &httpRequest{method: "PUT", target: "/v1/businesses/acme/wallets/travel/payments/order", connection: connection}
+		if status := s.handle(new(call), request).status; status != http.StatusUnauthorized {
+			t.Fatalf("status = %d, expected 401", status)
+		}
+	}
+}
+
+func TestDeniedFloodOfManyBusinessesShedsNoOtherSender(t *testing.T) {
+	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
+	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
+		flooding := acceptAuthenticatedConnection(t, sender)
+		sendDeniedPayments(t, flooding, admission.MaxDenialCount+1)
+		if err := checkPaymentsAfterFlood(flooding, connection, getUnknownBusinessPath); err != nil {
+			t.Errorf("a key of %s/%s: %v", sender.business, sender.wallet, err)
+		}
+	}
+	if sender := admission.Sender(0).AddDenial(); sender != 0 {
+		t.Errorf("an unauthenticated connection has sender %d after a denial, expected 0", sender)
+	}
+}
+
+// Until its payments are denied, nothing tells this flood from a connection that serves many light businesses.
+func TestUndeniedFloodOfManyBusinessesShedsNoOtherSender(t *testing.T) {
+	flooding, connection := acceptAuthenticatedConnection(t, &call{business: "other"}), acceptAuthenticatedConnection(t, &call{business: "acme"})
+	knownbug.ExpectFailure(t, checkPaymentsAfterFlood(flooding, connection, getUnknownBusinessPath))
+}
+
+func TestOnlyMissingRolesAndInvalidSignaturesCountAsDenials(t *testing.T) {
+	connection := acceptAuthenticatedConnection(t, &call{business: "acme"})
+	for answer, expected := range map[*response]bool{{status: 401}: true, {status: 403}: true, {status: 409}: false, {status: 429}: false, {status: 503}: false} {
+		previous := connlimit.GetSender(connection)
+		countDenial(connection, answer)
+		if isCounted := connlimit.GetSender(connection) != previous; isCounted != expected {
+			t.Errorf("status %d: isCounted = %t, expected %t", answer.status, isCounted, expected)
+		}
+	}
 }

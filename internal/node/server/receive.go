@@ -37,6 +37,8 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 	answer := s.memory.reserveResponse(c, s.answerRequest(c, request))
 	if c.business != "" && answer.isCompleted() {
 		authenticateConnection(request.connection, c)
+	} else if c.routeIndex == paymentRoute {
+		countDenial(request.connection, &answer)
 	}
 	s.metrics.record(c.routeIndex, answer.status, time.Since(start))
 	return answer
