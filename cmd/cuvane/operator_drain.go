@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"os"
@@ -62,8 +60,7 @@ interrupted, until --cancel. A restart or an upgrade needs no drain.`,
 }
 
 // newNodeClientConfig returns the settings for calls to a node from its own machine. They trust the
-// system's CAs, those in caFile unless that is empty, and the node's own certificates. With caFile, only the
-// self-signed ones of those count, so that an incomplete chain fails as it does for clients.
+// system's CAs, and those in caFile, as clients do. If caFile is empty, the node's own certificates replace it.
 func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config, error) {
 	manifest, err := config.LoadManifest(nodeConfig.ManifestFile)
 	if err != nil {
@@ -73,13 +70,10 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 	if err != nil {
 		return client.Config{}, err
 	}
-	chainText, _ := os.ReadFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
-	for block, rest := pem.Decode(chainText); block != nil; block, rest = pem.Decode(rest) {
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && (caFile == "" || bytes.Equal(certificate.RawSubject, certificate.RawIssuer)) {
-			roots.AddCert(certificate)
-		}
-	}
-	if caFile != "" {
+	if caFile == "" {
+		chainText, _ := os.ReadFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
+		roots.AppendCertsFromPEM(chainText)
+	} else {
 		certificates, err := os.ReadFile(caFile)
 		if err != nil {
 			return client.Config{}, err
