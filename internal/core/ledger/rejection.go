@@ -164,6 +164,9 @@ func isDefinite(problem *api.Problem) bool {
 		problem.Code != api.ProblemOverloaded && problem.Code != api.ProblemQuotaExceeded && problem.Code != api.ProblemUnavailable
 }
 
+// UnrecordedRejectionPrefix precedes the rejection's code in the detail of the 429 that replaces it.
+const UnrecordedRejectionPrefix = "this request would be rejected as "
+
 // planRejection decides how to record the rejection of request, and returns the group whose limit it
 // counts against. isNeeded is false if the rejection is recorded already, or if that limit is reached. In
 // the second case, overload is the problem to return.
@@ -186,7 +189,7 @@ func (l *Ledger) planRejection(request *wire.Request, code api.ProblemCode) (gro
 		group = firstRolelessGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
 	}
 	if !l.rejections.hasRoom(request.Key, group) {
-		return 0, false, newQuotaExceeded(untilNextExpiry, "this request would be rejected as %s, and too many were rejected in the last minutes", code)
+		return 0, false, newQuotaExceeded(untilNextExpiry, UnrecordedRejectionPrefix+"%s, and too many were rejected in the last minutes", code)
 	}
 	return group, true, nil
 }

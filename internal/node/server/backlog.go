@@ -1,12 +1,15 @@
 package server
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 )
@@ -27,7 +30,9 @@ func authenticateConnection(connection net.Conn, c *call) {
 // countDenial updates the sender of connection if answer says that a payment lacked a role or a valid signature.
 // A concurrent update may be lost, which affects only the order of shedding until the next completed call.
 func countDenial(connection net.Conn, answer *response) {
-	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden {
+	const unrecordedDenial = ledger.UnrecordedRejectionPrefix + api.ProblemForbidden // A flood fills the table of rejections.
+	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden ||
+		answer.status == http.StatusTooManyRequests && bytes.Contains(answer.body, []byte(unrecordedDenial)) {
 		connlimit.SetSender(connection, uint64(admission.Sender(connlimit.GetSender(connection)).AddDenial()))
 	}
 }

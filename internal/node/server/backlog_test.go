@@ -361,7 +361,13 @@ func TestUndeniedFloodOfManyBusinessesShedsNoOtherSender(t *testing.T) {
 
 func TestOnlyMissingRolesAndInvalidSignaturesCountAsDenials(t *testing.T) {
 	connection := acceptAuthenticatedConnection(t, &call{business: "acme"})
-	for answer, expected := range map[*response]bool{{status: 401}: true, {status: 403}: true, {status: 409}: false, {status: 429}: false, {status: 503}: false} {
+	newUnrecordedRejection := func(code api.ProblemCode) *response {
+		return new(newProblemResponse(api.NewProblem(api.ProblemQuotaExceeded, ledger.UnrecordedRejectionPrefix+"%s", code)))
+	}
+	for answer, expected := range map[*response]bool{
+		{status: 401}: true, {status: 403}: true, newUnrecordedRejection(api.ProblemForbidden): true,
+		{status: 409}: false, &overloadedResponse: false, &unavailableResponse: false, newUnrecordedRejection(api.ProblemNotFound): false,
+	} {
 		previous := connlimit.GetSender(connection)
 		countDenial(connection, answer)
 		if isCounted := connlimit.GetSender(connection) != previous; isCounted != expected {
