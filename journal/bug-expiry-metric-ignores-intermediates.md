@@ -6,4 +6,4 @@
 
 **Cost.** It also counts a cross-signed copy that no client needs.
 
-**Test.** `node.TestChainIsCheckedAlongItsSignatures`.
+**Tests.** `node.TestChainIsCheckedAlongItsSignatures` and `node.TestCertificateMetricsCoverIntermediates`.

@@ -13,7 +13,7 @@ intermediate fails the task until the file is complete, also after that intermed
 **Cost.** To drop a private root's cross-signed copy, an operator must append the root or restart the node.
 
 **New names.** If the intermediates had new names too, the chain was adopted without an error, and `status --config` trusted the node's own file. Now the task
-fails if the last issuer is unknown and the previous chain was longer or led to a system root. With `--ca-file`, `status` trusts only the self-signed
+fails if the last issuer is unknown and the previous chain was longer or led to a system root. With `--ca-file`, `status` trusts [none](bug-ca-file-trusts-own-root.md) of the
 certificates of the node's file, so it also finds the other truncated chains.
 
 That has two costs. After a move to a private root with fewer intermediates, or from a public root, the task fails until the root is appended or the node restarts.

@@ -16,4 +16,4 @@ Sending the stored bytes with the 409, for the SDK to repeat: one dishonest node
 
 **Cost.** The old key gets the result only with the exact bytes.
 
-**Tests.** `client.TestRevokedAgentRetriesDespiteDryRun`, and TypeScript's `retry.test.ts`.
+**Tests.** `client.TestRevokedAgentRetriesDespiteDryRun`, `TestRemovedAgentIsNotToldToRepeat*`, the script `bulk.txtar`, and TypeScript's `retry.test.ts`.

@@ -18,7 +18,7 @@ With five real nodes of two cores each, 74 of the victim's 150 payments got 429 
 
 **Rejected.** Separate shares for each sender: behind a proxy, one wallet's burst arrives on connections of many senders, and would get a share for each.
 
-**Cost.** One wallet's burst can fill 84% of the limit instead of 89%. The businesses on one connection are together limited like one sender. A forwarded call has up to nine more bytes,
+**Cost.** One wallet's burst can fill 84% of the limit instead of 89%. A [regression](bug-shared-connection-sheds-light-businesses.md) narrowed the rule. A forwarded call has up to nine more bytes,
 in the unreleased peer protocol 9, and a completed call computes two short hashes.
 
 **Still open.** A proxy that shares its connections among clients hides the flood's sender. And while the node holds a flood's calls, other calls can take the room that it left, as when the flood

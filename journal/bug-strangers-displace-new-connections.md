@@ -15,4 +15,4 @@ can still displace it. Until its hello is read, so can silent connections from i
 
 **Cost.** The listener keeps a heap of its groups.
 
-**Tests.** Those of `node/connlimit/newclient_test.go`. Three of them show what remains, and are expected to fail.
+**Tests.** Those of `node/connlimit/newclient_test.go`. Four of them show what remains, and are expected to fail.
