@@ -101,8 +101,8 @@ type Status struct {
 	// IsRemoved means that another node of this operator has taken over, and that three operators
 	// have recorded it. The host may then delete the data.
 	IsRemoved bool
-	// NeedsRebuild means that the leader's log starts after this replica's log ends. The host
-	// obtains a checkpoint, sets the data aside and calls New again. The flag is one peer's word,
+	// NeedsRebuild means that the leader's log starts after this replica's log ends, or cannot be matched with it.
+	// The host obtains a checkpoint, sets the data aside and calls New again. The flag is one peer's word,
 	// so the host keeps the data until it has verified the checkpoint.
 	NeedsRebuild               bool
 	Commit, Applied, LastIndex uint64
@@ -329,7 +329,7 @@ func (r *Replica) GetStatus() Status {
 		Epoch:        r.membership.recoveryIndex,
 		EpochTime:    r.membership.recoveryTime,
 		IsRemoved:    r.isRemoved,
-		NeedsRebuild: r.leaderBaseIndex > r.log.hardState.Commit,
+		NeedsRebuild: r.leaderBaseIndex > r.log.hardState.Commit || r.mismatchedCommit != 0 && r.mismatchedCommit == r.log.hardState.Commit,
 		Commit:       r.log.hardState.Commit,
 		Applied:      r.applied,
 		LastIndex:    r.log.lastIndex,

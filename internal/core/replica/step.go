@@ -21,6 +21,8 @@ type followerState struct {
 	isAckRequested bool
 	// leaderBaseIndex is the leader's base index if the leader says that this log ends before it.
 	leaderBaseIndex uint64
+	// mismatchedCommit is the latest commit index for which a leader has named another term from before its recovery.
+	mismatchedCommit uint64
 	// peerAcks holds the latest acknowledgement of each operator's voter, and highestPeerAck is an
 	// upper bound of their indexes.
 	peerAcks       [cluster.OperatorCount]peerAck
@@ -137,6 +139,17 @@ func (r *Replica) handleAppend(m *message) error {
 		r.isAckRequested = true
 		r.stepLibrary(m)
 		return nil
+	}
+	// A term from before a recovery may be only a lower bound (see disk.LogState.IsIncomplete).
+	switch commit := r.log.hardState.Commit; {
+	case !isRecoveryBetween(m.logTerm, m.term):
+	case m.index > commit && m.index <= min(r.log.lastIndex, m.commit):
+		// It could match a replaced entry. With m.term the library rejects the append, and the leader retries from commit.
+		//guard:effect I8 TestInexactBaseTermNeitherCommitsNorBlocksAFollower
+		m.logTerm, m.commit, m.entries = m.term, 0, nil
+	case m.index == commit && m.logTerm != r.log.getTerm(commit):
+		// A checkpoint's hashes show whether the logs have forked.
+		r.mismatchedCommit = commit
 	}
 	if commit := r.log.hardState.Commit; m.index < commit {
 		// No append may reach committed entries. This one makes the library answer with that index.
