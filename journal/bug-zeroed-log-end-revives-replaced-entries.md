@@ -11,6 +11,6 @@
 
 **Rejected, by reading.** Comparing hashes, which cover verdicts and so need a replay from index 1. Distrusting every such state: the commit index is saved late, so ordinary backups would lose their logs.
 
-**Cost and limits.** While stamps are behind log time, intact data can fail the check. It misses a replacement only if clocks that went back give the same millisecond.
+**Cost and limits.** While stamps were behind log time, [intact data failed the check](bug-intact-logs-marked-incomplete.md). It misses a replacement only if clocks that went back give the same millisecond.
 
 **Tests.** `storage.TestZeroedEndRevivesNoReplacedEntry`, `node.TestStampsShowWhetherAStateHasAppliedALog`.

@@ -19,17 +19,17 @@ func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*sto
 	return storage.Open(options)
 }
 
-// isStateOfLog reports whether state's log time is the last stamp in log up to the applied index. An entry and its
+// isStateOfLog reports whether state's last stamp is the last one in log up to the applied index. An entry and its
 // replacement are an election apart, so their stamps differ. The stored hashes cover verdicts, so they would need a replay.
-// The result is also false while stamps are behind log time.
+// Before entry version 3, the result is also false while stamps are behind log time.
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
-	head, headErr := ledger.ReadHead(state)
+	appliedIndex, appliedStamp, stateErr := ledger.ReadLastApplied(state)
 	stored, err := log.Load()
-	if err := cmp.Or(headErr, err); err != nil {
+	if err := cmp.Or(stateErr, err); err != nil {
 		return false, err
 	}
-	stamp, err := readLatestStamp(log, stored.BaseIndex, head.Index)
-	return stamp == head.Time, err
+	stamp, err := readLatestStamp(log, stored.BaseIndex, appliedIndex)
+	return stamp == appliedStamp, err
 }
 
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if

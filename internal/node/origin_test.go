@@ -73,3 +73,36 @@ func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 		}
 	}
 }
+
+func TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog(t *testing.T) {
+	if err := checkStampsBehindLogTime(t, wire.EntryVersion3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStampsBehindLogTimeOfEntryVersion2(t *testing.T) {
+	knownbug.ExpectFailure(t, checkStampsBehindLogTime(t, wire.EntryVersion2))
+}
+
+// checkStampsBehindLogTime reopens the ledger for each entry, and compares it with a log that has that entry or another.
+func checkStampsBehindLogTime(t *testing.T, version wire.EntryVersion) error {
+	memory := memorydisk.New()
+	for i, appliedStamp := range []int64{900, 500, 0, 901} {
+		applied, err := ledger.Open(ledger.Config{
+			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+		})
+		index, entry := uint64(i+1), wire.EncodeEntry(appliedStamp, nil)
+		entry[0] = byte(version)
+		if err := errors.Join(err, applied.Apply(index, entry), applied.Flush()); err != nil || applied.GetVersion() != version {
+			t.Fatalf("version = %d, error = %v", applied.GetVersion(), err)
+		}
+		for _, stamp := range []int64{499, 900, appliedStamp} {
+			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: wire.EncodeEntry(stamp, nil)}}}, func(error) {})
+			memory.Sync()
+			if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (stamp == appliedStamp) || err != nil {
+				return errors.Join(fmt.Errorf("applied stamp %d, stored stamp %d: isStateOfLog = %t", appliedStamp, stamp, actual), err)
+			}
+		}
+	}
+	return nil
+}

@@ -23,6 +23,7 @@ const (
 // prefixes of its own, so that compacting it does not rewrite policies or history.
 const (
 	prefixMetadata  = 'm' // nothing: metadata
+	prefixStampLag  = 'l' // nothing: log time minus the last applied stamp, unless that is zero
 	prefixHashBlock = 'h' // log index divided by hashesPerBlock: the hash after each of those entries
 
 	prefixBusinessCounters = 'b' // business ID: number, event count, chain head and budget

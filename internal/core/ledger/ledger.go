@@ -90,6 +90,8 @@ type Ledger struct {
 
 	// clusterTime is the cluster's time while a request is checked outside Apply, and otherwise zero.
 	clusterTime int64
+	// stampLag is the value under prefixStampLag, or zero.
+	stampLag int64
 
 	isApplying bool
 	hasher     hash.Hash
@@ -120,6 +122,7 @@ func Open(config Config) (*Ledger, error) {
 	l.prefetcher = prefetcher{store: &l.store, index: &l.index, state: config.State}
 	l.head.Hash = sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
+	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
 	l.flushedIndex = l.head.Index
 	l.loadHeadHistory()
 	l.loadOpenPayments()
@@ -149,6 +152,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 	if stamp, ok := wire.ReadStamp(entry); ok {
 		previousVersion, previousTime := l.version, l.head.Time
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
+		l.recordStampLag(l.head.Time - stamp)
 		if l.version != previousVersion {
 			l.updateDeadlines(nil)
 		}
@@ -277,13 +281,28 @@ func (l *Ledger) readMetadata(d *wire.Decoder) {
 
 // ReadAppliedIndex returns the log index that a flushed state reflects.
 func ReadAppliedIndex(state disk.Reader) (uint64, error) {
-	head, err := ReadHead(state)
-	return head.Index, err
+	index, _, err := ReadLastApplied(state)
+	return index, err
 }
 
-// ReadHead returns the head of a flushed state.
-func ReadHead(state disk.Reader) (Head, error) {
+// ReadLastApplied returns a flushed state's index and the last stamp that it has applied. Before
+// wire.EntryVersion3, stamp is the log time, which may be later.
+func ReadLastApplied(state disk.Reader) (index uint64, stamp int64, err error) {
 	l := &Ledger{store: newStore(state, environment{}, nil)}
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
-	return l.head, l.err
+	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
+	return l.head.Index, l.head.Time - l.stampLag, l.err
+}
+
+func (l *Ledger) readStampLag(d *wire.Decoder) { l.stampLag = int64(d.ReadUvarint()) }
+
+func (l *Ledger) recordStampLag(lag int64) {
+	if l.version < wire.EntryVersion3 || lag == l.stampLag {
+		return
+	}
+	if l.stampLag = lag; lag == 0 {
+		l.delete(l.makeKey(prefixStampLag))
+	} else {
+		l.set(l.makeKey(prefixStampLag), appendUvarints(nil, uint64(lag)))
+	}
 }

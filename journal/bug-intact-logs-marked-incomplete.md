@@ -1,0 +1,15 @@
+# Intact logs were marked as incomplete after a clock correction
+
+**Found by** a model that tested recovery. It was a regression of the [check for a zeroed end](bug-zeroed-log-end-revives-replaced-entries.md).
+
+**Symptom.** Nodes stopped while their stamps were behind log time, and rebooted. `approve` then froze all shards despite three intact voters.
+
+**Cause.** The check compared the log's last stamp with log time, which is the highest stamp.
+
+**Fix.** From entry version 3 on, the state holds the difference, so the check compares stamp with stamp.
+
+**Rejected, by reading.** Skipping the check if there is an anchor, which a power loss can leave stale. Accepting any earlier stamp, which is what a replaced entry has.
+
+**Cost and limits.** One state key while the two differ. A state of entry version 2 lacks it.
+
+**Tests.** `node.TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog`. `node.TestStampsBehindLogTimeOfEntryVersion2` is expected to fail.
