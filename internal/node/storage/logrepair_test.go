@@ -314,6 +314,22 @@ func TestCopyOfAStartingNodeHasTheIncompleteLog(t *testing.T) {
 	mustSucceed(t, f.store.Close())
 }
 
+func TestCopyOfAStartingNodeRollsBackNoCompleteLog(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
+	mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
+	f.appendEntry(1, newEntry(26), 26)
+	copies := listMatches(t, f.fileSystem, testOptions.DataDir, "set-aside-store")
+	mustSucceed(t, errors.Join(f.store.Close(), f.fileSystem.Rename(f.store.directory, filepath.Join(testOptions.DataDir, "set-aside-manual"))))
+	mustSucceed(t, errors.Join(f.fileSystem.Rename(copies[0], f.store.directory), f.fileSystem.Remove(testOptions.AnchorFile), f.openStore(OpenAndRepair)))
+	var violation error
+	if lastIndex := f.readLog(1).LastIndex; lastIndex != 26 {
+		violation = fmt.Errorf("the complete log ends at index %d, expected 26", lastIndex)
+	}
+	mustSucceed(t, f.store.Close())
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestLaterAppendsLeaveTheDamagedCopyUnchanged(t *testing.T) {
 	f := newRepairFixture(t)
 	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
