@@ -10,8 +10,8 @@ const (
 	PolicySchemaVersion   = 2
 )
 
-// FreezeIDParameter is the query parameter in which a policy edit names the Problem.FreezeID of the repeated freeze
-// that it lifts. It proves that the edit was signed after that freeze.
+// FreezeIDParameter is the query parameter in which a policy edit names the Problem.FreezeID of the freeze
+// that it lifts. It proves that the edit was signed after that freeze. The zero Hash requests that ID and the freeze's age.
 const FreezeIDParameter = "freeze_id"
 
 // BusinessPolicy governs a business and all its wallets. A nil cap means no cap.

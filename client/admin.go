@@ -19,6 +19,8 @@ const (
 	paymentPath  = walletPath + "/payments/{request_id}"
 	// keyGenerationTime is how long a healthy node may take to create wallets.
 	keyGenerationTime = 10 * time.Second
+	// maxFreezeAgeSamples bounds the copies of an edit that are sent to measure a freeze's age.
+	maxFreezeAgeSamples = 10
 )
 
 // PutBusiness creates a business, with version 1 and a platform key, or replaces its policy.
@@ -30,41 +32,48 @@ func (c *Client) PutBusiness(ctx context.Context, business string, policy api.Bu
 
 type editStartKey struct{}
 
-// WithEditStart returns a context in which PutBusiness and PutWalletPolicy lift no freeze that was repeated after
+// WithEditStart returns a context in which PutBusiness and PutWalletPolicy lift no freeze that came after
 // startedAt. The default is the start of their call, which is too late if reads or a prompt follow the admin's decision.
 func WithEditStart(ctx context.Context, startedAt time.Time) context.Context {
 	return context.WithValue(ctx, editStartKey{}, startedAt)
 }
 
-// putPolicy sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's
-// ID, but only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
+// putPolicy sends a policy edit. If that conflicts with a freeze, it sends the edit again with the freeze's ID, but
+// only if the freeze is older than the edit's start. It compares durations, so the clocks' offsets do not matter.
+// An answer's latency counts against the age, so it first resends the same signed request, whose answer needs no commit.
 func putPolicy[P any](ctx context.Context, c *Client, request *call, query url.Values) (*P, error) {
 	startedAt := time.Now()
-	if editStart, isSet := ctx.Value(editStartKey{}).(time.Time); isSet && editStart.Before(startedAt) {
+	request.signedAt = startedAt
+	if editStart, isSet := ctx.Value(editStartKey{}).(time.Time); isSet && !editStart.After(startedAt) {
 		startedAt = editStart
+		query.Set(api.FreezeIDParameter, api.Hash{}.String())
 	}
+	var conflict *api.Problem
+	var hasFreezeID, isUnknown bool
 	request.observeProblem = func(problem *api.Problem) {
+		if problem.FreezeID != (api.Hash{}) {
+			conflict = problem
+		}
 		if problem.FreezeAgeMilliseconds > measureElapsedTime(startedAt).Milliseconds() {
 			query.Set(api.FreezeIDParameter, problem.FreezeID.String())
+			hasFreezeID, request.signedAt = true, time.Time{}
 		}
 	}
-	sendEdit := func() (*P, error) {
-		edit := *request
+	for sendCount := 1; ; sendCount++ {
+		edit, isFinal := *request, hasFreezeID
 		if len(query) > 0 {
 			edit.target += "?" + query.Encode()
 		}
-		return fetch[P](ctx, c, &edit, nil)
+		conflict = nil
+		policy, err := fetch[P](ctx, c, &edit, nil)
+		if isUnknown && getProblemCode(err) != "" {
+			err = newUnknownOutcomeError(err)
+		}
+		isUnknown = errors.Is(err, ErrOutcomeUnknown)
+		if isFinal || conflict == nil || !isUnknown && getProblemCode(err) == "" || !hasFreezeID && sendCount == maxFreezeAgeSamples {
+			return policy, err
+		}
 	}
-	policy, firstErr := sendEdit()
-	isUnknown := errors.Is(firstErr, ErrOutcomeUnknown)
-	if !query.Has(api.FreezeIDParameter) || !isUnknown && getProblemCode(firstErr) == "" {
-		return policy, firstErr
-	}
-	policy, err := sendEdit()
-	if isUnknown && getProblemCode(err) != "" {
-		err = newUnknownOutcomeError(err)
-	}
-	return policy, err
 }
 
 // GetBusiness returns a business's policy.

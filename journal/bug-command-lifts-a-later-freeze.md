@@ -7,7 +7,7 @@
 **Cause.** The SDK compared the freeze's age with the duration of its own call, which began after the reads and the prompt.
 
 **Fix.** A caller can name an earlier start: `client.WithEditStart` in Go, and `startedAt` in TypeScript. Every command passes its own start.
-After an unknown outcome the commands advised a repetition, which has a later start. They now warn of that.
+After an unknown outcome the commands advised a repetition, which has a later start. They now warn of that if the target is frozen.
 
 **Cost.** One option in each SDK. A command that begins within one commit's latency after a repeated freeze exits with 6, and must be repeated.
 

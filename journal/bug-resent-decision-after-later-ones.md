@@ -12,3 +12,9 @@ executed if its timestamp is old enough for it to have been displaced. Keeping e
 **Cost.** Up to 47 bytes for each recent decider of an open payment, in entry version 3. In those two cases, a delayed decision without effect gets `executed` too.
 
 **Test.** `server.TestResentDecisionIsReportedAsExecutedAfterLaterOnes`.
+
+**Two missed cases,** found by a model that tested this fix.
+
+- Decisions from before the upgrade had no fingerprints. The switch to entry version 3 now counts them as displaced: `ledger.TestDisplacedDecisionOfEntryVersion2CountsAsExecuted`.
+- Open: a final payment has no trace of a key whose retractions were trimmed. A fix must store each such key, which the trimming exists to prevent, or give `executed`
+  to strangers. `ledger.TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted` is expected to fail.

@@ -98,11 +98,17 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 		if err := s.warnOfRecovery(); err != nil {
 			return err
 		}
+		var isUnfreeze bool
+		if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
+			if isUnfreeze, err = s.selectPolicy(change.Wallet).isFrozen(); err != nil {
+				return err
+			}
+		}
 		if err := s.confirm(isConfirmed, "Sign this change?"); err != nil {
 			return err
 		}
 		err = review.Send(s.ctx, s.client, s.business, change)
-		if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
+		if isUnfreeze {
 			err = adjustExitOfUnfreeze(err)
 		}
 	} else {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -117,7 +118,8 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 	runCommand(0, "freeze --all")
 	changeID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "unfreeze --all --yes --json"))[1]
 
-	for _, command := range []string{"change sign --yes " + changeID, "unfreeze --all --yes"} {
+	expectAdvice := func(command string, hasWarning bool) {
+		defer forge.Store(nil)
 		var putCount atomic.Int32
 		forge.Store(new(forgery(func(response *http.Response, body string) string {
 			if response.Request.Method != http.MethodPut {
@@ -130,8 +132,17 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 			response.StatusCode = problem.Status
 			return string(must(api.Encode(problem)))
 		})))
-		if output := runCommand(5, command); !strings.Contains(output, "can lift that freeze") || strings.Contains(output, "unchanged") {
-			t.Errorf("cuvane %s printed no warning against a repetition: %s", command, output)
+		if output := runCommand(5, command); strings.Contains(output, "can lift that freeze") != hasWarning || strings.Contains(output, "unchanged") == hasWarning {
+			t.Errorf("cuvane %s printed %s, expected hasWarning to be %t", command, output, hasWarning)
 		}
 	}
+	expectAdvice("change sign --yes "+changeID, true)
+	expectAdvice("unfreeze --all --yes", true)
+	runCommand(0, "change sign --yes --key second", changeID)
+	policyFile := filepath.Join(directory, "policy.yaml")
+	if err := os.WriteFile(policyFile, []byte(runCommand(0, "policy show")+"daily_cap: 5\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	editID := regexp.MustCompile(`"id":\s*"(\w+)"`).FindStringSubmatch(runCommand(4, "policy apply --json -f", policyFile))[1]
+	expectAdvice("change sign --yes "+editID, false)
 }

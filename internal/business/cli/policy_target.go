@@ -16,6 +16,7 @@ type policyEditor interface {
 	diff(path string, setsExitCode bool) error
 	apply(path string, baseVersion uint64) error
 	getCurrentVersion() (uint64, error)
+	isFrozen() (bool, error)
 	freeze() error
 	unfreeze(isConfirmed bool) error
 }
@@ -183,6 +184,15 @@ func (t *policyTarget[P]) getCurrentVersion() (uint64, error) {
 	}
 	version, _ := t.getFields(current)
 	return *version, nil
+}
+
+func (t *policyTarget[P]) isFrozen() (bool, error) {
+	current, err := t.get()
+	if err != nil {
+		return false, err
+	}
+	_, isFrozen := t.getFields(current)
+	return *isFrozen, nil
 }
 
 func (t *policyTarget[P]) putNextVersion(edited *P) error {

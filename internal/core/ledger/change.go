@@ -177,6 +177,7 @@ func (l *Ledger) commitChange(b *business, c *ChangeRecord) {
 		defer l.handleAgentChange(w, w.policy) // Its refusals follow the event of the change.
 	}
 	l.storeChange(b, c)
+	l.recordFrozenVersion(b, w, c)
 	switch c.Kind {
 	case api.ChangeCreateWallets:
 		l.createWallets(b, c.created)

@@ -105,7 +105,7 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	if problem := l.checkNoPendingRefusals(b); problem != nil && !document.Frozen {
 		return changeCheck{problem: problem, business: b}
 	}
-	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version)), business: b}
+	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version, b.policy.Frozen)), business: b}
 }
 
 func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
@@ -126,7 +126,7 @@ func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
 		return changeCheck{problem: api.NewProblem(api.ProblemInvalidRequest, "wallet %q is closed, and its policy cannot change", w.id)}
 	}
 	if problem = checkVersion(document.Version, w.policy.Version); problem == nil {
-		problem = cmp.Or(newInvalidRequest(b.policy.CheckWallet(document)), l.checkPolicySchema(w, request), l.checkFreezeOrder(b, request, w.policy.Version))
+		problem = cmp.Or(newInvalidRequest(b.policy.CheckWallet(document)), l.checkPolicySchema(w, request), l.checkFreezeOrder(b, request, w.policy.Version, w.policy.Frozen))
 	}
 	return changeCheck{problem: problem, business: b}
 }

@@ -145,6 +145,8 @@ func (l *Ledger) deriveDecisionTimes() {
 			for _, call := range calls {
 				if call.Timestamp >= l.head.Time-api.MaxClockSkew.Milliseconds() {
 					p.addDecisionTime(call.Key, decision, call.Timestamp, l.head.Time)
+					times := p.findDecisionTimes(call.Key)
+					times.evictedTimestamp = times.latestTimestamp // The record has no fingerprints.
 					l.markPaymentDirty(p)
 				}
 			}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // signDecisionWithOffset signs a decision on payment "a" with a clock that is ahead by offset.
@@ -147,4 +149,38 @@ func TestDecisionsOfAShardAreBounded(t *testing.T) {
 	f.expect(f.decide(approver2, "a", api.DecisionApprove), "quota_exceeded")
 	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
 	expectEqual(t, "size after the retraction", f.decisionSize, otherSize)
+}
+
+func TestDisplacedDecisionOfEntryVersion2CountsAsExecuted(t *testing.T) {
+	f, upgraded := newFixture(t), newEmptyFixture(t, 1)
+	f.reserve("a", 300)
+	approval := f.signDecision(approver1, api.DecisionApprove)
+	f.expect(f.submit(approval), "approved")
+	for _, decision := range []api.Decision{api.DecisionRetract, api.DecisionApprove, api.DecisionRetract} {
+		f.decide(approver1, "a", decision)
+	}
+	for _, entry := range f.entries {
+		upgraded.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
+	}
+	upgraded.apply(nil)
+	expectEqual(t, "HasExecuted", must(upgraded.HasExecuted(approval)), true)
+}
+
+func TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("a", 300)
+	approval := f.signDecision(approver1, api.DecisionApprove)
+	f.expect(f.submit(approval), "approved")
+	f.decide(approver1, "a", api.DecisionRetract)
+	for _, approver := range f.replaceApprovers(0, 3) {
+		f.expect(f.decideWithPadding(approver, api.DecisionApprove, 15000), "approved")
+		f.expect(f.decideWithPadding(approver, api.DecisionRetract, 15000), "pending_approval")
+	}
+	expectEqual(t, "HasExecuted of the open payment", must(f.HasExecuted(approval)), true)
+	f.expect(f.call(admin1, "DELETE", "/wallets/w/payments/a", nil), "canceled")
+	var violation error
+	if !must(f.HasExecuted(approval)) {
+		violation = errors.New("HasExecuted is false for an approval that took effect")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -234,7 +234,7 @@ func (f *fixture) submit(request *wire.Request) Outcome {
 	f.t.Helper()
 	predicted, done, err := f.predictOutcome(request)
 	f.check(err)
-	predicted.IsProvisional = false
+	predicted.IsProvisional, predicted.IsLateFreezeConflict = false, IsFreezeConflict(predicted.Problem)
 	isSameTime := f.now == f.GetHead().Time
 	f.apply(f.AppendRequest(nil, request))
 	outcome := f.outcomes[request.Signature]

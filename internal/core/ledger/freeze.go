@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
@@ -66,11 +67,22 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 	}
 }
 
-// A freezeRenewal is the latest freeze that renewed a version of a policy.
+// recordFrozenVersion stores the time of c, a change that has taken effect, if it is a frozen policy. w is c's wallet or nil.
+func (l *Ledger) recordFrozenVersion(b *business, w *wallet, c *ChangeRecord) {
+	isFrozen := c.Kind == api.ChangeBusinessPolicy && b.policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.policy.Frozen
+	if isFrozen && l.version >= wire.EntryVersion3 {
+		renewal := freezeRenewal{logTime: l.head.Time, id: c.ID}
+		//guard:effect I5 TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze
+		l.set(l.makeFreezeRenewalKey(b, c.Wallet), renewal.append(nil))
+	}
+}
+
+// A freezeRenewal is the latest freeze of a policy.
 type freezeRenewal struct {
+	// version is the one that the freeze renewed, or zero if it made a new version.
 	version uint64
 	logTime int64
-	// id is the hash of the freeze's signature, which only its sender can know in advance.
+	// id is the hash of the freeze's signature, which only its sender can know in advance, or the new version's change ID.
 	id api.Hash
 }
 
@@ -90,26 +102,33 @@ func (l *Ledger) makeFreezeRenewalKey(b *business, walletID string) []byte {
 
 // checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that may have come after it
 // was signed. The edit is provably later if it has the freeze's ID, or a timestamp that no accepted clock showed then.
-func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVersion uint64) *api.Problem {
+// An edit with api.FreezeIDParameter began before it was signed, so neither its timestamp nor its version proves that.
+func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVersion uint64, isFrozen bool) *api.Problem {
+	if !isFrozen || isFrozenPolicy(request) {
+		return nil
+	}
 	var renewal freezeRenewal
 	l.decode(l.makeFreezeRenewalKey(b, request.Wallet), renewal.read)
 	maxTimestamp := renewal.logTime + api.MaxClockSkew.Milliseconds()
-	if renewal.version != currentVersion || isFrozenPolicy(request) || request.Timestamp > maxTimestamp {
+	isSignedLater := renewal.version != currentVersion || request.Timestamp > maxTimestamp
+	age := max(l.head.Time, l.clusterTime) - renewal.logTime
+	hasAge := age > 0 || l.clusterTime == renewal.logTime // Log time stands still while it is ahead of the clocks.
+	if renewal == (freezeRenewal{}) || isSignedLater && (!hasAge || !request.HasFreezeIDParameter()) {
 		return nil
 	}
 	//guard:require I5 TestDelayedVoteDoesNotLiftARenewedFreeze
 	if request.HasFreezeID(renewal.id) {
 		return nil
 	}
-	age := max(l.head.Time, l.clusterTime) - renewal.logTime
-	problem := api.NewProblem(api.ProblemVersionConflict,
-		"an admin repeated the freeze %d ms ago, perhaps after this change began: to lift it, send the change again; a client that does not send the query %s must first wait %d s",
-		age, api.FreezeIDParameter, (maxTimestamp-request.Timestamp)/1000+1)
+	problem := api.NewProblem(api.ProblemVersionConflict, "the latest freeze was %d ms ago, perhaps after this change began: to lift it, send the change again", age)
+	if !request.HasFreezeIDParameter() {
+		problem.Detail += fmt.Sprintf("; a client that does not send the query %s must first wait %d s", api.FreezeIDParameter, (maxTimestamp-request.Timestamp)/1000+1)
+	}
 	problem.FreezeID, problem.FreezeAgeMilliseconds = renewal.id, age
 	return problem
 }
 
-// IsFreezeConflict reports whether problem, which may be nil, rejects an edit for lack of a repeated freeze's ID.
+// IsFreezeConflict reports whether problem, which may be nil, rejects an edit for lack of a freeze's ID.
 func IsFreezeConflict(problem *api.Problem) bool {
 	return problem != nil && problem.FreezeID != api.Hash{}
 }

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
@@ -218,4 +220,50 @@ func TestRepeatedFreezesStoreNoPolicy(t *testing.T) {
 			t.Errorf("%d freezes stored %d bytes, expected at most %d each", freezeCount, growth, maxBytesPerFreeze)
 		}
 	}
+}
+
+var zeroFreezeIDQuery = "?freeze_id=" + api.Hash{}.String()
+
+func TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze(t *testing.T) {
+	for _, path := range freezePaths {
+		for name, prepareTarget := range map[string]func(*fixture){
+			"renewal":          func(*fixture) {},
+			"after withdrawal": func(f *fixture) { f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok") },
+			"after unfreeze":   func(f *fixture) { f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "")), "ok") },
+		} {
+			t.Run(name+path, func(t *testing.T) {
+				f := newFixture(t)
+				f.expect(f.call(admin2, "POST", path, nil), "ok")
+				prepareTarget(f)
+				f.advance(time.Minute)
+				f.expect(f.call(admin2, "POST", path, nil), "ok")
+				f.advance(time.Hour)
+				problem := f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery)), "version_conflict").Problem
+				expectEqual(t, "age in seconds", problem.FreezeAgeMilliseconds/1000, 3600)
+				f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+problem.FreezeID.String())), "ok")
+				f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery)), "ok") // The target is not frozen.
+			})
+		}
+	}
+}
+
+func TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	outcome, _, err := f.Precheck(f.signUnfreezeWithQuery(admin1, "/freeze", zeroFreezeIDQuery), f.now-time.Minute.Milliseconds())
+	f.check(err)
+	var violation error
+	if !IsFreezeConflict(outcome.Problem) {
+		violation = errors.New("the unfreeze is admitted without a comparison of its start with the freeze's age")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestFreezeConflictInApplyIsMarkedAsLate(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	vote := f.signUnfreezeWithQuery(admin1, "/freeze", "")
+	f.apply(f.AppendRequest(nil, vote))
+	expectEqual(t, "IsLateFreezeConflict", f.outcomes[vote.Signature].IsLateFreezeConflict, true)
 }

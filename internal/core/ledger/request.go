@@ -50,6 +50,7 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 		return
 	}
 	if outcome := l.makeOutcome(request, a); l.err == nil {
+		outcome.IsLateFreezeConflict = IsFreezeConflict(a.problem)
 		l.observer.HandleOutcome(&request.Signature, outcome)
 	}
 }

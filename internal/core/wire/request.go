@@ -244,6 +244,11 @@ func (r *Request) GetPolicySchema() int {
 	return 1
 }
 
+// HasFreezeIDParameter reports whether the query has api.FreezeIDParameter, with any value.
+func (r *Request) HasFreezeIDParameter() bool {
+	return len(r.listQueryValues(api.FreezeIDParameter)) > 0
+}
+
 // HasFreezeID reports whether the query parameter api.FreezeIDParameter is id.
 func (r *Request) HasFreezeID(id api.Hash) bool {
 	return slices.Contains(r.listQueryValues(api.FreezeIDParameter), id.String())

@@ -99,7 +99,7 @@ func (s *Server) submit(c *call) response {
 	if err != nil {
 		return s.newErrorResponse(c, err)
 	}
-	if ledger.IsFreezeConflict(outcome.Problem) {
+	if ledger.IsFreezeConflict(outcome.Problem) && !outcome.IsLateFreezeConflict {
 		c.editPenalty.LimitDuration(maxFreezeConflictPenalty)
 	}
 	describe := func() response { return s.describeOutcome(c, &outcome) }

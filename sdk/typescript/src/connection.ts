@@ -22,6 +22,10 @@ const MAX_WAIT_MS = 60_000;
 /** No two clocks that the cluster accepts differ by more, whatever a node says. */
 const MAX_CLOCK_DIFFERENCE_MS = 600_000;
 const REPOLL_DELAY_MS = 50;
+/** Bounds the copies of an edit that are sent to measure a freeze's age. */
+const MAX_FREEZE_AGE_SAMPLES = 10;
+/** Requests the ID and the age of the freeze that an edit would lift. */
+const ZERO_FREEZE_ID = "0".repeat(64);
 /** Routes a call without a business, so that its answers replace no shard's leader. */
 const NO_SHARD = -1;
 const MAX_BODY_SIZE = 8 << 20;
@@ -49,7 +53,7 @@ export interface CallOptions {
 }
 
 export interface EditOptions extends CallOptions {
-  /** The edit lifts no freeze that was repeated after this time. The default is the start of the call. */
+  /** The edit lifts no freeze that came after this time. The default is the start of the call. */
   startedAt?: Date;
 }
 
@@ -72,6 +76,8 @@ export interface RequestOptions<T> extends WaitOptions {
   resolvesConflict?: boolean;
   /** That of an earlier request, perhaps from another clock, which this one must follow. */
   latestTimestamp?: number;
+  /** Replaces the time of signing, in Unix milliseconds, so that several calls send one signature. */
+  signedAt?: number;
   /** Marks a call whose signed payment could otherwise have the transaction of another request ID. */
   needsSealReceipt?: boolean;
   /** What a PUT submits. Its answer omits it. */
@@ -166,27 +172,39 @@ export class Connection {
   }
 
   /**
-   * Sends a policy edit. If that would lift a repeated freeze, it sends the edit again with the freeze's ID, but
-   * only if the freeze is older than this call. It compares durations, so the clocks' offsets do not matter.
+   * Sends a policy edit. If that conflicts with a freeze, it sends the edit again with the freeze's ID, but only if
+   * the freeze is older than the edit's start. It compares durations, so the clocks' offsets do not matter. An answer's
+   * latency counts against the age, so it first resends the same signed request, whose answer needs no commit.
    */
   async putPolicy<T>(resource: Resource, options: RequestOptions<T> & EditOptions): Promise<T> {
-    const [startedAt, wallStartedAt] = [performance.now(), Math.min(Date.now(), Number(options.startedAt ?? Infinity))];
-    const query = { ...options.query };
-    const observeProblem = ({ freeze_id: id, freeze_age_ms: ageMs = 0 }: ProblemError): void => {
-      if (ageMs > measureElapsedMs(startedAt, wallStartedAt)) {
-        query.freeze_id = id;
+    const [startedAt, calledAt] = [performance.now(), Date.now()];
+    const wallStartedAt = Math.min(calledAt, Number(options.startedAt ?? Infinity));
+    const initialId = options.startedAt === undefined ? undefined : ZERO_FREEZE_ID;
+    let freezeId: string | undefined;
+    let isUnknown = false;
+    for (let sendCount = 1; ; sendCount++) {
+      const isFinal = freezeId !== undefined;
+      const query = { ...options.query, freeze_id: freezeId ?? initialId };
+      const signedAt = isFinal ? undefined : calledAt;
+      let conflict: ProblemError | undefined;
+      const observeProblem = (problem: ProblemError): void => {
+        if (problem.freeze_id !== undefined) {
+          conflict = problem;
+        }
+        if ((problem.freeze_age_ms ?? 0) > measureElapsedMs(startedAt, wallStartedAt)) {
+          freezeId = problem.freeze_id;
+        }
+      };
+      try {
+        return await this.request("PUT", resource, { ...options, query, signedAt, observeProblem });
+      } catch (cause) {
+        const error: unknown = isUnknown && cause instanceof ProblemError ? new OutcomeUnknownError(cause) : cause;
+        const isExhausted = freezeId === undefined && sendCount === MAX_FREEZE_AGE_SAMPLES;
+        if (isFinal || conflict === undefined || isExhausted || error instanceof PendingChangeError) {
+          throw error;
+        }
+        isUnknown = error instanceof OutcomeUnknownError;
       }
-    };
-    try {
-      return await this.request("PUT", resource, { ...options, observeProblem });
-    } catch (firstError) {
-      if (query.freeze_id === undefined || firstError instanceof PendingChangeError) {
-        throw firstError;
-      }
-      return this.request("PUT", resource, { ...options, query }).catch((error: unknown) => {
-        const isUnknown = firstError instanceof OutcomeUnknownError && error instanceof ProblemError;
-        throw isUnknown ? new OutcomeUnknownError(error) : error;
-      });
     }
   }
 
@@ -240,12 +258,12 @@ export class Connection {
 
   #signRequest(
     { method, target, body }: HttpRequest,
-    { latestTimestamp = 0, needsSealReceipt }: RequestOptions<never>,
+    { latestTimestamp = 0, signedAt = Date.now(), needsSealReceipt }: RequestOptions<never>,
   ): Record<string, string> {
     const earliest = Number.isSafeInteger(latestTimestamp)
       ? Math.min(latestTimestamp, Date.now() + MAX_CLOCK_DIFFERENCE_MS) + 1
       : 0;
-    const timestamp = String(Math.max(Date.now(), earliest));
+    const timestamp = String(Math.max(signedAt, earliest));
     const bodyHash = createHash("sha256").update(body).digest("hex");
     const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
     return {

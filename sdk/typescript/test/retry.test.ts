@@ -320,6 +320,20 @@ test("an unfreeze does not lift a freeze that was repeated after startedAt", asy
   await assert.rejects(unfreeze, { code: "version_conflict" });
 });
 
+test("startedAt covers a freeze that made a version, and an insufficient age is measured again", async (context) => {
+  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
+  const frozen = await admin.freezeBusiness(business);
+  const policy = { ...frozen, version: frozen.version + 1, frozen: false };
+  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
+    agent.withKey(adminKey).putBusiness(business, policy, { startedAt: new Date(Date.now() - 3_600_000) });
+  await assert.rejects(liftFreeze(), { code: "version_conflict" });
+  proxies.intercept = ({ forward }) => {
+    proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 7_200_000 }));
+    return forward();
+  };
+  assert.equal((await liftFreeze()).frozen, false);
+});
+
 test("a submission has a deadline, which a slow clock misses only once", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
   const getTime = Date.now.bind(Date);

@@ -1,0 +1,21 @@
+# An unfreeze ignored its start after a long prompt or a new version
+
+**Found by** a model that tested [the previous fix](bug-command-lifts-a-later-freeze.md).
+
+**How it showed.** A prompt that was confirmed 305 s after a repeated freeze lifted it. `unfreeze --yes` with delayed reads lifted a later freeze that had made a version.
+
+**Cause.** Clients compare their start only with the age in a conflict. The ledger gave none if the timestamp or the version proved that the edit was *signed* after the freeze.
+
+**Fix.** An edit with an explicit start sends a zero `freeze_id`, and gets the conflict whatever its timestamp is. A frozen version stores its time in the record
+that repeated freezes use. An answer's latency counts against the age, so the SDKs send the same signed request up to 10 times before they return the conflict.
+
+**Rejected.** Refusing old starts in the client leaves a fast clock's window open. The history has the version's time, but no read has the cluster's time to compare it with.
+Returning the conflict after a lost answer was tried and reverted: one dishonest node could then deny an unfreeze that took effect.
+
+**Cost.** A command's unfreeze uploads its body twice and logs a rejection. With 5 copies, none of 300 commands and 1 of 450 SDK calls with `startedAt` got a false conflict
+directly after a freeze, on a busy machine. Ages do not grow while log time is ahead of the clocks, which can delay the unfreeze of a recent freeze.
+
+**Open.** A version from that period has no age, and is lifted as before. Otherwise one slow clock could block each unfreeze for 5 minutes.
+`ledger.TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks` is expected to fail.
+
+**Tests.** `ledger.TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze`, `client/unfreeze_test.go`, and TypeScript's "startedAt covers a freeze that made a version".
