@@ -252,10 +252,18 @@ func (r *Replica) handleReport(m *message) error {
 }
 
 // isLearnerBeforeRecovery reports whether the replica is a restarted learner, and reported is the membership of an
-// unfinished offline recovery that it has not applied. The voters whose reports it awaits do not exist until it has joined.
+// offline recovery that it has not applied. The reports that it awaits may never arrive: the voters of an unfinished recovery
+// do not exist until it has joined, and if it counts as restored, it needs a fourth operator.
 func (r *Replica) isLearnerBeforeRecovery(reported *membership) bool {
-	return !r.hasAdoptedTerm && !r.membership.hasMember(r.id) && getMajority(reported.voters.count()) < cluster.Threshold &&
-		(reported.changedAt.term >= r.membership.changedAt.term+recoveryTermStep || r.lacksAppliedRecovery(&r.membership) && !r.lacksAppliedRecovery(reported))
+	if r.hasAdoptedTerm || r.membership.hasMember(r.id) {
+		return false
+	}
+	lacksRecovery := r.lacksAppliedRecovery(&r.membership) && !r.lacksAppliedRecovery(reported)
+	if getMajority(reported.voters.count()) < cluster.Threshold {
+		return lacksRecovery || reported.changedAt.term >= r.membership.changedAt.term+recoveryTermStep
+	}
+	// A voter that has yet to replay its promotion keeps its ID, which the quorum may need.
+	return lacksRecovery && !reported.hasMember(r.id) && r.applied >= r.log.hardState.Commit
 }
 
 // isFromVoter reports whether the sender is its operator's voter, or has replaced the voter that

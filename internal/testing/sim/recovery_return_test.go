@@ -226,3 +226,31 @@ func TestMachinesFromBeforeARecoverySignNothing(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// Operators 4 and 5 are down, so the target of the move never gets the reports of three other operators.
+func TestMoveAfterARecoverySurvivesARestartOfItsTarget(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay <= 200*time.Millisecond; delay += 10 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 1, func(w *world) {
+				s := newScenarioWithSiblings(w, cluster.NewOperatorSet(2))
+				holder, target := s.nodes[1], s.nodes[5]
+				s.enableStoredApprovals()
+				s.recoverFromLoss(1, s.nodes[2:]...)
+				s.startInOrder(s.nodes...)
+				s.waitForRecovery(cluster.AllOperators)
+				s.nodes[3].kill()
+				s.nodes[4].kill()
+				s.runFor(3 * time.Second)
+				holder.setDraining(true)
+				s.waitUntil(recoveryTimeout, "the move has begun", func() bool { return target.getStatus(0).IsHosted })
+				s.runFor(delay)
+				target.kill()
+				target.start()
+				s.waitUntil(recoveryTimeout, "the replica has moved", func() bool { return !holder.getStatus(0).IsHosted })
+				s.waitForRecovery(cluster.NewOperatorSet(1, 2, 3))
+			})
+		})
+	}
+}
