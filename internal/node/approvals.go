@@ -1,6 +1,10 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,32 +26,38 @@ const (
 	MaxRecoveryFileSize = cluster.MaxShardCount * (128 << 10)
 )
 
-// appliedApproval is the part of a recovery.Approval that a node needs. Package recovery verifies a file before it stores it.
-type appliedApproval struct {
-	ClusterID api.Hash `json:"cluster_id"`
+// StoredApproval is the part of a recovery.Approval that a node needs.
+type StoredApproval struct {
+	ClusterID api.Hash         `json:"cluster_id"`
+	Operator  cluster.Operator `json:"operator"`
 	Plans     []struct {
 		Shard cluster.Shard `json:"shard"`
 		Time  uint64        `json:"time"`
 	} `json:"plans"`
+	Signature []byte `json:"signature"`
 }
 
 // loadAppliedEpochTimes returns shard.Config.AppliedEpochTimes. It skips the approvals of other clusters.
-func loadAppliedEpochTimes(settings *config.Node, clusterID cluster.ID, logger *slog.Logger) (map[cluster.Shard]uint64, error) {
+func loadAppliedEpochTimes(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (map[cluster.Shard]uint64, error) {
 	epochTimes := make(map[cluster.Shard]uint64)
 	for _, file := range []string{settings.KeyFile, settings.AnchorFile} {
-		paths, err := ListFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+AppliedApprovalInfix)
+		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)
 		// Earlier releases need no read permission for these directories.
 		if errors.Is(err, fs.ErrPermission) {
 			logger.Warn("cannot list the applied approvals, so data from before a recovery can vote", "error", err)
 		} else if err != nil {
 			return nil, fmt.Errorf("list the applied approvals: %w", err)
 		}
+		for _, path := range ignoredPaths {
+			logger.Warn("a file does not count as an applied approval, because its name does not end in .json", "path", path)
+		}
 		for _, path := range paths {
-			approval, err := readAppliedApproval(path)
+			approval, isOwn, err := ReadStoredApproval(path, manifest)
 			if err != nil {
 				return nil, fmt.Errorf("applied approval %s: %w; any operator's approval of that recovery can replace it", path, err)
 			}
-			if approval.ClusterID != api.Hash(clusterID) {
+			if !isOwn {
+				logger.Warn("ignoring the applied approval of another cluster", "path", path, "cluster_id", approval.ClusterID)
 				continue
 			}
 			for _, plan := range approval.Plans {
@@ -58,15 +68,43 @@ func loadAppliedEpochTimes(settings *config.Node, clusterID cluster.ID, logger *
 	return epochTimes, nil
 }
 
-func readAppliedApproval(path string) (approval appliedApproval, _ error) {
+// ReadStoredApproval fails if the file is damaged. isOwn is false for the file of another cluster, which it cannot verify.
+func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval StoredApproval, isOwn bool, _ error) {
 	data, err := config.ReadTextFileWithLimit(path, MaxRecoveryFileSize)
-	if err == nil {
-		err = json.Unmarshal(data, &approval)
+	var compact bytes.Buffer
+	if err := cmp.Or(err, json.Unmarshal(data, &approval), json.Compact(&compact, data)); err != nil {
+		return approval, false, err
 	}
-	if err == nil && (approval.ClusterID == api.Hash{} || len(approval.Plans) == 0) {
-		err = errors.New("cluster_id or plans is missing")
+	if approval.ClusterID == (api.Hash{}) || len(approval.Plans) == 0 {
+		return approval, false, errors.New("cluster_id or plans is missing")
 	}
-	return approval, err
+	// The signed statement is the compact file with a null signature. With the own ID in it, a valid signature
+	// distinguishes a damaged cluster_id from that of another cluster.
+	ownID := api.Hash(manifest.ID())
+	statement := strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1)
+	statement = strings.Replace(statement, `"signature":"`+base64.StdEncoding.EncodeToString(approval.Signature)+`"`, `"signature":null`, 1)
+	isValid := len(approval.Signature) == ed25519.SignatureSize &&
+		manifest.VerifyStatement(approval.Operator, []byte(statement), [ed25519.SignatureSize]byte(approval.Signature))
+	isOwn = approval.ClusterID == ownID
+	//guard:reject I8 TestAppliedEpochTimesAreTheLatestOfTheOwnCluster
+	if isOwn != isValid {
+		return approval, false, fmt.Errorf("the signature on the file is invalid for its cluster_id %s", approval.ClusterID)
+	}
+	return approval, isOwn, nil
+}
+
+// ListApprovalFiles returns the paths that start with file and infix. ignoredPaths holds those that do not end in .json,
+// such as checksum and backup files.
+func ListApprovalFiles(file, infix string) (paths, ignoredPaths []string, _ error) {
+	candidates, err := ListFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
+	for _, path := range candidates {
+		if filepath.Ext(path) == ".json" {
+			paths = append(paths, path)
+		} else {
+			ignoredPaths = append(ignoredPaths, path)
+		}
+	}
+	return paths, ignoredPaths, err
 }
 
 // ListFilesWithPrefix returns no path if directory does not exist.

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,29 +15,53 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
 
 func TestAppliedEpochTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	settings := &config.Node{KeyFile: filepath.Join(t.TempDir(), "operator.key"), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
-	own, logger := cluster.ID{1}, slog.New(slog.DiscardHandler)
-	writeApproval := func(path string, clusterID cluster.ID, plans string) {
-		if err := os.WriteFile(path, fmt.Appendf(nil, `{"cluster_id":"%s","plans":[%s]}`, api.Hash(clusterID), plans), 0o600); err != nil {
+	manifest, keys := keyfiletest.NewCluster(1)
+	var output strings.Builder
+	own, logger := manifest.ID(), slog.New(slog.NewTextHandler(&output, nil))
+	signApproval := func(clusterID cluster.ID, plans string) []byte {
+		fields := fmt.Sprintf(`"cluster_id":"%s","operator":1,"plans":[%s],"signature":`, api.Hash(clusterID), plans)
+		signature := ed25519.Sign(keys[0].Identity, []byte("{"+fields+"null}"))
+		return fmt.Appendf(nil, "{%s %q}\n", fields, base64.StdEncoding.EncodeToString(signature))
+	}
+	writeFile := func(path string, data []byte) {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	writeApproval(settings.KeyFile+".applied-1.json", own, `{"shard":0,"time":20}`)
-	writeApproval(settings.AnchorFile+".applied-2.json", own, `{"shard":0,"time":10},{"shard":2,"time":11}`)
-	writeApproval(settings.KeyFile+".applied-3.json", cluster.ID{2}, `{"shard":1,"time":30}`)
-	writeApproval(settings.KeyFile+".approved-4.json", own, `{"shard":0,"time":40}`)
+	foreignPath, checksumPath := settings.KeyFile+".applied-3.json", settings.KeyFile+".applied-1.json.sha256"
+	writeFile(settings.KeyFile+".applied-1.json", signApproval(own, `{"shard":0,"time":20}`))
+	writeFile(settings.AnchorFile+".applied-2.json", signApproval(own, `{"shard":0,"time":10},{"shard":2,"time":11}`))
+	writeFile(foreignPath, signApproval(cluster.ID{2}, `{"shard":1,"time":30}`))
+	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
+	writeFile(checksumPath, []byte("checksum"))
 	expected := map[cluster.Shard]uint64{0: 20, 2: 11}
-	if actual, err := loadAppliedEpochTimes(settings, own, logger); err != nil || !maps.Equal(actual, expected) {
+	if actual, err := loadAppliedEpochTimes(settings, manifest, logger); err != nil || !maps.Equal(actual, expected) {
 		t.Errorf("loadAppliedEpochTimes = %v, %v, expected %v", actual, err, expected)
 	}
-	for _, plans := range []string{"", "{", `{"time":-1}`} {
+	for _, path := range []string{foreignPath, checksumPath} {
+		if err := os.Remove(path); err != nil || !strings.Contains(output.String(), path) {
+			t.Errorf("Remove = %v and the log is %q, expected a warning with %q", err, output.String(), path)
+		}
+	}
+
+	damagedFiles := [][]byte{signApproval(own, ""), signApproval(own, "{"), signApproval(own, `{"time":-1}`)}
+	intact := signApproval(own, `{"shard":0,"time":20}`)
+	// The last base64 digit has unused bits.
+	for offset := range bytes.Index(intact, []byte("==")) - 1 {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1
+		damagedFiles = append(damagedFiles, damaged)
+	}
+	for _, data := range damagedFiles {
 		path := settings.KeyFile + ".applied-5.json"
-		writeApproval(path, own, plans)
-		if _, err := loadAppliedEpochTimes(settings, own, logger); err == nil || !strings.Contains(err.Error(), path) {
-			t.Errorf("plans %q gave error %v, expected one with %q", plans, err, path)
+		writeFile(path, data)
+		if _, err := loadAppliedEpochTimes(settings, manifest, logger); err == nil || !strings.Contains(err.Error(), path) {
+			t.Fatalf("content %s gave error %v, expected one with %q", data, err, path)
 		}
 	}
 }

@@ -163,7 +163,7 @@ func (n *Node) buildCore(options Options) error {
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
-	epochTimes, err := loadAppliedEpochTimes(n.settings, n.clusterID, n.logger)
+	epochTimes, err := loadAppliedEpochTimes(n.settings, n.manifest, n.logger)
 	if err != nil {
 		return err
 	}

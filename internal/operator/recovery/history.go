@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -165,7 +164,7 @@ func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned
 	if err != nil {
 		return nil, err
 	}
-	if isRecoveryFile(outputPath) {
+	if readFormat(outputPath) == approvalFormat {
 		paths = append(paths, outputPath)
 	}
 	var ignoredPaths []string
@@ -210,7 +209,7 @@ func (p *Participant) storeApprovals(infix string, approvals ...*Approval) error
 func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ error) {
 	for _, infix := range infixes {
 		for _, file := range []string{p.settings.KeyFile, p.settings.AnchorFile} {
-			found, err := node.ListFilesWithPrefix(filepath.Dir(file), filepath.Base(file)+infix)
+			found, _, err := node.ListApprovalFiles(file, infix)
 			if err != nil {
 				return nil, fmt.Errorf("list the stored approvals, which needs read permission for the directories of key_file and anchor_file: %w", err)
 			}
@@ -220,11 +219,14 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 	return paths, nil
 }
 
-// readOwnApprovals skips the files of other clusters and formats.
+// readOwnApprovals skips the files of other clusters and formats, but fails if a header is damaged.
 func (p *Participant) readOwnApprovals(paths ...string) (own []*Approval, _ error) {
 	approvals, err := ReadFiles[Approval](paths)
 	for i, approval := range approvals {
 		if approval.header != p.newHeader(approvalFormat) {
+			if _, _, err := node.ReadStoredApproval(paths[i], p.manifest); err != nil {
+				return nil, fmt.Errorf("%s: %w", paths[i], err)
+			}
 			continue
 		}
 		if err := p.checkApproval(approval); err != nil {

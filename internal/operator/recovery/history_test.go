@@ -245,3 +245,28 @@ func TestApproveNamesUnplannedShardsAndSiblingsWithoutAReport(t *testing.T) {
 		t.Errorf("the unplanned shards and the siblings without a report are %s, expected %s", actual, expected)
 	}
 }
+
+func TestInspectRejectsAStoredApprovalWithADamagedHeader(t *testing.T) {
+	for expectedText, damage := range map[string]func(*Approval){
+		"cluster_id": func(a *Approval) { a.ClusterID[0] ^= 1 },
+		"signature":  func(a *Approval) { a.Format = "cuvane-recovery-approval-v2" },
+	} {
+		p := newParticipantsWithDirectories(t)[0]
+		approval := approve(t, p, newReport(p, 9))
+		damage(approval)
+		if err := p.storeApprovals(appliedInfix, approval); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := p.Inspect(nil); !strings.Contains(fmt.Sprint(err), expectedText) {
+			t.Errorf("Inspect = %v, expected an error with %q", err, expectedText)
+		}
+	}
+}
+
+func TestInspectIgnoresAChecksumFile(t *testing.T) {
+	p := newParticipantsWithDirectories(t)[0]
+	writeErr := os.WriteFile(p.settings.KeyFile+appliedInfix+"1.json.sha256", []byte("checksum"), 0o600)
+	if _, err := p.Inspect(nil); errors.Join(writeErr, err) != nil {
+		t.Error(errors.Join(writeErr, err))
+	}
+}

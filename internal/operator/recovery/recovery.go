@@ -176,8 +176,14 @@ func checkOutputPath(path string) error {
 	return err
 }
 
-func isRecoveryFile(path string) bool {
+func isRecoveryFile(path string) bool { return strings.HasPrefix(readFormat(path), formatPrefix) }
+
+// readFormat returns the empty string if the file has no readable header.
+func readFormat(path string) string {
 	var stored header
 	data, err := config.ReadTextFileWithLimit(path, node.MaxRecoveryFileSize)
-	return err == nil && json.Unmarshal(data, &stored) == nil && strings.HasPrefix(stored.Format, formatPrefix)
+	if err != nil || json.Unmarshal(data, &stored) != nil {
+		return ""
+	}
+	return stored.Format
 }
