@@ -70,3 +70,42 @@ func TestLostBaseRoundIsRepeatedWithItsOwnSigners(t *testing.T) {
 		}
 	})
 }
+
+// At 5 Mbit/s a connection, OT yields 12 signatures a second, so the backlog outlasts dkls.Timeout.
+func TestBacklogBeyondTheRateOfOTWastesNoRounds(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		const paymentCount = 160
+		w.startThreeBaseSigners()
+		for _, n := range w.nodes {
+			if n.process != nil {
+				n.kill()
+				n.start()
+				w.limitBandwidth(n, 1600*time.Nanosecond)
+			}
+		}
+		w.runFor(recoveryTimeout)
+		w.signPayments(1)
+		w.runFor(time.Second)
+		set := w.findLeader(0).process.set
+		initialLimit, initialRoundCount := set.GetPaymentLimit(api.ChainBase), set.Coordinators.Counters.Rounds.Load()
+		for range paymentCount {
+			w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
+			w.runFor(10 * time.Millisecond)
+		}
+		overloadLimit := set.GetPaymentLimit(api.ChainBase)
+		w.waitUntil(time.Minute, "the backlog is final", w.arePaymentsFinal)
+		for _, p := range w.payments {
+			if w.history.GetState(p.id) != history.StateSigned {
+				w.fail("payment %s has answer %+v, expected a signature", p.requestID, p.answer)
+			}
+		}
+		if count := set.Coordinators.Counters.Rounds.Load() - initialRoundCount; count > paymentCount*11/10 {
+			w.fail("the leader started %d rounds for %d payments", count, paymentCount)
+		}
+		if overloadLimit > initialLimit/4 {
+			w.fail("the backlog lowered the admission limit from %d only to %d", initialLimit, overloadLimit)
+		}
+		w.waitUntil(3*time.Second, "the admission limit has recovered", func() bool { return set.GetPaymentLimit(api.ChainBase) == initialLimit })
+	})
+}
