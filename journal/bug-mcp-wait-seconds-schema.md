@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `cli.TestMCPAndSettlementOnTestnet`.
+**Tests.** `cli.TestMCPAndSettlementOnTestnet`, `mcpserver.TestGetPaymentWaitsAtMost30Seconds`.

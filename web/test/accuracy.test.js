@@ -80,6 +80,17 @@ test("an approval and a retraction that leave the same status have different mes
   assert.match(await page.locator(".toasts .notice").innerText(), /pending approval. You retracted your approval/);
 });
 
+test("an approval that has no effect during signing can be repeated", async () => {
+  const payment = JSON.parse(fixture.run("show tiers messages --json"));
+  await loadPage("#approvals");
+  await clickCardButton("Two messages", "Approve");
+  await page.route("**/approvals?*", (route) => route.fulfill({ json: { ...payment, status: "signing", approved_by: [] } }), { times: 1 });
+  await clickButton("Approve payment");
+  await page.getByRole("dialog").getByText("If the signing times out, the payment may wait again").waitFor();
+  await page.getByRole("button", { name: "Approve payment" }).waitFor();
+  await page.keyboard.press("Escape");
+});
+
 test("a rejection can be repeated after a quota, and during signing", async () => {
   const payment = JSON.parse(fixture.run("show tiers messages --json"));
   await loadPage("#approvals");

@@ -40,6 +40,10 @@ type getPaymentInput struct {
 	WaitSeconds uint64 `json:"wait_seconds,omitempty" jsonschema:"How long to wait for approvers. Values above 30 count as 30."`
 }
 
+func (i getPaymentInput) getWait() time.Duration {
+	return time.Duration(min(i.WaitSeconds, maxWaitSeconds)) * time.Second
+}
+
 type paymentOutput struct {
 	Payment  *api.Payment `json:"payment"`
 	NextStep string       `json:"next_step"`
@@ -141,7 +145,7 @@ func addNextStep(err error) error {
 }
 
 func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, error) {
-	payment, err := w.Handle.GetPayment(ctx, input.RequestID, time.Duration(min(input.WaitSeconds, maxWaitSeconds))*time.Second)
+	payment, err := w.Handle.GetPayment(ctx, input.RequestID, input.getWait())
 	if err != nil {
 		return nil, err
 	}
