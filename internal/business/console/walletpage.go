@@ -30,12 +30,12 @@ func fetchWalletPage(ctx context.Context, readPage walletPageReader, cursor stri
 			return nil, err
 		}
 		page.Items, page.NextCursor = append(page.Items, part.Items...), part.NextCursor
-		if part.NextCursor == "" || limit > 1 && len(part.Items) < limit {
+		if part.NextCursor == "" || limit > 1 && (len(part.Items) == 0 || time.Now().After(deadline)) {
 			break
 		}
 		maxLimit := pageSize
 		if slices.ContainsFunc(part.Items, hasLargePolicy) {
-			maxLimit = int(time.Duration(limit) * time.Until(deadline) / max(time.Since(startedAt), time.Millisecond))
+			maxLimit = int(time.Duration(len(part.Items)) * time.Until(deadline) / max(time.Since(startedAt), time.Millisecond))
 		}
 		limit = min(maxLimit, pageSize-len(page.Items))
 	}

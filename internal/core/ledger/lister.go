@@ -114,6 +114,13 @@ func (r *Lister) ListWallets(prefix, search, cursor string, limit int) (api.Page
 	return page, err
 }
 
+// A page of several wallets has at most payeesPerPageItem payees for each item of its limit, so that a client on a
+// slow link can bound the response. minPagePayeeBudget takes about a second at 2 Mbit/s.
+const (
+	payeesPerPageItem  = 100
+	minPagePayeeBudget = 5000
+)
+
 // ListAllWallets is ListWallets with the wallets whose keys are still being generated.
 func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page api.Page[api.Wallet], err error) {
 	b, _, err := r.startPage(roleAdmin, "")
@@ -138,12 +145,17 @@ func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page 
 	})
 	var reservations map[string]policy.Reservations
 	reservations, b.reserved = r.sumReservations(b)
+	payeeBudget := max(limit*payeesPerPageItem, minPagePayeeBudget)
 	for i, id := range ids {
 		if r.isPageFull(i, limit) {
 			page.NextCursor = id
 			break
 		}
 		if w := r.loadWallet(b, id); w != nil {
+			if payeeBudget -= len(w.policy.Payees); payeeBudget < 0 && i > 0 {
+				page.NextCursor = id
+				break
+			}
 			w.reservations = reservations[id]
 			page.Items = append(page.Items, r.describeWallet(b, w, r.now))
 			r.spendOnWallet(w)
