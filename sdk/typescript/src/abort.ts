@@ -1,7 +1,4 @@
-/** Returns a signal that aborts when any of `signals` does. */
-export function combineSignals(...signals: (AbortSignal | null | undefined)[]): AbortSignal {
-  return AbortSignal.any(signals.filter((signal) => signal !== undefined && signal !== null));
-}
+type OptionalSignal = AbortSignal | null | undefined;
 
 const listenersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
 
@@ -26,6 +23,38 @@ export function removeAbortListener(signal: AbortSignal | undefined, listener: (
   const listeners = signal && listenersBySignal.get(signal);
   if (listeners?.delete(listener) && listeners.size === 0) {
     signal?.removeEventListener("abort", dispatchAbort);
+  }
+}
+
+/**
+ * Returns a signal that aborts when any of `signals` does, until `release` is called. `AbortSignal.any` has no such
+ * function, and Node 20 never removes its entry from a source. `release` does not keep the sources reachable.
+ */
+export function combineSignals(signals: OptionalSignal[]): { signal: AbortSignal; release: () => void } {
+  const controller = new AbortController();
+  const sources = signals.flatMap((signal) => (signal ? [new WeakRef(signal)] : []));
+  const propagateAbort = (): void => {
+    const aborted = sources.map((source) => source.deref()).find((signal) => signal?.aborted);
+    if (aborted !== undefined) {
+      controller.abort(aborted.reason);
+    }
+  };
+  sources.forEach((source) => addAbortListener(source.deref(), propagateAbort));
+  propagateAbort();
+  const release = (): void => sources.forEach((source) => removeAbortListener(source.deref(), propagateAbort));
+  return { signal: controller.signal, release };
+}
+
+/** Runs `operation` with a signal that follows each of `signals` until it settles. */
+export async function runWithSignals<T>(
+  signals: OptionalSignal[],
+  operation: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const { signal, release } = combineSignals(signals);
+  try {
+    return await operation(signal);
+  } finally {
+    release();
   }
 }
 

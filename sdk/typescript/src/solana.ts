@@ -38,7 +38,7 @@ import {
   type TransactionWithLifetime,
 } from "@solana/kit";
 
-import { combineSignals } from "./abort.js";
+import { runWithSignals } from "./abort.js";
 import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
 import { withUnknownOutcome } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
@@ -146,8 +146,9 @@ export function createPurchaseSigner(wallet: Wallet, purchase: Purchase & Transf
       }
       await checkTransfer(transaction.messageBytes, purchase, wallet.solanaNetwork);
       const message = Buffer.from(transaction.messageBytes);
-      const signal = combineSignals(purchase.signal, config?.abortSignal);
-      const payment = await signPurchase(wallet, { ...purchase, signal }, purchase, message);
+      const payment = await runWithSignals([purchase.signal, config?.abortSignal], (signal) =>
+        signPurchase(wallet, { ...purchase, signal }, purchase, message),
+      );
       const signed = await withUnknownOutcome(getSignedTransaction(wallet, payment));
       if (!message.equals(Buffer.from(signed.messageBytes))) {
         return [signed];

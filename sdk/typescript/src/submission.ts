@@ -1,6 +1,6 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
-import { combineSignals } from "./abort.js";
+import { runWithSignals } from "./abort.js";
 import { OutcomeUnknownError, TimeoutError, wrapErrorAfterEffect } from "./errors.js";
 import type { Payment } from "./types.js";
 
@@ -82,7 +82,7 @@ async function runWithTimeout(
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(createReason()), Math.max(delayMs, 0));
   try {
-    return await operation(signal ? combineSignals(signal, controller.signal) : controller.signal);
+    return await (signal ? runWithSignals([signal, controller.signal], operation) : operation(controller.signal));
   } finally {
     clearTimeout(timer);
   }

@@ -1,7 +1,7 @@
 import type { PaymentRequired, SchemeNetworkClient } from "@x402/core/types";
 import { x402Client, x402HTTPClient } from "@x402/fetch";
 
-import { combineSignals } from "../abort.js";
+import { combineSignals, runWithSignals } from "../abort.js";
 import {
   formatValue,
   getErrorMessage,
@@ -27,6 +27,8 @@ const REJECTION_STATUSES = [400, 402];
  * signal refer to their sources weakly, and an `AbortSignal.timeout` that has been collected never fires.
  */
 const signalSources = new WeakMap<object, unknown[]>();
+/** Releases a request's combined signal once its response's body is unreachable. */
+const signalRegistry = new FinalizationRegistry<() => void>((release) => release());
 
 /** What one call of fetchPurchase has done in the cluster so far. */
 interface PurchaseEffect {
@@ -55,17 +57,31 @@ export async function fetchPurchase(
   if (presetHeader !== undefined) {
     throw new TypeError(`the request already has the header ${presetHeader}, which fetchPurchase sets`);
   }
-  const signal = combineSignals(scheme.purchase.signal, init?.signal, input instanceof Request ? input.signal : null);
-  const effect: PurchaseEffect = { isSigned: false };
-  const client = createStockClient(scheme, signal, effect);
+  const signals = [scheme.purchase.signal, init?.signal, input instanceof Request ? input.signal : null];
   const sendRequest = async (paymentHeaders: Record<string, string> = {}): Promise<Response> => {
     const headers = new Headers(request.headers);
     Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
-    const response = await fetch(request.clone(), { ...init, body: undefined, headers, signal });
-    signalSources.set(response.body ?? response, [scheme.purchase.signal, init?.signal, input]);
-    return response;
+    const { signal, release } = combineSignals(signals);
+    try {
+      const response = await fetch(request.clone(), { ...init, body: undefined, headers, signal });
+      signalSources.set(response.body ?? response, [...signals, input]);
+      signalRegistry.register(response.body ?? response, release);
+      return response;
+    } catch (error) {
+      release();
+      throw error;
+    }
   };
+  return runWithSignals(signals, (signal) => completePurchase(scheme, sendRequest, signal));
+}
 
+async function completePurchase(
+  scheme: PurchaseScheme,
+  sendRequest: (paymentHeaders?: Record<string, string>) => Promise<Response>,
+  signal: AbortSignal,
+): Promise<Response> {
+  const effect: PurchaseEffect = { isSigned: false };
+  const client = createStockClient(scheme, signal, effect);
   let paymentHeaders: Record<string, string> | undefined;
   while (paymentHeaders === undefined) {
     try {

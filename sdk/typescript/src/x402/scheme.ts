@@ -7,7 +7,7 @@ import type {
   SchemeNetworkClient,
 } from "@x402/core/types";
 
-import { combineSignals } from "../abort.js";
+import { runWithSignals } from "../abort.js";
 import { parseAmount, USDC_DECIMALS } from "../amount.js";
 import type { CallOptions } from "../connection.js";
 import { ignoreProblem, PendingApprovalError, UnusablePaymentError, withUnknownOutcome } from "../errors.js";
@@ -59,9 +59,14 @@ export function createScheme(wallet: Wallet, settings: X402Purchase, adapter: Ch
       adapter.isUsdc(asset) ? { asset, decimals: USDC_DECIMALS, symbol: "USDC" } : undefined,
     selectOffer: async (required, options) => {
       const offers = parseOffers(adapter, { ...purchase, maxAmount }, required);
-      const signal = combineSignals(purchase.signal, options?.signal);
       const payable =
-        offers.length > 1 ? await withUnknownOutcome(findPayableOffer(wallet, purchaseId, offers, signal)) : undefined;
+        offers.length > 1
+          ? await withUnknownOutcome(
+              runWithSignals([purchase.signal, options?.signal], (signal) =>
+                findPayableOffer(wallet, purchaseId, offers, signal),
+              ),
+            )
+          : undefined;
       // If no offer is payable, the cluster's answer to the cheapest one gives the reason.
       return (payable ?? offers[0]).requirements;
     },
@@ -71,16 +76,16 @@ export function createScheme(wallet: Wallet, settings: X402Purchase, adapter: Ch
       const { scheme, network } = requirements;
       return { x402Version, ...(x402Version === 1 && { scheme, network }), payload };
     },
-    findExpiredPayment: async (options) => {
-      const signal = combineSignals(purchase.signal, options?.signal);
-      const stored = await wallet.getPayment(purchaseId, { signal });
-      if (stored.status !== "signed") {
-        return undefined;
-      }
-      const payment = stored as SignedPayment;
-      const expiry = await adapter.findExpiry(payment, signal);
-      return expiry === undefined ? undefined : { payment, expiry };
-    },
+    findExpiredPayment: (options) =>
+      runWithSignals([purchase.signal, options?.signal], async (signal) => {
+        const stored = await wallet.getPayment(purchaseId, { signal });
+        if (stored.status !== "signed") {
+          return undefined;
+        }
+        const payment = stored as SignedPayment;
+        const expiry = await adapter.findExpiry(payment, signal);
+        return expiry === undefined ? undefined : { payment, expiry };
+      }),
   };
 }
 
@@ -118,10 +123,11 @@ async function payOffer(
   offer: Offer,
   { signal: callSignal, waitsForApproval = true }: PayloadOptions = {},
 ): Promise<Record<string, unknown>> {
-  const signal = combineSignals(purchase.signal, callSignal);
-  const payment = waitsForApproval
-    ? await wallet.pay(purchase.purchaseId, offer.intent, offer.build, { signal })
-    : await wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, { signal });
+  const payment = await runWithSignals([purchase.signal, callSignal], (signal) =>
+    waitsForApproval
+      ? wallet.pay(purchase.purchaseId, offer.intent, offer.build, { signal })
+      : wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, { signal }),
+  );
   if (payment.status !== "signed") {
     throw new PendingApprovalError(payment);
   }
