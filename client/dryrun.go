@@ -39,20 +39,30 @@ func isAlwaysValid(builder TransactionBuilder, limits chain.Limits) bool {
 	return false
 }
 
+// needsApproval reports whether a refusal of amount could discard approvals.
+func (l *policyLimits) needsApproval(amount api.Amount) bool {
+	return slices.ContainsFunc(l.approvals, func(tier api.ApprovalTier) bool { return amount > tier.Above })
+}
+
 // checkTransaction makes a dry run, and returns an *InvalidTransactionError if a submission would be
 // refused because of its bytes. It leaves the policy's other refusals to the submission, which records them.
-func (w *Wallet) checkTransaction(ctx context.Context, requestID string, request api.PaymentRequest) error {
+// policyVersion is that of the wallet's policy, or zero without a result.
+func (w *Wallet) checkTransaction(ctx context.Context, requestID string, request api.PaymentRequest) (policyVersion uint64, _ error) {
 	result, err := w.client.CheckPayment(ctx, w.business, w.id, api.CheckRequest(request))
 	if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
-		return nil // The submission decides access by itself: a revoked agent may still retry its own payment.
+		return 0, nil // The submission decides access by itself: a revoked agent may still retry its own payment.
 	} else if err != nil {
-		return newUnknownOutcomeError(err) // An earlier call with requestID may have paid.
+		return 0, newUnknownOutcomeError(err) // An earlier call with requestID may have paid.
 	}
 	if result.Reason == nil || !slices.Contains(transactionReasons, result.Reason.Code) {
-		return nil
+		return result.PolicyVersion.Wallet, nil
 	}
-	invalid := &InvalidTransactionError{Reason: *result.Reason, RequestID: requestID}
-	stored, err := w.GetPayment(ctx, requestID, 0)
+	return result.PolicyVersion.Wallet, w.confirmRejection(ctx, request, &InvalidTransactionError{Reason: *result.Reason, RequestID: requestID})
+}
+
+// confirmRejection returns invalid, unless a submission of request would return the stored payment.
+func (w *Wallet) confirmRejection(ctx context.Context, request api.PaymentRequest, invalid *InvalidTransactionError) error {
+	stored, err := w.GetPayment(ctx, invalid.RequestID, 0)
 	if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
 		return invalid
 	} else if err != nil {

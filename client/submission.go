@@ -27,6 +27,9 @@ const defaultBlockhashLifetime = 35 * time.Second
 // errTransactionExpiring ends the attempts of bytes that would soon be refused as expired.
 var errTransactionExpiring = errors.New("the transaction was about to expire")
 
+// errMaxValidityChanged discards unsubmitted bytes whose validity derives from an earlier policy.
+var errMaxValidityChanged = errors.New("max_authorization_seconds has changed")
+
 // submission is one PUT of a payment's or a withdrawal's transaction.
 type submission struct {
 	api.PaymentRequest
@@ -55,26 +58,13 @@ func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent ap
 		return nil, err
 	}
 	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, error) {
-		limits := w.policy.limits.Load()
-		payment, err := w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp)
-		if isDefaultValidityRejected(builder, err) {
-			if current, readErr := w.client.GetWallet(ctx, w.business, w.id); readErr == nil && current.Policy.Version != limits.version {
-				w.policy.storeLimits(&current.Policy)
-				payment, err = w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp)
+		for range maxSubmissionCount {
+			if payment, err := w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp); !errors.Is(err, errMaxValidityChanged) {
+				return payment, err
 			}
 		}
-		if err == nil && payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded && payment.PolicyVersion.Wallet > limits.version {
-			w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
-		}
-		return payment, err
+		return nil, newUnknownOutcomeError(errMaxValidityChanged)
 	})
-}
-
-// isDefaultValidityRejected reports whether err is a dry run's rejection of a validity that derives from the policy.
-func isDefaultValidityRejected(builder TransactionBuilder, err error) bool {
-	authorization, isAuthorization := builder.(authorizationBuilder)
-	invalid, isInvalid := errors.AsType[*InvalidTransactionError](err)
-	return isAuthorization && authorization.validity == 0 && isInvalid && invalid.Code == api.ReasonFeeLimitExceeded
 }
 
 func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder, latestTimestamp int64) (_ *api.Payment, err error) {
@@ -82,14 +72,34 @@ func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, i
 	if request.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, limits.MaxValidity), requestID, intent, builder); err != nil {
 		return nil, err
 	}
-	return w.runUntilExpiry(ctx, request.Transaction, func(ctx context.Context) (*api.Payment, error) {
-		if limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
-			if err := w.checkTransaction(ctx, requestID, request); err != nil {
+	payment, err := w.runUntilExpiry(ctx, request.Transaction, func(attemptCtx context.Context) (*api.Payment, error) {
+		canLoseApprovals := w.address.Chain == api.ChainBase && limits.needsApproval(intent.Amount)
+		if canLoseApprovals || limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
+			policyVersion, err := w.checkTransaction(attemptCtx, requestID, request)
+			isStale := policyVersion != 0 && policyVersion != limits.version
+			if isStale && hasDefaultValidity(builder) && (err != nil || limits.MaxValidity < defaultAuthorizationValidity) {
+				if err := w.refreshPolicy(ctx, limits); err != nil {
+					return nil, newUnknownOutcomeError(err) // An earlier call with requestID may have paid.
+				}
+				if w.policy.limits.Load().MaxValidity != limits.MaxValidity {
+					return nil, errMaxValidityChanged
+				}
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
-		return w.submitOrResume(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
+		return w.submitOrResume(attemptCtx, w.newPaymentSubmission(requestID, request, latestTimestamp))
 	})
+	if err == nil && payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded && payment.PolicyVersion.Wallet > limits.version {
+		w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
+	}
+	return payment, err
+}
+
+func hasDefaultValidity(builder TransactionBuilder) bool {
+	authorization, isAuthorization := builder.(authorizationBuilder)
+	return isAuthorization && authorization.validity == 0
 }
 
 // runUntilExpiry ends submit, which is a dry run and a submission, shortly before transaction expires.

@@ -33,15 +33,38 @@ type policyCache struct {
 	limits atomic.Pointer[policyLimits]
 	// refusalVersion is the policy version of a fee_limit_exceeded refusal. Limits of an earlier one are out of date.
 	refusalVersion atomic.Uint64
+	// readSemaphore admits one read of the policy at a time.
+	readSemaphore chan struct{}
 }
 
 type policyLimits struct {
 	chain.Limits
-	version uint64
+	version   uint64
+	approvals []api.ApprovalTier
 }
 
 func (c *policyCache) storeLimits(document *api.WalletPolicy) {
-	c.limits.Store(&policyLimits{policy.NewWallet(document).GetChainLimits(0), document.Version})
+	c.limits.Store(&policyLimits{policy.NewWallet(document).GetChainLimits(0), document.Version, document.Approvals})
+}
+
+// refreshPolicy reads the policy, unless a concurrent call has replaced stale.
+func (w *Wallet) refreshPolicy(ctx context.Context, stale *policyLimits) error {
+	ctx, cancel := context.WithTimeout(ctx, w.client.timeout)
+	defer cancel()
+	select {
+	case w.policy.readSemaphore <- struct{}{}:
+		defer func() { <-w.policy.readSemaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if w.policy.limits.Load() != stale {
+		return nil
+	}
+	current, err := w.client.GetWallet(ctx, w.business, w.id)
+	if err == nil {
+		w.policy.storeLimits(&current.Policy)
+	}
+	return err
 }
 
 // TransactionBuilder makes the bytes that carry out an intent on one chain.
@@ -56,7 +79,7 @@ func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wall
 	if err != nil {
 		return nil, err
 	}
-	cache := new(policyCache)
+	cache := &policyCache{readSemaphore: make(chan struct{}, 1)}
 	cache.storeLimits(&confirmed.Policy)
 	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, policy: cache}, nil
 }

@@ -68,6 +68,7 @@ export function createAuthorizationBuilder(validitySeconds?: number): Transactio
   };
   build.isAlwaysValid = ({ max_authorization_seconds: limit = DEFAULT_MAX_AUTHORIZATION_SECONDS }) =>
     seconds > MAX_CLOCK_SKEW_SECONDS && seconds <= limit - MAX_CLOCK_SKEW_SECONDS;
+  build.isShortenedBy = (policy) => validitySeconds === undefined && getMaxValiditySeconds(policy) < seconds;
   return build;
 }
 

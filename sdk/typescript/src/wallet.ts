@@ -71,6 +71,8 @@ export interface TransactionBuilder {
   (request: BuildRequest): Uint8Array | Promise<Uint8Array>;
   /** Reports whether the cluster accepts all of this builder's bytes under `policy`, so that they need no dry run. */
   isAlwaysValid?: (policy: WalletPolicy) => boolean;
+  /** Reports whether `policy` shortens the validity of this builder's bytes, so that a newer policy must be read. */
+  isShortenedBy?: (policy: WalletPolicy) => boolean;
 }
 
 /**
@@ -90,6 +92,8 @@ export class Wallet {
   #policy: WalletPolicy;
   /** The latest policy version under which a payment was refused with `fee_limit_exceeded`. */
   #feeRefusalVersion = 0;
+  /** The read of the policy that is in progress, and the signal of the call that started it. */
+  #policyRead?: { result: Promise<void>; signal?: AbortSignal };
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -228,10 +232,24 @@ export class Wallet {
     const policy = this.#policy;
     const bytes = await runUntilAborted(() => build(request), callSignal);
     const checkAndSubmit = async (signal?: AbortSignal): Promise<Payment> => {
+      const check: Partial<CheckResult> | undefined = this.#needsDryRun(request.intent, build, policy)
+        ? await withUnknownOutcome(
+            ignoreProblem(this.checkPayment({ intent: request.intent, transaction: bytes }, { signal })),
+          )
+        : undefined;
       const reason =
-        policy.version >= this.#feeRefusalVersion && build.isAlwaysValid?.(policy)
-          ? undefined
-          : await withUnknownOutcome(this.#findTransactionRefusal(request, bytes, { signal }));
+        check?.reason &&
+        (await withUnknownOutcome(this.#findTransactionRefusal(request.requestId, bytes, check.reason, { signal })));
+      if (
+        reason === undefined &&
+        build.isShortenedBy?.(policy) &&
+        (check?.policy_version?.wallet ?? 0) > policy.version
+      ) {
+        await withUnknownOutcome(this.#refreshPolicy(policy, callSignal));
+        if (this.#policy.max_authorization_seconds !== policy.max_authorization_seconds) {
+          return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
+        }
+      }
       if (reason === undefined) {
         const transaction = base64.encode(bytes);
         const payment = await this.#submitTransaction(request, transaction, {
@@ -245,13 +263,41 @@ export class Wallet {
         return payment;
       }
       // A builder may derive its bytes from the policy, so it runs again if that has changed.
-      this.#policy = (await withUnknownOutcome(this.#client.getWallet(this.business, this.id, { signal }))).policy;
+      await withUnknownOutcome(this.#refreshPolicy(policy, signal));
       if (this.#policy.version <= policy.version) {
         throw new InvalidTransactionError(request.requestId, reason);
       }
       return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
     };
     return this.#runUntilExpiry(checkAndSubmit, bytes, callSignal);
+  }
+
+  /** A lowered `max_authorization_seconds` must not discard approvals, so a Base payment that needs any gets a dry run. */
+  #needsDryRun({ amount }: Intent, build: TransactionBuilder, policy: WalletPolicy): boolean {
+    const canLoseApprovals =
+      this.chain === "base" && (policy.approvals ?? []).some(({ above }) => parseAmount(amount) > parseAmount(above));
+    return canLoseApprovals || policy.version < this.#feeRefusalVersion || !build.isAlwaysValid?.(policy);
+  }
+
+  /** Replaces the policy if it is still `stale`. Concurrent calls share one read, and its error unless that is an abort. */
+  async #refreshPolicy(stale: WalletPolicy, signal?: AbortSignal): Promise<void> {
+    const readPolicy = async (): Promise<void> => {
+      this.#policy = (await this.#client.getWallet(this.business, this.id, { signal })).policy;
+    };
+    while (this.#policy === stale) {
+      signal?.throwIfAborted();
+      const read = (this.#policyRead ??= {
+        result: readPolicy().finally(() => (this.#policyRead = undefined)),
+        signal,
+      });
+      try {
+        await runUntilAborted(() => read.result, signal);
+      } catch (error) {
+        if (!read.signal?.aborted) {
+          throw error;
+        }
+      }
+    }
   }
 
   #runUntilExpiry(
@@ -263,14 +309,14 @@ export class Wallet {
     return runUntilExpiry(operation, lifetimeMs, this.#connection.timeoutMs, signal);
   }
 
-  /** Returns the reason for which a submission would be refused, if `transaction` is its cause. */
+  /** Returns a dry run's `reason` if a submission would be refused for it, and `transaction` is its cause. */
   async #findTransactionRefusal(
-    { requestId, intent }: BuildRequest,
+    requestId: string,
     transaction: Uint8Array,
+    reason: Reason,
     options?: CallOptions,
   ): Promise<Reason | undefined> {
-    const reason = (await ignoreProblem(this.checkPayment({ intent, transaction }, options)))?.reason;
-    if (reason === undefined || !TRANSACTION_REASONS.includes(reason.code)) {
+    if (!TRANSACTION_REASONS.includes(reason.code)) {
       return undefined;
     }
     const stored = await ignoreProblem(this.getPayment(requestId, options));

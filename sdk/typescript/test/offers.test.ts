@@ -1,11 +1,22 @@
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
-import { createAuthorizationBuilder } from "cuvane";
+import { createAuthorizationBuilder, getSignedAuthorization, type SignedPayment } from "cuvane";
 import { fetchPurchase } from "cuvane/x402";
 
-import { decideNextPayment, getSignedTotal, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
-import { assertCharged, buyReport, createBaseMarket, createSolanaMarket, MARKETS } from "./support/market.js";
+import { decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
+import {
+  assertCharged,
+  buyReport,
+  createBaseMarket,
+  createSolanaMarket,
+  MARKETS,
+  type Market,
+} from "./support/market.js";
 
 const ORDER = { purchaseId: "order-1" };
 const UNLISTED_PAYEES = { solana: "4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU", base: `0x${"12".repeat(20)}` };
@@ -65,12 +76,91 @@ test("an authorization's validity follows a policy that was edited after the wal
   assert.equal(await buyReport(market, ORDER), "the report");
 });
 
-test("a lowered max_authorization_seconds refuses only one payment of the default builder", async (context) => {
-  const { admin, business, wallet, policy, seller } = await createBaseMarket(context);
-  await admin.putWalletPolicy(business, wallet.id, { ...policy, version: 2, max_authorization_seconds: 120 });
-  const intent = { asset: "USDC", payee: seller.offer.payTo, amount: "1" } as const;
-  await assert.rejects(wallet.pay("order-1", intent, createAuthorizationBuilder()), { name: "RefusedError" });
-  await wallet.pay("order-2", intent, createAuthorizationBuilder());
+const INTENT = { asset: "USDC", payee: PAYEES.base, amount: "1" } as const;
+
+function getExpirySeconds(payment: SignedPayment): number {
+  return Number(getSignedAuthorization(payment).authorization.validBefore);
+}
+
+/** Is the equivalent of Go's knownbug.ExpectFailure. */
+function expectFailure(assertPromise: () => void): void {
+  assert.throws(assertPromise, assert.AssertionError, "the known bug no longer shows: remove it from the README");
+}
+
+async function setValidityLimit({ admin, business, wallet }: Market, seconds: number): Promise<void> {
+  const { policy } = await admin.getWallet(business, wallet.id);
+  await admin.putWalletPolicy(business, wallet.id, {
+    ...policy,
+    version: policy.version + 1,
+    max_authorization_seconds: seconds,
+  });
+}
+
+test("a handle that skips dry runs follows a lowered max_authorization_seconds", async (context) => {
+  const market = await createBaseMarket(context);
+  await setValidityLimit(market, 120);
+  const [first] = await Promise.allSettled([market.wallet.pay("order-1", INTENT, createAuthorizationBuilder())]);
+  expectFailure(() => assert.equal(first.status, "fulfilled"));
+  await market.wallet.pay("order-2", INTENT, createAuthorizationBuilder());
+});
+
+test("a lowered max_authorization_seconds does not refuse an approved payment", async (context) => {
+  const market = await createBaseMarket(context);
+  const intent = { ...INTENT, amount: "101" };
+  await market.wallet.startPayment("order-1", intent, createAuthorizationBuilder());
+  await decideNextPayment(market, "approve");
+  await setValidityLimit(market, 120);
+  await market.wallet.pay("order-1", intent, createAuthorizationBuilder());
+});
+
+test("concurrent payments follow an edit of max_authorization_seconds with one read", async (context) => {
+  const market = await createBaseMarket(context);
+  await setValidityLimit(market, 300);
+  const client = market.admin.withKey(market.agentConfig.key);
+  const wallet = await client.openWallet(market.business, market.wallet.id);
+  const { mock } = context.mock.method(client, "getWallet");
+  for (const [limit, expectedSeconds] of [
+    [120, 115],
+    [3600, 600],
+  ] as const) {
+    await setValidityLimit(market, limit);
+    mock.resetCalls();
+    const minExpiry = Math.floor(Date.now() / 1000) + expectedSeconds;
+    const payments = await Promise.all(
+      Array.from({ length: 10 }, (_, index) =>
+        wallet.pay(`order-${limit}-${index}`, INTENT, createAuthorizationBuilder()),
+      ),
+    );
+    assert.ok(payments.every((payment) => getExpirySeconds(payment) >= minExpiry));
+    assert.equal(mock.callCount(), 1);
+  }
+});
+
+test("a slow clock does not shorten an authorization under a short limit", async (context) => {
+  const market = await createBaseMarket(context);
+  await setValidityLimit(market, 240);
+  const client = market.admin.withKey(market.agentConfig.key);
+  const wallet = await client.openWallet(market.business, market.wallet.id);
+  const getTrueTime = Date.now;
+  const minExpiry = getTrueTime() / 1000 + 200;
+  context.mock.method(Date, "now", () => getTrueTime() - 180_000);
+  const expiry = getExpirySeconds(await wallet.pay("order-1", INTENT, createAuthorizationBuilder()));
+  expectFailure(() => assert.ok(expiry >= minExpiry));
+});
+
+test("purchases leave no entries on a shared signal", async (context) => {
+  const market = await createSolanaMarket(context);
+  const { signal } = new AbortController();
+  const { mock } = context.mock.method(AbortSignal, "any");
+  await buyReport(market, { ...ORDER, signal });
+  assert.equal(mock.calls.filter((call) => [...call.arguments[0]].includes(signal)).length, 0);
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc") as () => void;
+  for (let count = 0; count < 500 && getEventListeners(signal, "abort").length > 0; count++) {
+    collectGarbage();
+    await sleep(10);
+  }
+  assert.equal(getEventListeners(signal, "abort").length, 0);
 });
 
 test(

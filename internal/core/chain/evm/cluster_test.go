@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,9 +25,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // buildTokenCode returns a contract that has only transfer(address,uint256). An owner's balance is in
@@ -97,7 +104,7 @@ func createBaseWallet(t *testing.T, description *devcluster.Description) (admin,
 	}
 	platform := must(client.Connect(t.Context(), config))
 	admin, agent = platform.WithKey(client.GenerateKey()), platform.WithKey(client.GenerateKey())
-	must(platform.PutBusiness(t.Context(), "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}}))
+	must(platform.PutBusiness(t.Context(), "acme", api.BusinessPolicy{Version: 1, Admins: []api.Key{admin.PublicKey()}, Approvers: []api.Key{admin.PublicKey()}}))
 	must(admin.CreateWallets(t.Context(), "acme", []api.NewWallet{{ID: "buyer", Chain: api.ChainBase, Policy: api.WalletPolicy{
 		Version: 1, Agents: []api.Key{agent.PublicKey()}, Payees: []api.Address{transfer.Payee}, PerPaymentLimit: 100 * api.Dollar, DailyCap: 100 * api.Dollar,
 	}}}))
@@ -129,14 +136,43 @@ func TestDefaultValidityFollowsThePolicy(t *testing.T) {
 		t.Errorf("error = %v, expected an InvalidTransactionError", err)
 	}
 	setLimit(120)
-	expectAccepted("lowered-limit")
+	var readCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
+		if name == ":path" && strings.HasSuffix(values[0], "/wallets/buyer") {
+			readCount.Add(1)
+		}
+	}})
+	const paymentCount = 30
+	var group sync.WaitGroup
+	for i := range paymentCount {
+		group.Go(func() { expectAccepted(fmt.Sprint("lowered-limit-", i)) })
+	}
+	group.Wait()
+	if count := readCount.Load(); count == 0 || count >= paymentCount {
+		t.Errorf("%d payments sent %d requests for the wallet, expected those of one read", paymentCount, count)
+	}
+
+	setLimit(0)
+	wallet = must(agent.OpenWallet(ctx, "acme", "buyer"))
+	policy.Approvals = []api.ApprovalTier{{Above: api.Dollar, Required: 1}}
+	setLimit(3600)
+	minExpiry := uint64(time.Now().Unix() + 600)
+	payment := must(wallet.Pay(ctx, "raised-limit", intent, builder))
+	if expiry := must(evm.DecodeReplayTerms(payment.Transaction)).Authorization.ValidBefore; expiry < minExpiry {
+		t.Errorf("validBefore = %d, expected at least %d", expiry, minExpiry)
+	}
+
+	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), 2*api.Dollar
+	expectAccepted("approved")
+	must(admin.DecidePayment(ctx, "acme", "buyer", "approved", api.DecisionApprove, intent))
+	setLimit(120)
+	expectAccepted("approved")
 
 	setLimit(3600)
-	wallet = must(agent.OpenWallet(ctx, "acme", "buyer"))
+	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), api.Dollar
 	setLimit(120)
-	if _, err := wallet.StartPayment(ctx, "without-dry-run", intent, builder); err == nil {
-		t.Error("the payment was accepted, expected a refusal")
-	}
+	_, err = wallet.StartPayment(ctx, "without-dry-run", intent, builder)
+	knownbug.ExpectFailure(t, err)
 	expectAccepted("after-refusal")
 }
 

@@ -11,7 +11,7 @@ import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import type { SignedPayment } from "../types.js";
 import { checkInteger } from "../validation.js";
-import type { Wallet } from "../wallet.js";
+import type { TransactionBuilder, Wallet } from "../wallet.js";
 import type { Terms, X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
@@ -62,16 +62,11 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
     }
   }
   checkInteger("the seller's maxTimeoutSeconds", maxTimeoutSeconds, 1, Number.MAX_SAFE_INTEGER);
-  return {
-    build: (request) => {
-      const seconds = Math.min(
-        maxTimeoutSeconds,
-        DEFAULT_VALIDITY_SECONDS,
-        getMaxValiditySeconds(request.wallet.policy),
-      );
-      return createAuthorizationBuilder(seconds)(request);
-    },
-  };
+  const seconds = Math.min(maxTimeoutSeconds, DEFAULT_VALIDITY_SECONDS);
+  const build: TransactionBuilder = (request) =>
+    createAuthorizationBuilder(Math.min(seconds, getMaxValiditySeconds(request.wallet.policy)))(request);
+  build.isShortenedBy = (policy) => getMaxValiditySeconds(policy) < seconds;
+  return { build };
 }
 
 function findExpiry(payment: SignedPayment): string | undefined {
