@@ -22,6 +22,8 @@
 | 50 Mbit/s, three | 1.8 s | 1.9 s | 2.2 s; 1.2 s | below 2 s |
 | 20 Mbit/s, five | 5.8 s | 10 s | not run | 5.2 s |
 
+The long wait caused [a regression](bug-slow-leader-blocks-its-shard.md), whose fix changed these times.
+
 **Still open.** The shard's payments wait for the transfer. A full uplink also drops packets of the consensus connection, so leaders can still change.
 A delay-based window for the bulk connection could prevent that. It was not tried, because it would slow the transfer on links with jitter.
 

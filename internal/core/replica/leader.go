@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // leaderState is reset whenever the term or the role changes.
@@ -200,8 +202,7 @@ func (r *Replica) flushAppend(f *follower) {
 		f.bulkIndex = m.index + uint64(len(m.entries))
 	}
 	if f.outgoingBytes > maxAppendBytes && m.index >= r.largeEntryIndex {
-		r.largeEntryIndex = m.index + 1
-		r.largeEntryDeadline = max(r.largeEntryDeadline, r.tickCount+uint64(min(f.outgoingBytes/minEntryBytesPerTick, maxLargeEntryTicks)))
+		r.startLargeEntryTimer(m.entries[0])
 	}
 	// A voter learns of a commit from the others' acknowledgements, or else from the next heartbeat.
 	if !m.hasFlag(flagCommitOnly) || f.isLearner || !r.hasSimpleMembership() {
@@ -209,6 +210,23 @@ func (r *Replica) flushAppend(f *follower) {
 	}
 	clear(m.entries)
 	m.entries, f.hasOutgoing = m.entries[:0], false
+}
+
+// startLargeEntryTimer sets how long Status.IsReplicatingLargeEntry may hold for entry. A leader cannot tell whether
+// the other voters have faster links, so it gets the full transfer time only if a change of leader has not helped, or
+// if a successor would need its vote and therefore entry.
+func (r *Replica) startLargeEntryTimer(entry *raftpb.Entry) {
+	maxTicks, successorCount := firstLargeEntryTicks, 0
+	for i := range r.followers {
+		if r.canSucceed(&r.followers[i]) {
+			successorCount++
+		}
+	}
+	if entry.GetTerm() < r.term || r.tickCount < r.unfinishedLargeEntry.expiryTick || successorCount < cluster.Threshold {
+		maxTicks = maxLargeEntryTicks
+	}
+	r.largeEntryIndex, r.unfinishedLargeEntry = entry.GetIndex(), largeEntryAttempt{}
+	r.largeEntryDeadline = max(r.largeEntryDeadline, r.tickCount+uint64(min(len(entry.Data)/minEntryBytesPerTick, maxTicks)))
 }
 
 func (r *Replica) sendHeartbeat(source *raftpb.Message) {
@@ -229,6 +247,7 @@ func (r *Replica) sendHeartbeat(source *raftpb.Message) {
 		})
 	}
 	f.isBehindBase = m.hint != 0
+	m.setFlag(flagLargeEntry, r.applied < r.largeEntryIndex)
 	r.readPosition = max(r.readPosition, m.token)
 	r.send(&m, false)
 }

@@ -72,6 +72,11 @@ const (
 	// minEntryBytesPerTick, 200 KB/s for each follower, and maxLargeEntryTicks bound Status.IsReplicatingLargeEntry.
 	minEntryBytesPerTick = 4000
 	maxLargeEntryTicks   = 500
+	// firstLargeEntryTicks replaces maxLargeEntryTicks at the first attempt. It leaves a faster successor the time
+	// to answer the waiting calls within 2 s.
+	firstLargeEntryTicks = 40
+	// largeEntryRetryTicks is how long after a leader's unfinished attempt a successor's large entry counts as its retry.
+	largeEntryRetryTicks = 1500
 	// maxCatchUpEntries bounds an append that is read from disk. Small entries cost by their number.
 	maxCatchUpEntries = 256
 	// maxInflightAppends and maxInflightBytes bound what one follower has not acknowledged.

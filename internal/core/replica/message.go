@@ -87,6 +87,8 @@ const (
 	// flagRestored is set on the report of a replica that started from a backup and has not caught up.
 	flagRestored
 	allFlags = flagRestored<<1 - 1
+	// flagLargeEntry is set on heartbeats until the leader has applied its latest large entry. It reuses a bit of reports.
+	flagLargeEntry = flagLeader
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

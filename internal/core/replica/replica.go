@@ -77,8 +77,8 @@ type Status struct {
 	// IsLeader means that the replica leads, has applied an entry of its term, and commits with a
 	// quorum of cluster.Threshold, which only a shard in offline recovery lacks.
 	IsLeader bool
-	// IsReplicatingLargeEntry means that the leader waits for a large entry to reach a quorum, and that this has
-	// taken no longer than a slow link explains. A successor would have to send the entry again.
+	// IsReplicatingLargeEntry means that the leader waits for a large entry to reach a quorum, and that the
+	// timeout of startLargeEntryTimer has not passed. A successor would have to send the entry again.
 	IsReplicatingLargeEntry bool
 	// IsCaughtUp means that the replica is a voter and has caught up with a leader since this
 	// start. Only then may the host sign or answer from its state.
@@ -149,6 +149,9 @@ type Replica struct {
 
 	now, nextTickAt time.Duration
 	tickCount       uint64
+
+	// unfinishedLargeEntry is kept across changes of the term and the role.
+	unfinishedLargeEntry largeEntryAttempt
 
 	writeQueue
 	followerState

@@ -35,14 +35,54 @@ func (s *scenario) startLargeEdit() {
 	})
 }
 
-func TestLargeEditOnSlowLinksKeepsItsLeader(t *testing.T) {
+// A long transfer costs two terms: the first leader times out, and the second is stale once it has committed the edit.
+func TestLargeEditCompletesIfAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		nodeCount            int
+		timePerByte, maxWait time.Duration
+		maxTermCount         uint64
+	}{
+		"short transfer":             {5, time.Microsecond, time.Second, 0},
+		"long transfer":              {5, 4 * time.Microsecond, 4 * time.Second, 2},
+		"long transfer, three nodes": {3, 4 * time.Microsecond, 3 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				s.wallet = s.addWallet(1_000_000 * api.Dollar)
+				for _, n := range s.nodes[test.nodeCount:] {
+					n.kill()
+				}
+				for _, n := range s.nodes[:test.nodeCount] {
+					s.limitBandwidth(n, test.timePerByte)
+				}
+				s.requireSigning(2*time.Second, 2*time.Second)
+				s.startLargeEdit()
+				termCount := s.requireSigning(6*time.Second, test.maxWait)
+				s.require(termCount <= test.maxTermCount && !s.wallet.isEditing,
+					"%d terms began and isEditing is %t, expected at most %d and false", termCount, s.wallet.isEditing, test.maxTermCount)
+				if termCount == 0 { // Otherwise payments are late, as in TestPaymentDoesNotWaitForALargeEdit.
+					s.finish()
+				}
+			})
+		})
+	}
+}
+
+func TestLargeEditOnOneSlowUplinkDelaysNoPaymentBeyondTwoSeconds(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		s.limitBandwidth(s.nodes[0], 4*time.Microsecond)
-		s.wallet = s.addWallet(1_000_000 * api.Dollar)
-		s.requireSigning(2*time.Second, 2*time.Second)
-		s.startLargeEdit()
-		termCount := s.requireSigning(time.Second, 3*time.Second)
-		s.require(termCount == 0 && !s.wallet.isEditing, "%d terms began and isEditing is %t, expected 0 and false", termCount, s.wallet.isEditing)
+		// The second leader must not count its edit as a retry of the first, which has completed.
+		for range 2 {
+			leader := s.findLeader(0)
+			s.wallet = s.addWallet(1_000_000 * api.Dollar)
+			s.limitBandwidth(leader, 10*time.Microsecond)
+			s.requireSigning(2*time.Second, 2*time.Second)
+			s.require(s.findLeader(0) == leader, "the leader changed before the edit")
+			s.startLargeEdit()
+			s.requireSigning(5*time.Second, 2*time.Second)
+			s.require(!s.wallet.isEditing, "the edit did not complete")
+			leader.rewrite = nil
+		}
 		s.finish()
 	})
 }
@@ -79,7 +119,9 @@ func TestDealingsOfALargeCreationUseTheBulkConnection(t *testing.T) {
 func TestPaymentDoesNotWaitForALargeEdit(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		other := s.addWallet(dailyCap)
-		s.limitBandwidth(s.nodes[0], 5*time.Microsecond)
+		for _, n := range s.nodes {
+			s.limitBandwidth(n, 5*time.Microsecond)
+		}
 		s.startLargeEdit()
 		s.runFor(50 * time.Millisecond)
 		s.wallet = other
@@ -95,6 +137,10 @@ func TestPaymentDoesNotWaitForALargeEdit(t *testing.T) {
 func TestLargeEditOnALossyUplinkKeepsItsLeader(t *testing.T) {
 	const maxQueueDuration = 500 * time.Millisecond
 	runScript(t, func(s *scenario) {
+		// With three voters, the first attempt gets the full transfer time.
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.runFor(time.Second)
 		leader := s.nodes[0]
 		s.limitBandwidth(leader, 4*time.Microsecond)
 		firstTerm := s.nodes[1].getStatus(0).Term

@@ -1,0 +1,31 @@
+# One slow uplink and a large edit blocked a shard for 8 s
+
+**Found by** a model that tested slow links. It was a regression of [the fix for large changes](bug-large-change-deposes-leaders.md), and was never released.
+
+**How it showed.** With only the leader's uplink at 12 to 20 Mbit/s, an edit of 2.2 MB delayed the shard's payments and freezes by 4 to 8 s.
+
+**Cause.** Placement kept a leader for up to 10 s while it sent a large entry, on the assumption that a successor would be as slow.
+
+**Fix.** A first attempt gets 0.8 s. Heartbeats say that a large entry is pending. A follower that never saw that attempt end
+gets the full time if it sends a large entry as the leader within 30 s. So does a leader with an entry of an earlier term,
+or with fewer than three responsive followers, which cannot elect a successor without the entry. The election rules are unchanged.
+
+**Result,** with real processes on a busy machine, a round trip of 40 ms, and one or two runs each:
+
+| Uplinks | Longest payment, before | After | `policy apply`, before | After |
+| --- | --- | --- | --- | --- |
+| The leader's, 20 Mbit/s | 4.9 s | 1.5 s | not run | not run |
+| The leader's, 12 Mbit/s | 8.1 s | 1.2 s | not run | not run |
+| All, 100 Mbit/s | below 2 s | 1.0 s | 1.6 to 2.1 s | 1.8 s |
+| All, 50 Mbit/s, three nodes | below 2 s | 0.6 s | 1.8 s | 2.1 s |
+| All, 50 Mbit/s | 2.0 s | 2.2 s | 4.6 s | 7 and 16 s |
+| All, 20 Mbit/s | 4.0 s | 4.8 s | 12 s | 9 s |
+
+**Failed attempts.** Asking the successor to campaign at once, although it lacks the entry, showed no gain.
+Neither did keeping the leader for 0.5 s after it has applied the entry.
+
+**Cost.** If all uplinks are slow, each large change loses its first attempt, and its retry can be paced: one edit got 429 for 30 s.
+A slow successor still blocks the shard, also with another large change within those 30 s.
+
+**Tests.** `sim.TestLargeEditOnOneSlowUplinkDelaysNoPaymentBeyondTwoSeconds`. `sim.TestLargeEditCompletesIfAllLinksAreSlow` replaces a test
+that required the only slow node to stay the leader. The two expected failures now use five slow nodes, or only three nodes.
