@@ -85,15 +85,29 @@ func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
 }
 
 // mayLackNewIntermediate reports whether chain ends below an unknown issuer, although previous, which may be nil, had more
-// intermediates or led to one of roots. That issuer may also be a new private root. If roots is nil, the system's are used.
+// intermediates, had one with that issuer's name or led to one of roots. That issuer may also be a new private root.
+// If roots is nil, the system's are used.
 func mayLackNewIntermediate(chain, previous *tls.Certificate, roots *x509.CertPool) bool {
 	path := findPath(chain)
-	if previous == nil || reachesRoot(path, roots) {
+	if previous == nil || reachesRoot(path, roots) || hasKnownIssuer(path, findPath(previous)) {
 		return false
 	}
-	previousPath := slices.DeleteFunc(findPath(previous), isSelfIssued)
-	isIssuerKnown := slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, path[len(path)-1].RawIssuer) })
-	return !isIssuerKnown && (len(path) < len(previousPath) || reachesRoot(previousPath, roots))
+	previousPath := slices.DeleteFunc(findPath(previous), isSelfSigned)
+	isIssuerRekeyed := slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return c.IsCA && hasIssuerName(c, path[len(path)-1]) })
+	return isIssuerRekeyed || len(path) < len(previousPath) || reachesRoot(previousPath, roots)
+}
+
+// hasKnownIssuer reports whether path ends below a certificate of previousPath, or leads to the issuer of its last one.
+func hasKnownIssuer(path, previousPath []*x509.Certificate) bool {
+	last, previousLast := path[len(path)-1], previousPath[len(previousPath)-1]
+	return slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return isIssuer(c, last) }) ||
+		!isSelfSigned(previousLast) && slices.ContainsFunc(path, func(c *x509.Certificate) bool { return hasSameIssuer(c, previousLast) })
+}
+
+// hasSameIssuer compares the issuers' names, and their key identifiers if both a and b have one.
+func hasSameIssuer(a, b *x509.Certificate) bool {
+	return bytes.Equal(a.RawIssuer, b.RawIssuer) &&
+		(len(a.AuthorityKeyId) == 0 || len(b.AuthorityKeyId) == 0 || bytes.Equal(a.AuthorityKeyId, b.AuthorityKeyId))
 }
 
 // checkIntermediateExpiry detects an intermediate on the path of chain that is expired or not yet valid, unless the path
@@ -161,7 +175,7 @@ func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) e
 	if previous == nil || len(chain.Certificate) > 1 {
 		return nil
 	}
-	if path := findPath(previous); len(path) == 1 || isSelfIssued(path[1]) {
+	if path := findPath(previous); len(path) == 1 || isSelfSigned(path[1]) {
 		return nil
 	}
 	if needsIssuer(chain.Leaf, roots) {
@@ -171,6 +185,7 @@ func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) e
 }
 
 // checkPreviousIssuerKey detects a chain that ends below a rekeyed intermediate of previous, which may be nil.
+// It leaves rollover certificates to mayLackNewIntermediate, because clients may trust another key of their name.
 func checkPreviousIssuerKey(chain, previous *tls.Certificate) error {
 	if previous == nil {
 		return nil
@@ -275,6 +290,8 @@ func checkNewIntermediates(chain, previous *tls.Certificate) (defects error) {
 	return defects
 }
 
+// checkIssuerKey detects an unused intermediate with the name of the path's last issuer. An unused rollover
+// certificate is no defect, because clients may trust another key of its name.
 func checkIssuerKey(chain *tls.Certificate) error {
 	intermediates, _ := parseIntermediates(chain)
 	path := followSignatures(chain.Leaf, intermediates)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // certificateFactory issues certificates that are valid for lifetime, and keeps their private keys.
@@ -28,10 +29,12 @@ type certificateFactory struct {
 	keys      map[*x509.Certificate]ed25519.PrivateKey
 	lifetime  time.Duration
 	notBefore time.Time
+	// hasRolloverKeyIDs adds the AuthorityKeyId that x509.CreateCertificate omits from self-issued certificates.
+	hasRolloverKeyIDs bool
 }
 
 func newCertificateFactory(t *testing.T) *certificateFactory {
-	return &certificateFactory{t, make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour, time.Time{}}
+	return &certificateFactory{t, make(map[*x509.Certificate]ed25519.PrivateKey), time.Hour, time.Time{}, false}
 }
 
 // issueCertificate generates a key if key is nil, and returns a root if issuer is nil.
@@ -42,6 +45,9 @@ func (f *certificateFactory) issueCertificate(subject string, key ed25519.Privat
 	}
 	if issuer == nil {
 		issuer, f.keys[template] = template, key
+	}
+	if f.hasRolloverKeyIDs {
+		template.AuthorityKeyId = issuer.SubjectKeyId
 	}
 	data, createErr := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), f.keys[issuer])
 	certificate, parseErr := x509.ParseCertificate(data)
@@ -184,6 +190,56 @@ func TestLostKeyRolloverCertificateIsRetainedAndReported(t *testing.T) {
 	reversed := f.issueCertificate("root", f.keys[root], first)
 	checkTaskError(t, "in both directions", f.startNode(complete, f.makeChain(issuer, issuer, second, first, reversed)), "")
 	checkTaskError(t, "of the old root", f.startNode(complete, f.makeChain(oldIssuer, oldIssuer)), "")
+}
+
+func TestRenewalsDistinguishTheKeysOfARoot(t *testing.T) {
+	f := newCertificateFactory(t)
+	f.hasRolloverKeyIDs = true
+	root := f.issueCertificate("root", nil, nil)
+	first, upper := f.issueCertificate("root", nil, root), f.issueCertificate("upper", nil, root)
+	second, lower := f.issueCertificate("root", nil, first), f.issueCertificate("lower", nil, upper)
+	firstIssuer, secondIssuer := f.issueCertificate("issuer 1", nil, first), f.issueCertificate("issuer 2", nil, second)
+	renamed := f.issueCertificate("lower 2", nil, f.issueCertificate("upper 2", nil, root))
+	original, rekeyed := f.makeChain(lower, lower, upper), f.makeChain(firstIssuer, firstIssuer, first)
+	withoutRollover, withoutUpper := f.makeChain(firstIssuer, firstIssuer), f.makeChain(renamed, renamed)
+	withoutFirst := f.makeChain(secondIssuer, secondIssuer, second)
+	for name, chains := range map[string][]*tls.Certificate{
+		"without the rollover certificate":           {original, withoutRollover},
+		"after a chain with its root":                {f.makeChain(lower, lower, upper, root), withoutRollover},
+		"after a truncated chain":                    {original, withoutUpper, withoutRollover},
+		"truncated after a rollover":                 {rekeyed, withoutUpper},
+		"with only the older rollover certificate":   {rekeyed, f.makeChain(secondIssuer, secondIssuer, first)},
+		"of the same length after a second rollover": {f.makeChain(first, first), f.makeChain(secondIssuer, secondIssuer)},
+	} {
+		checkTaskError(t, name, f.startNode(chains...), "unless they have its new issuer")
+	}
+	for name, chains := range map[string][]*tls.Certificate{
+		"repaired":                            {original, withoutRollover, rekeyed},
+		"with the new root":                   {original, f.makeChain(firstIssuer, firstIssuer, f.issueCertificate("root", f.keys[first], nil))},
+		"shorter, of the old key":             {rekeyed, f.makeChain(upper, upper)},
+		"with an unused rollover certificate": {original, f.makeChain(lower, lower, upper, first)},
+		"extended to the old key":             {withoutFirst, f.makeChain(secondIssuer, secondIssuer, second, first)},
+		"reverted":                            {original, f.makeChain(second, second), original},
+	} {
+		checkTaskError(t, name, f.startNode(chains...), "")
+	}
+	previous, loneLeaf := f.makeChain(first, first), f.makeChain(upper)
+	n := f.startNode(previous)
+	if err := writeChain(n.settings.TLSCertFile, loneLeaf, f.keys[loneLeaf.Leaf]); err != nil {
+		t.Fatal(err)
+	}
+	checkTaskError(t, "a lone leaf", n, "the previous certificate stays in use")
+}
+
+func TestLostRolloverCertificateIsReportedWithoutKeyIDs(t *testing.T) {
+	f := newCertificateFactory(t)
+	first := f.issueCertificate("root", nil, f.issueCertificate("root", nil, nil))
+	firstIssuer, secondIssuer := f.issueCertificate("issuer 1", nil, first), f.issueCertificate("issuer 2", nil, f.issueCertificate("root", nil, first))
+	var violation error
+	if f.startNode(f.makeChain(firstIssuer, firstIssuer, first), f.makeChain(secondIssuer, secondIssuer)).runCertificateTask(t.Context()) == nil {
+		violation = errors.New("a shorter chain that clients cannot verify gives no error")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestCertificateMetricsCoverIntermediates(t *testing.T) {

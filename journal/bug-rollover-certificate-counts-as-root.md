@@ -1,0 +1,15 @@
+# The certificate task confused a root's keys
+
+**Found by** a model that tested the [previous fix](bug-certificate-task-misses-defects.md).
+
+**Symptom.** New clients failed while the task passed: after a renewal below a rekeyed root without its rollover certificate,
+and after a truncated chain or a lone leaf had replaced a chain with one.
+
+**Cause.** Issuers were compared by name, and two checks still counted a rollover certificate as a root.
+
+**Fix.** It counts as an intermediate. Issuers are compared by signature, or by key identifier if the chain lacks them.
+Two refusals by name still exempt rollover certificates, because they would refuse complete chains of the root's old key. The task reports an unknown key of that name instead.
+
+**Cost.** After a chain with a rollover certificate, a leaf that the root issued needs that root appended. Without key identifiers, names still decide.
+
+**Tests.** `TestRenewalsDistinguishTheKeysOfARoot`. `TestLostRolloverCertificateIsReportedWithoutKeyIDs` is expected to fail.
