@@ -13,31 +13,32 @@ const heldToFreeRatio = 16
 // shed, so one sender's could otherwise shed all other calls.
 const limitToReserveRatio = 8
 
-// Sender identifies the tenant and the member as which the source of a call has last authenticated, and counts
-// the source's calls that were denied since then. Zero means none.
+// Sender identifies the tenant and the member as which the source of a call has last authenticated, and has a bitmap
+// of the tenants for which the source's calls were denied since then. Zero means none.
 type Sender uint64
 
-const senderMemberBits, senderDenialBits = 16, 4
+// DenialBucketCount is the size of a Sender's bitmap. Once all its bits are set, which takes 50 distinct tenants
+// on average, the tenants that the Sender names are presumed to be false.
+const DenialBucketCount = 15
 
-// MaxDenialCount is the number of denials from which the tenants that a Sender names are presumed to be false.
-const MaxDenialCount = 1<<senderDenialBits - 1
+const senderMemberBits, senderDenialMask = 16, 1<<DenialBucketCount - 1
 
 // NewSender returns a Sender that is not zero, from hashes of a tenant and of its member.
 func NewSender(tenant uint64, member uint16) Sender {
-	return Sender((tenant|1)<<senderMemberBits|uint64(member)) << senderDenialBits
+	return Sender((tenant|1)<<senderMemberBits|uint64(member)) << DenialBucketCount
 }
 
-// AddDenial returns s after one more call that lacked a role or a valid signature.
-func (s Sender) AddDenial() Sender {
-	if s == 0 || s.hasMaxDenials() {
+// AddDenial returns s after a call that lacked a role or a valid signature. tenant is the hash of the tenant that it named.
+func (s Sender) AddDenial(tenant uint64) Sender {
+	if s == 0 {
 		return s
 	}
-	return s + 1
+	return s | 1<<(tenant%DenialBucketCount)
 }
 
-func (s Sender) hasMaxDenials() bool { return s&MaxDenialCount == MaxDenialCount }
+func (s Sender) hasMaxDenials() bool { return s&senderDenialMask == senderDenialMask }
 
-func (s Sender) getMember() uint64 { return uint64(s >> senderDenialBits) }
+func (s Sender) getMember() uint64 { return uint64(s >> DenialBucketCount) }
 
 func (s Sender) getTenant() uint64 { return s.getMember() >> senderMemberBits }
 

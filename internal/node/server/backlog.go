@@ -27,13 +27,13 @@ func authenticateConnection(connection net.Conn, c *call) {
 	connlimit.MarkAuthenticated(connection)
 }
 
-// countDenial updates the sender of connection if answer says that a payment lacked a role or a valid signature.
+// countDenial updates the sender of connection if answer says that the payment c lacked a role or a valid signature.
 // A concurrent update may be lost, which affects only the order of shedding until the next completed call.
-func countDenial(connection net.Conn, answer *response) {
+func countDenial(connection net.Conn, c *call, answer *response) {
 	const unrecordedDenial = ledger.UnrecordedRejectionPrefix + api.ProblemForbidden // A flood fills the table of rejections.
 	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden ||
 		answer.status == http.StatusTooManyRequests && bytes.Contains(answer.body, []byte(unrecordedDenial)) {
-		connlimit.SetSender(connection, uint64(admission.Sender(connlimit.GetSender(connection)).AddDenial()))
+		connlimit.SetSender(connection, uint64(admission.Sender(connlimit.GetSender(connection)).AddDenial(newAdmissionRequest(c, 0).Tenant)))
 	}
 }
 

@@ -297,58 +297,90 @@ func TestFloodThatChangesItsTargetsShedsNoPaymentOfTheNamedWallet(t *testing.T) 
 	}))
 }
 
-func TestBurstOnASharedConnectionShedsNoLightBusiness(t *testing.T) {
+// floodBusinessCount businesses leave a denial bucket empty with a probability below 1e-28.
+const floodBusinessCount = 1000
+
+// checkLightPaymentsAfterBursts fills a node's backlog with a burst from shared and bursts from four other senders.
+// It returns an error unless the node then accepts 30 payments of light businesses from shared.
+func checkLightPaymentsAfterBursts(t *testing.T, shared net.Conn) error {
 	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: leaderlessBackend{}, Logger: slog.New(slog.DiscardHandler)})
+	s.queues.initialize(leaderlessBackend{}, 1)
 	tryAcquire := func(connection net.Conn, business string) bool {
 		limiter, request := s.chooseLimiter(&call{routeIndex: paymentRoute, business: business, sender: admission.Sender(connlimit.GetSender(connection))})
 		_, isAcquired := limiter.TryAcquire(request)
 		return isAcquired
 	}
-	for _, denialCount := range []int{0, admission.MaxDenialCount - 1} {
-		s.queues.initialize(leaderlessBackend{}, 1)
+	for range maxBacklogCount / 2 {
+		tryAcquire(shared, "heavy")
+	}
+	others := make([]net.Conn, 4)
+	for index := range others {
+		others[index] = acceptAuthenticatedConnection(t, &call{business: fmt.Sprint(index)})
+	}
+	for index := range maxBacklogCount {
+		tryAcquire(others[index%len(others)], fmt.Sprint(index%len(others)))
+	}
+	for index := range 30 {
+		if !tryAcquire(shared, fmt.Sprint("light-", index%10)) {
+			return fmt.Errorf("light payment %d was shed", index)
+		}
+	}
+	return nil
+}
+
+func TestBurstOnASharedConnectionShedsNoLightBusiness(t *testing.T) {
+	const retryCount = 50
+	for _, deniedBusinessCount := range []int{0, 1, admission.DenialBucketCount - 1} {
 		shared := acceptAuthenticatedConnection(t, &call{business: "heavy"})
-		sendDeniedPayments(t, shared, 2*admission.MaxDenialCount)
+		sendDeniedPayments(t, shared, floodBusinessCount, getUnknownBusinessPath)
 		authenticateConnection(shared, &call{business: "heavy"})
-		sendDeniedPayments(t, shared, denialCount)
-		for range maxBacklogCount / 2 {
-			tryAcquire(shared, "heavy")
-		}
-		others := make([]net.Conn, 4)
-		for index := range others {
-			others[index] = acceptAuthenticatedConnection(t, &call{business: fmt.Sprint(index)})
-		}
-		for index := range maxBacklogCount {
-			tryAcquire(others[index%len(others)], fmt.Sprint(index%len(others)))
-		}
-		for index := range 30 {
-			if !tryAcquire(shared, fmt.Sprint("light-", index%10)) {
-				t.Fatalf("denialCount = %d: light payment %d was shed", denialCount, index)
-			}
+		sendDeniedPayments(t, shared, retryCount*deniedBusinessCount, func(index int) string { return fmt.Sprint(index%deniedBusinessCount, "/wallets/", index) })
+		if err := checkLightPaymentsAfterBursts(t, shared); err != nil {
+			t.Errorf("deniedBusinessCount = %d: %v", deniedBusinessCount, err)
 		}
 	}
 }
 
-// sendDeniedPayments sends count payments without a signature on connection.
-func sendDeniedPayments(t *testing.T, connection net.Conn, count int) {
+// A removed key that served many businesses gets the same denials as a flood.
+func TestBurstAfterDenialsOfManyBusinessesShedsNoLightBusiness(t *testing.T) {
+	shared := acceptAuthenticatedConnection(t, &call{business: "heavy"})
+	sendDeniedPayments(t, shared, floodBusinessCount, getUnknownBusinessPath)
+	knownbug.ExpectFailure(t, checkLightPaymentsAfterBursts(t, shared))
+}
+
+// sendDeniedPayments sends count payments of getWalletPath(index) without a signature on connection.
+func sendDeniedPayments(t *testing.T, connection net.Conn, count int, getWalletPath func(index int) string) {
 	s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: leaderlessBackend{}, Logger: slog.New(slog.DiscardHandler)})
-	for range count {
-		request := &httpRequest{method: "PUT", target: "/v1/businesses/acme/wallets/travel/payments/order", connection: connection}
+	for index := range count {
+		request := &httpRequest{method: "PUT", target: "/v1/businesses/" + getWalletPath(index) + "/payments/order", connection: connection}
 		if status := s.handle(new(call), request).status; status != http.StatusUnauthorized {
 			t.Fatalf("status = %d, expected 401", status)
 		}
 	}
 }
 
+func TestDeniedFloodOfEightBusinessesShedsNoOtherSender(t *testing.T) {
+	flooding, connection := acceptAuthenticatedConnection(t, &call{business: "other"}), acceptAuthenticatedConnection(t, &call{business: "acme"})
+	getWalletPath := func(index int) string {
+		if index%8 == 0 {
+			return getTravelWalletPath(index)
+		}
+		return getUnknownBusinessPath(index % 8)
+	}
+	sendDeniedPayments(t, flooding, 100, getWalletPath)
+	knownbug.ExpectFailure(t, checkPaymentsAfterFlood(flooding, connection, getWalletPath))
+}
+
 func TestDeniedFloodOfManyBusinessesShedsNoOtherSender(t *testing.T) {
 	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
 	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
 		flooding := acceptAuthenticatedConnection(t, sender)
-		sendDeniedPayments(t, flooding, admission.MaxDenialCount+1)
+		sendDeniedPayments(t, flooding, floodBusinessCount, getUnknownBusinessPath)
 		if err := checkPaymentsAfterFlood(flooding, connection, getUnknownBusinessPath); err != nil {
 			t.Errorf("a key of %s/%s: %v", sender.business, sender.wallet, err)
 		}
 	}
-	if sender := admission.Sender(0).AddDenial(); sender != 0 {
+	if sender := admission.Sender(0).AddDenial(1); sender != 0 {
 		t.Errorf("an unauthenticated connection has sender %d after a denial, expected 0", sender)
 	}
 }
@@ -368,8 +400,10 @@ func TestOnlyMissingRolesAndInvalidSignaturesCountAsDenials(t *testing.T) {
 		{status: 401}: true, {status: 403}: true, newUnrecordedRejection(api.ProblemForbidden): true,
 		{status: 409}: false, &overloadedResponse: false, &unavailableResponse: false, newUnrecordedRejection(api.ProblemNotFound): false,
 	} {
+		c := &call{business: "acme"}
+		authenticateConnection(connection, c)
 		previous := connlimit.GetSender(connection)
-		countDenial(connection, answer)
+		countDenial(connection, c, answer)
 		if isCounted := connlimit.GetSender(connection) != previous; isCounted != expected {
 			t.Errorf("status %d: isCounted = %t, expected %t", answer.status, isCounted, expected)
 		}

@@ -38,7 +38,7 @@ func (s *Server) handle(c *call, request *httpRequest) response {
 	if c.business != "" && answer.isCompleted() {
 		authenticateConnection(request.connection, c)
 	} else if c.routeIndex == paymentRoute {
-		countDenial(request.connection, &answer)
+		countDenial(request.connection, c, &answer)
 	}
 	s.metrics.record(c.routeIndex, answer.status, time.Since(start))
 	return answer
