@@ -1,6 +1,6 @@
 # Overloaded OT on a slow link finishes few sessions
 
-**Found by** the model that fixed [the starved supply](bug-ot-starves-supply.md). **Partly fixed.**
+**Found by** the model that fixed [the starved supply](bug-ot-starves-supply.md). **Open.**
 
 **How it shows.** Three operators without stock, with uplinks of 100 Mbit/s and round trips of 70 ms, sustain 60 Base payments a second. Offered 100, they sign about 10 with busy links, and payments expire until the others return.
 
@@ -13,7 +13,7 @@
 | No hedges and a timeout of 20 s | About 50, but a lost message would stall its payment for 20 s. |
 | Fail the newest sessions beyond what the channel delivers in 1.5 s | About 45, and the test passes. With 200 offered, still about 10. |
 
-**Fix.** Without stock, `roundWindow` bounds a node's rounds by those that it recently finished, and no early round starts. While payments wait for that window, the admission limit falls toward 4. A round is hedged with the same signers only after the measured time of rounds, or once it counts as lost.
+**A fifth attempt, fb20559, was undone.** Without stock, `roundWindow` bounds a node's rounds by those that it recently finished, and no early round starts. While payments wait for that window, the admission limit falls toward 4. A round is hedged with the same signers only after the measured time of rounds, or once it counts as lost.
 
 | Uplink and offered rate, in one or two runs on busy cores | Before | After |
 | --- | --- | --- |
@@ -21,8 +21,7 @@
 | 100 Mbit/s, 200/s, without the change to hedges | Not run | About 30/s, none expired |
 | 20 Mbit/s, 25/s, without the change to hedges | 596 of 1,078 expired | 53 of 1,099 expired |
 
-**Cost.** The window starts small. Without stock and with unlimited links, the longest wait after a restart at 150/s rose from 2.6 s to 3.8 s. Starting an idle window at 32 showed no gain, and was reverted. Without the early round, a payment takes half a round trip longer. A lost session message can stall a payment on a slow link for up to 5 s instead of 1 s.
+Its window starts small, which broke the 2 s within capacity. A model that tested it offered 100 payments a second after idling, on unlimited links:
+the longest wait rose from 0.5 to 4.0 s at round trips of 70 ms, and from 1.7 to 5.7 s at 200 ms. Starting an idle window at 32 had shown no gain.
 
-**Still open.** Rounds that start before a signer has reported its empty stock are not bounded, and the limit starts at 128. Leaders also still change under this overload, so some calls get 503 instead of 429.
-
-**Test.** `sim.TestBacklogBeyondTheRateOfOTWastesNoRounds`: 160 payments took 480 rounds, and now take 160. `dkls.TestOverloadedOTStillFinishesSessions` shows the engine under unbounded rounds, and is still expected to fail.
+**Test.** `dkls.TestOverloadedOTStillFinishesSessions` is expected to fail.

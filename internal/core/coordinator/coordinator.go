@@ -55,8 +55,6 @@ type Coordinator struct {
 	highestPayment, plainSharesThrough wire.PaymentID
 	// clearingCounts is the result of countClearingPayments at the latest tick.
 	clearingCounts [scheme.Count]int64
-	// runningRoundCount is this coordinator's part of roundWindow.runningCount.
-	runningRoundCount int64
 
 	// lastID is the ID of the latest round or barrier.
 	lastID            uint64

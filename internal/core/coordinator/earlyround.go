@@ -63,9 +63,6 @@ func (c *Coordinator) startEarlyRounds(index uint64) {
 
 func (c *Coordinator) startEarlyRound(submission *SubmittedRequest, index uint64) {
 	criteria := signerCriteria{scheme: scheme.GetByChain(submission.Request.Intent.Payee.Chain), confirmed: cluster.AllOperators}
-	if c.isStockExhausted(criteria.scheme) {
-		return // The payment may have to wait for the roundWindow.
-	}
 	early := &earlyRound{round: round{startedAt: c.now}}
 	if signers, isReady := c.prepareRound(&criteria, &early.round); isReady {
 		c.sendRound(&early.round, wire.SignRequest{Tag: submission.Request.GetTag(), Index: index, Signers: signers, Verified: submission.Request})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
 
 const (
@@ -36,14 +35,10 @@ func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bo
 	areConnected := view.AreConnected(r.signers[:])
 	eligible := view.GetShard(c.config.Shard).Signers.FindSigners(c.service.config.Self.Operator()) &^ c.service.config.Bans.Get()
 	hasOtherSigner := eligible&^r.requests[0].Signers != 0
-	hasStock, timeout := !id.UsesStock() || view.HaveStock(r.signers[:]), queueTimeout
-	if !hasStock { // OT finishes rounds in batches, which are far apart on a slow link.
-		timeout = max(timeout, min(c.roundTimes[id].getUpperBound(), dkls.Timeout))
-	}
-	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, timeout, c.now) {
+	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, c.now) {
 		return prohibitiveCost
 	}
-	return budget.computeCost(r, areConnected && !areSignersSlow, hasStock, c.now)
+	return budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesStock() || view.HaveStock(r.signers[:]), c.now)
 }
 
 // hedgeBudget is a token bucket that bounds a node's hedges in one scheme. A hedge is a further round for a
@@ -83,8 +78,8 @@ func (b *hedgeBudget) isRoundLost(r *round, now time.Duration) bool {
 }
 
 // isRoundQueued reports whether r may still be waiting at its signers.
-func (b *hedgeBudget) isRoundQueued(r *round, timeout, now time.Duration) bool {
-	return !b.isRoundLost(r, now) && (now-r.startedAt < timeout || b.areSignersBehind(r, now))
+func (b *hedgeBudget) isRoundQueued(r *round, now time.Duration) bool {
+	return !b.isRoundLost(r, now) && (now-r.startedAt < queueTimeout || b.areSignersBehind(r, now))
 }
 
 // areSignersBehind reports whether r's signers are finishing rounds that started before it, or soon after.

@@ -28,8 +28,6 @@ type round struct {
 	failed cluster.OperatorSet
 	// hasSlowSigner says that a signer was chosen although it was slow, for lack of a better one.
 	hasSlowSigner bool
-	// isInWindow says that the round counts in roundWindow.runningCount.
-	isInWindow bool
 	// The arrays are in ascending order of operator.
 	signers  [cluster.Threshold]cluster.NodeID
 	requests [cluster.Threshold]wire.SignRequest
@@ -49,8 +47,6 @@ func (c *Coordinator) startRound(p *payment) {
 		for operator := range blamed.All() {
 			c.recordSignerFailure(p, latest, operator)
 		}
-	} else if c.mustWaitForWindow(p) {
-		return
 	}
 	next := &round{evaluation: p.evaluation, startedAt: c.now}
 	criteria := signerCriteria{
@@ -82,9 +78,6 @@ func (c *Coordinator) addRound(p *payment, next *round) {
 		c.dropRound(p, 0)
 	}
 	p.rounds, p.abandonedSigners = append(p.rounds, next), 0
-	if next.isInWindow = p.getScheme().UsesStock(); next.isInWindow {
-		c.addRunningRounds(1)
-	}
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
 }
@@ -132,10 +125,6 @@ func (c *Coordinator) abandonRound(p *payment, index int) {
 func (c *Coordinator) dropRound(p *payment, index int) {
 	dropped := p.rounds[index]
 	p.rounds = slices.Delete(p.rounds, index, index+1)
-	if dropped.isInWindow {
-		dropped.isInWindow = false
-		c.addRunningRounds(-1)
-	}
 	for rank, node := range dropped.signers {
 		if request := &dropped.requests[rank]; dropped.replies[rank] == nil && p.getScheme().IsInteractive() {
 			c.service.config.Network.Send(node, c.config.Shard, &wire.CancelRequest{Payment: request.Payment, Index: request.Index, Round: request.Round})

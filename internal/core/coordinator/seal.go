@@ -24,9 +24,6 @@ func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
 	seal.Masked = sum.Encode()
 	c.roundTimes[id].addSample(c.now, c.now-finished.startedAt)
 	c.service.hedgeBudgets[id].recordFinishedRound(finished, c.now)
-	if finished.isInWindow {
-		c.service.window.finishedCount.Add(1)
-	}
 	c.proposer.add(wire.AppendSeal(c.proposer.commands, seal))
 	c.setPhase(p, phaseProposed)
 	p.rounds = append(p.rounds, finished)

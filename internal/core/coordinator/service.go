@@ -45,7 +45,6 @@ type Service struct {
 	config       ServiceConfig
 	protocols    [scheme.Count]protocol
 	hedgeBudgets [scheme.Count]hedgeBudget
-	window       roundWindow
 	suspects     suspectTracker
 	// clearingCounts is the sum of Coordinator.clearingCounts over the running coordinators.
 	clearingCounts [scheme.Count]atomic.Int64
@@ -56,6 +55,5 @@ func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, protocols: [...]protocol{scheme.FROST: frostScheme{config.Pool}, scheme.ECDSA: ecdsaScheme{}}}
 	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
 	service.RetryLookups = work.NewQueue(maxQueuedRetries, config.Notify, lookUpRetries)
-	service.window.paymentLimit.Store(maxPaymentLimit)
 	return service
 }

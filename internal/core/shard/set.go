@@ -41,6 +41,8 @@ var _ = [1]int{}[TickInterval-dkls.TickInterval]
 const (
 	maxQueuedSubmissions = 1 << 16
 	maxQueuedTasks       = 1 << 14
+	// Without stock, three nodes sign about 1,000 payments a second, so with this limit each takes about 0.4 s.
+	unstockedPaymentLimit = 128
 )
 
 // Queues is the work that runs outside the shards' event loops.
@@ -140,7 +142,7 @@ func (s *Set) GetShards() []*Shard { return s.shards }
 // unfinished. It is math.MaxInt unless signing is limited by its precomputation.
 func (s *Set) GetPaymentLimit(chain api.Chain) int {
 	if scheme.GetByChain(chain).UsesStock() && s.Peers.GetView().IsStockExhausted {
-		return s.Coordinators.GetUnstockedPaymentLimit()
+		return unstockedPaymentLimit
 	}
 	return math.MaxInt
 }
@@ -174,7 +176,6 @@ func (s *Set) Tick() {
 	}
 	s.Peers.Tick()
 	s.Pool.Tick(now)
-	s.Coordinators.Tick()
 	s.signer.Tick(s.listCosigners)
 	s.throttle.tick(s.GetInputDelay())
 	s.updateFreshness(now)
