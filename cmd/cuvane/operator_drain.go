@@ -132,8 +132,13 @@ func checkDrainTarget(status *api.NodeStatus) error {
 	return nil
 }
 
+// statusGetter is the part of client.Client that a drain polls.
+type statusGetter interface {
+	GetStatus(ctx context.Context, nodeURL string) (*api.NodeStatus, error)
+}
+
 // waitForDrainTarget returns the node's status once a sibling takes its replicas.
-func waitForDrainTarget(ctx context.Context, c *client.Client, nodeURL string) (*api.NodeStatus, error) {
+func waitForDrainTarget(ctx context.Context, c statusGetter, nodeURL string) (*api.NodeStatus, error) {
 	for deadline := time.Now().Add(drainTargetTimeout); ; time.Sleep(drainPollInterval) {
 		status, err := c.GetStatus(ctx, nodeURL)
 		if err != nil {
@@ -149,7 +154,7 @@ func waitForDrainTarget(ctx context.Context, c *client.Client, nodeURL string) (
 }
 
 // waitUntilDrained prints each change of progress. It keeps waiting while the node restarts.
-func waitUntilDrained(ctx context.Context, c *client.Client, nodeURL string, output io.Writer) error {
+func waitUntilDrained(ctx context.Context, c statusGetter, nodeURL string, output io.Writer) error {
 	for previous := ""; ; {
 		progress := "The node does not answer."
 		if status, err := c.GetStatus(ctx, nodeURL); err == nil && status.IsDrained() {

@@ -41,6 +41,23 @@ func TestSilentLearnerBlocksNoMoveOrTransfer(t *testing.T) {
 	}
 }
 
+func TestLeaderDropsACrashedLearnerAfterTenSeconds(t *testing.T) {
+	c := newSettledCluster(t, 1, 2*time.Millisecond)
+	leader, learner := c.nodes[0], c.nodes[8]
+	learner.start(disk.TrustProven)
+	learner.call(func(r *Replica) { r.DeferMove(true) })
+	c.waitUntil(time.Second, "the learner is admitted", func() bool { return leader.replica.isReplacingVoter(4) })
+	id, term := learner.replica.id, leader.status.Term
+	learner.crash(false)
+	if c.runFor(9 * time.Second); leader.replica.findFollower(id) == nil {
+		t.Fatal("the leader dropped the learner within 9 s")
+	}
+	c.waitUntil(2*time.Second, "the learner is dropped", func() bool { return leader.replica.findFollower(id) == nil })
+	if !leader.status.IsLeader || leader.status.Term != term {
+		t.Errorf("status is %+v, expected the leader of term %d", leader.status, term)
+	}
+}
+
 // The learner gets no entries, as when they wait in the queue of a slow link.
 func TestReportsLeaveMostOfTwoMegabitsToAReplay(t *testing.T) {
 	const shardCount, maxBitsPerSecond = 8, 2_000_000 / 10
