@@ -10,4 +10,4 @@
 
 **Cost.** The messages changed.
 
-**Test.** `TestDrainReportsWhyItHasNoTarget` in `cmd/cuvane`.
+**Tests.** `TestDrainReportsWhyItHasNoTarget`, `TestDrainWaitsThreeSecondsForALateSibling` and `TestDrainProgressNamesALateSibling` in `cmd/cuvane`.

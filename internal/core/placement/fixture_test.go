@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -33,6 +34,7 @@ type model struct {
 	voters       [testShardCount][cluster.OperatorCount]uint8
 	requests     [testShardCount]uint64
 	walletCounts [testShardCount]uint64
+	baseIndexes  [cluster.OperatorCount]uint64
 	// noisePercent bounds the error of each reported request rate.
 	noisePercent uint64
 }
@@ -78,6 +80,7 @@ func (m *model) buildView() *peers.View {
 			if m.getVoter(shard, node.id.Operator()) == node.id {
 				status.Shards = append(status.Shards, wire.ShardStatus{
 					Shard: cluster.Shard(shard), Term: 1, Leader: m.getVoter(shard, leader), IsCaughtUp: true, VoterNumbers: m.voters[shard],
+					BaseIndex: m.baseIndexes[node.id.Operator()-1], Applied: slices.Max(m.baseIndexes[:]),
 					WalletCount: m.walletCounts[shard], Load: m.requests[shard] * (100 - m.noisePercent + m.random.Uint64N(2*m.noisePercent+1)) / 100,
 				})
 			}

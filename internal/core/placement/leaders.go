@@ -113,6 +113,7 @@ type ledShard struct {
 	load, requestRate float64
 	leader            voter
 	successors        []voter
+	hasDrainingVoter  bool
 }
 
 // planTransfers plans the transfers of all nodes, and returns those of self. It first moves the shards
@@ -131,9 +132,9 @@ func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer,
 	for _, shard := range listLedShards(view) {
 		reachesFewer := shard.leader.reachableCount < shard.successors[0].reachableCount
 		isPartitioned = isPartitioned || reachesFewer && shard.leader.ID == self
-		if reachesFewer || shard.leader.mustResign() {
+		if reachesFewer || shard.leader.mustResign() || shard.selectReplaySources(view) {
 			move(shard)
-		} else {
+		} else if len(shard.successors) > 0 {
 			movable = append(movable, shard)
 		}
 	}
@@ -150,6 +151,25 @@ func planTransfers(view *peers.View, self cluster.NodeID) (transfers []Transfer,
 		move(movable[bestIndex])
 		movable = slices.Delete(movable, bestIndex, bestIndex+1)
 	}
+}
+
+// selectReplaySources keeps only the successors with the whole log while a drain may have to replay it, unless neither
+// they nor the leader have it. needsTransfer says that a replay waits for entries that the leader lacks. The selection
+// depends on neither the learner nor a fourth operator, so the leadership does not return when one of them flaps.
+func (s *ledShard) selectReplaySources(view *peers.View) (needsTransfer bool) {
+	reported := view.GetShard(s.id)
+	if !s.hasDrainingVoter || reported.CaughtUp == cluster.AllOperators {
+		return false
+	}
+	sources := slices.DeleteFunc(slices.Clone(s.successors), func(next voter) bool {
+		return view.FindShardStatus(next.ID, s.id).BaseIndex > 0 // canTransferTo has found this status.
+	})
+	leader := view.FindShardStatus(s.leader.ID, s.id)
+	if leader == nil || leader.BaseIndex > 0 && len(sources) == 0 {
+		return false
+	}
+	s.successors = sources
+	return reported.CaughtUp.Len() == cluster.Threshold && reported.MinApplied < leader.BaseIndex
 }
 
 // computeTransferGain returns the result of computeGain for the best successor, or zero if that does not justify the delay.
@@ -189,6 +209,7 @@ func listLedShards(view *peers.View) (shards []*ledShard) {
 			if peer == nil || !peer.IsResponsive {
 				continue
 			}
+			shard.hasDrainingVoter = shard.hasDrainingVoter || peer.Status.IsDraining
 			next := voter{
 				peer, loads[node], computeWeightRatio(view, &reported.Voters, peer), countReachableVoters(peer, reported),
 				reported.Signers.ExcludesLeader(node.Operator()),

@@ -93,6 +93,48 @@ func TestOnlyALastingPartitionMovesLeaders(t *testing.T) {
 	}
 }
 
+// Operator 5 is down, and only operator 1's logs start at a checkpoint. Its draining node has a learner for each shard that it leads.
+func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newModel(seed, 2)
+		drained, learner, fourth := m.nodes[0], m.nodes[1], m.nodes[6]
+		voters := []*modelNode{drained, m.nodes[2], m.nodes[4]}
+		fourth.status.Weight = minWeight
+		countTransfers := func(others ...*modelNode) (count int) {
+			m.nodes = slices.Concat(voters, others)
+			for end := m.now + 4*time.Second; m.now < end; m.now += leaderReviewInterval {
+				view := m.buildView()
+				for _, node := range voters {
+					for _, transfer := range node.leaders.Review(view, m.now.Milliseconds()) {
+						m.leaders[transfer.Shard] = transfer.To.Operator()
+						count++
+					}
+				}
+			}
+			return count
+		}
+		for shard := range m.leaders {
+			m.leaders[shard] = 2
+		}
+		m.baseIndexes[0] = 100
+		countTransfers()
+		if drained.status.IsDraining = true; countTransfers(learner) > 0 {
+			t.Errorf("seed %d: leaders moved before any replay began", seed)
+		}
+		for shard, leader := range m.leaders {
+			if leader == 1 {
+				learner.status.Shards = append(learner.status.Shards, wire.ShardStatus{Shard: cluster.Shard(shard)})
+			}
+		}
+		if countTransfers(learner) == 0 || slices.Contains(m.leaders[:], 1) {
+			t.Errorf("seed %d: the leaders are %v, expected transfers of all shards of operator 1", seed, m.leaders)
+		}
+		if count := countTransfers() + countTransfers(learner, fourth) + countTransfers(learner); count > 0 {
+			t.Errorf("seed %d: a flapping learner and fourth operator caused %d transfers", seed, count)
+		}
+	}
+}
+
 func TestBannedOperatorLeadsNoShard(t *testing.T) {
 	for seed := range uint64(10) {
 		m := newModel(seed, 1)

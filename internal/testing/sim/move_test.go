@@ -38,6 +38,32 @@ func TestMoveAmongThreeOperatorsKeepsTheLog(t *testing.T) {
 	})
 }
 
+// The leader's log starts at the checkpoint of an earlier move, and operators 2 and 3 hold the whole log.
+func TestDrainWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(1))
+		target, leader := s.nodes[0], s.nodes[5]
+		target.setDraining(true)
+		s.waitUntil(recoveryTimeout, "the first move has finished", func() bool { return !target.getStatus(0).IsHosted })
+		s.forceLeader(s.nodes[1:5], func() bool { return leader.getStatus(0).IsLeader })
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.runFor(3 * time.Second)
+		status := leader.getStatus(0)
+		s.require(status.IsLeader && status.BaseIndex > 0, "status is %+v, expected a leader with a positive BaseIndex", status)
+		s.require(s.nodes[1].getStatus(0).BaseIndex == 0 && s.nodes[2].getStatus(0).BaseIndex == 0, "expected BaseIndex 0 at operators 2 and 3")
+
+		target.setDraining(false)
+		leader.setDraining(true)
+		s.runFor(45 * time.Second)
+		s.require(!leader.getStatus(0).IsHosted, "node %v still holds its replica after 45 s", leader.id)
+		electionCount := target.getStatus(0).Term - status.Term
+		s.require(electionCount == 1, "the drain took %d elections, expected 1", electionCount)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
+}
+
 func TestReplicaStaysUntilItsSuccessorCanServe(t *testing.T) {
 	t.Parallel()
 	for name, impair := range map[string]func(s *scenario, successor *node){
