@@ -23,5 +23,7 @@
 
 Its window starts small, which broke the 2 s within capacity. A model that tested it offered 100 payments a second after idling, on unlimited links:
 the longest wait rose from 0.5 to 4.0 s at round trips of 70 ms, and from 1.7 to 5.7 s at 200 ms. Starting an idle window at 32 had shown no gain.
+Its clients hedged every call after 400 ms. With the Go SDK, the wait at 70 ms rose only from 0.6 to 1.0 s, and that model judged users narrowly better off with the window.
+It stays undone because the collapse needs a load beyond the capacity. Not tried: lowering the admission limit only when the rounds themselves slow down.
 
 **Test.** `dkls.TestOverloadedOTStillFinishesSessions` is expected to fail.
