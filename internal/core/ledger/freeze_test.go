@@ -267,3 +267,21 @@ func TestFreezeConflictInApplyIsMarkedAsLate(t *testing.T) {
 	f.apply(f.AppendRequest(nil, vote))
 	expectEqual(t, "IsLateFreezeConflict", f.outcomes[vote.Signature].IsLateFreezeConflict, true)
 }
+
+func TestUnfreezeNeedsNoRoomInTheRejectionTable(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		for index := 0; f.rejections.hasRoom(admin1.key, f.loadBusiness("acme").number); index++ {
+			request := f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+api.Hash{1, byte(index), byte(index >> 8)}.String())
+			f.apply(wire.AppendRejection(nil, request, api.ProblemVersionConflict))
+		}
+		outcome, isDone, err := f.Precheck(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery), f.now+1000)
+		f.check(err)
+		problem := outcome.Problem
+		if !isDone || outcome.IsProvisional || !IsFreezeConflict(problem) || problem.Code != api.ProblemQuotaExceeded || problem.FreezeAgeMilliseconds < 1000 {
+			t.Fatalf("the outcome is %+v, expected quota_exceeded with the freeze's ID and age", outcome)
+		}
+		f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+problem.FreezeID.String())), "ok")
+	}
+}

@@ -92,6 +92,9 @@ func (l *Ledger) RejectFutureRequest(request *wire.Request, clusterTime int64) O
 
 func (l *Ledger) predictRejection(request *wire.Request, problem *api.Problem) Outcome {
 	_, isNeeded, overload := l.planRejection(request, problem.Code)
+	if overload != nil { // An unfreeze must get the freeze's ID even if its rejection cannot be recorded.
+		overload.FreezeID, overload.FreezeAgeMilliseconds = problem.FreezeID, problem.FreezeAgeMilliseconds
+	}
 	return Outcome{Problem: cmp.Or(overload, problem), IsProvisional: isNeeded}
 }
 
