@@ -9,6 +9,9 @@
 **Fix.** The switch to version 3 marks each business whose policies have been frozen ever since a recovery, and ends its reservations with an unknown outcome.
 A model that tested this found that the payments which 6bd499d had refused during the freeze still read `refused`, and that the freeze had no `lost_since`. The switch now supersedes those refusals, and sets that time.
 
+**Still open.** Another model showed that refusals and seals from before that freeze stay as they are, and that `lost_since` is too late after a fork. 6bd499d stored neither its source's commit index nor
+the fork's start, so the only sound bound would supersede every refusal of the business at an upgrade. `ledger.TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery` is expected to fail.
+
 **Cost.** That entry reads the latest policies of each frozen business. The superseded refusals count against the caps of the day of the upgrade.
 
 **Test.** `ledger.TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment`.
