@@ -27,5 +27,16 @@ Neither did keeping the leader for 0.5 s after it has applied the entry.
 **Cost.** If all uplinks are slow, each large change loses its first attempt, and its retry can be paced: one edit got 429 for 30 s.
 A slow successor still blocks the shard, also with another large change within those 30 s.
 
+**Still open.** A model that reviewed the fix measured edits beyond P5's 12 s, in small samples on a busy machine. With equal uplinks, the fix made them slower:
+
+| Edit, all uplinks | Median and longest, before | After |
+| --- | --- | --- |
+| 2.2 MB, 50 Mbit/s | 4.7 and 19 s | 6.3 and 39 s |
+| 4 MiB, 100 Mbit/s | 4.0 and 23 s | 5.5 and 54 s |
+| 8 MiB, 100 Mbit/s | 7.9 and 26 s | 17 and 27 s |
+
+An attempt that times out still draws the penalty of 15 s, so its retry gets 429. `server.TestRetryOfAFailedLargeEditDoesNotWaitForItsPenalty` is expected to fail.
+Before and after the fix, a cluster's first edit of 8 MiB took 18 to 23 s on unlimited links: a 503 of unknown cause, then that penalty. Later edits took about 1 s.
+
 **Tests.** `sim.TestLargeEditOnOneSlowUplinkDelaysNoPaymentBeyondTwoSeconds`. `sim.TestLargeEditCompletesIfAllLinksAreSlow` replaces a test
 that required the only slow node to stay the leader. The two expected failures now use five slow nodes, or only three nodes.

@@ -44,7 +44,7 @@ func TestLargeEditCompletesIfAllLinksAreSlow(t *testing.T) {
 		maxTermCount         uint64
 	}{
 		"short transfer":             {5, time.Microsecond, time.Second, 0},
-		"long transfer":              {5, 4 * time.Microsecond, 4 * time.Second, 2},
+		"long transfer":              {5, 4 * time.Microsecond, 3500 * time.Millisecond, 2},
 		"long transfer, three nodes": {3, 4 * time.Microsecond, 3 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,12 +58,14 @@ func TestLargeEditCompletesIfAllLinksAreSlow(t *testing.T) {
 				}
 				s.requireSigning(2*time.Second, 2*time.Second)
 				s.startLargeEdit()
-				termCount := s.requireSigning(6*time.Second, test.maxWait)
+				start := s.getTime()
+				termCount := s.requireSigning(time.Second, test.maxWait)
 				s.require(termCount <= test.maxTermCount && !s.wallet.isEditing,
 					"%d terms began and isEditing is %t, expected at most %d and false", termCount, s.wallet.isEditing, test.maxTermCount)
-				if termCount == 0 { // Otherwise payments are late, as in TestPaymentDoesNotWaitForALargeEdit.
-					s.finish()
+				if test.maxTermCount > 0 { // During the transfer, maxWait replaces P5's limit: see TestPaymentDoesNotWaitForALargeEdit.
+					s.history.RecordOutage(start, s.getTime())
 				}
+				s.finish()
 			})
 		})
 	}
@@ -98,7 +100,7 @@ func TestLeaderWithStalledBulkConnectionsIsReplaced(t *testing.T) {
 		s.wallet = s.addWallet(1_000_000 * api.Dollar)
 		s.requireSigning(2*time.Second, 2*time.Second)
 		s.startLargeEdit()
-		s.requireSigning(4*time.Second, 5*time.Second)
+		s.requireSigning(4*time.Second, 2*time.Second)
 		s.require(s.findLeader(0) != s.nodes[0] && !s.wallet.isEditing, "the edit did not complete under another leader")
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -147,5 +148,34 @@ func TestLossOfTheNewNodeDuringItsPromotionBesideAReboot(t *testing.T) {
 		s.nodes[4].start()
 		s.runFor(5 * time.Second)
 		s.pay(s.newValidPayment(), api.StatusSigned)
+	})
+}
+
+// No possible leader has the whole log, and two operators cannot sign a checkpoint for the learner.
+func TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(1, 2, 3))
+		for _, n := range s.nodes[:3] {
+			n.setDraining(true)
+			s.waitUntil(recoveryTimeout, "the earlier move has finished", func() bool { return !n.getStatus(0).IsHosted })
+		}
+		s.nodes[3].kill()
+		s.nodes[4].kill()
+		s.runFor(3 * time.Second)
+
+		target, source := s.nodes[0], s.nodes[5]
+		target.setDraining(false)
+		source.setDraining(true)
+		s.runFor(45 * time.Second)
+		var violation error
+		if source.getStatus(0).IsHosted {
+			violation = errors.New("the draining node still holds its replica after 45 s")
+		}
+		knownbug.ExpectFailure(t, violation)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+
+		s.nodes[3].start()
+		s.waitUntil(time.Minute, "the drain has finished", func() bool { return !source.getStatus(0).IsHosted })
 	})
 }
