@@ -21,7 +21,7 @@ func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*sto
 
 // isStateOfLog reports whether state's last stamp is the last one in log up to the applied index. An entry and its
 // replacement are an election apart, so their stamps differ. The stored hashes cover verdicts, so they would need a replay.
-// Before entry version 3, the result is also false while stamps are behind log time.
+// Before entry version 3, the result is also false while stamps are behind log time or are all archived.
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 	appliedIndex, appliedStamp, stateErr := ledger.ReadLastApplied(state)
 	stored, err := log.Load()
@@ -29,7 +29,12 @@ func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 		return false, err
 	}
 	stamp, err := readLatestStamp(log, stored.BaseIndex, appliedIndex)
-	return stamp == appliedStamp, err
+	if err != nil || stamp != 0 || appliedStamp == 0 || appliedIndex <= stored.BaseIndex {
+		return stamp == appliedStamp, err
+	}
+	// log has no stamp after BaseIndex, so state matches only if it has applied none there either.
+	unstampedCount, err := ledger.ReadUnstampedCount(state)
+	return unstampedCount >= appliedIndex-stored.BaseIndex, err
 }
 
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if

@@ -106,3 +106,51 @@ func checkStampsBehindLogTime(t *testing.T, version wire.EntryVersion) error {
 	}
 	return nil
 }
+
+func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
+	if err := checkArchivedStamps(t, wire.EntryVersion3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestArchivedStampsOfEntryVersion2(t *testing.T) {
+	knownbug.ExpectFailure(t, checkArchivedStamps(t, wire.EntryVersion2))
+}
+
+// archivedLog reports its entries up to baseIndex as archived.
+type archivedLog struct {
+	disk.Log
+	baseIndex uint64
+}
+
+func (l archivedLog) Load() (disk.LogState, error) {
+	stored, err := l.Log.Load()
+	stored.BaseIndex = l.baseIndex
+	return stored, err
+}
+
+// checkArchivedStamps reopens the ledger for each entry, and compares it with a log of empty entries at each base index.
+func checkArchivedStamps(t *testing.T, version wire.EntryVersion) error {
+	memory, stampedEntry, stampedIndex := memorydisk.New(), wire.EncodeEntry(900, nil), uint64(0)
+	stampedEntry[0] = byte(version)
+	for i, entry := range [][]byte{stampedEntry, nil, nil, stampedEntry, nil} {
+		applied, err := ledger.Open(ledger.Config{
+			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+		})
+		index := uint64(i + 1)
+		if err := errors.Join(err, applied.Apply(index, entry), applied.Flush()); err != nil {
+			t.Fatal(err)
+		}
+		if entry != nil {
+			stampedIndex = index
+		}
+		memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1}}}, func(error) {})
+		memory.Sync()
+		for baseIndex := range index {
+			if actual, err := isStateOfLog(memory.State(), archivedLog{memory.Log(), baseIndex}); actual != (stampedIndex <= baseIndex) || err != nil {
+				return errors.Join(fmt.Errorf("applied index %d, stamped index %d, base index %d: isStateOfLog = %t", index, stampedIndex, baseIndex, actual), err)
+			}
+		}
+	}
+	return nil
+}

@@ -26,6 +26,8 @@ const (
 	prefixStampLag  = 'l' // nothing: log time minus the last applied stamp, unless that is zero
 	prefixHashBlock = 'h' // log index divided by hashesPerBlock: the hash after each of those entries
 
+	prefixUnstampedCount = 'z' // nothing: the number of entries applied since the last stamped one, unless that is zero
+
 	prefixBusinessCounters = 'b' // business ID: number, event count, chain head and budget
 	prefixBusinessID       = 'n' // business: business ID
 	prefixBusinessPolicy   = 'B' // business: policy

@@ -92,6 +92,8 @@ type Ledger struct {
 	clusterTime int64
 	// stampLag is the value under prefixStampLag, or zero.
 	stampLag int64
+	// unstampedCount is the value under prefixUnstampedCount, or zero.
+	unstampedCount uint64
 
 	isApplying bool
 	hasher     hash.Hash
@@ -123,6 +125,7 @@ func Open(config Config) (*Ledger, error) {
 	l.head.Hash = sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
 	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
+	l.decode(l.makeKey(prefixUnstampedCount), l.readUnstampedCount)
 	l.flushedIndex = l.head.Index
 	l.loadHeadHistory()
 	l.loadOpenPayments()
@@ -149,7 +152,9 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 	}
 	l.TrimCaches()
 	l.head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
-	if stamp, ok := wire.ReadStamp(entry); ok {
+	stamp, hasStamp := wire.ReadStamp(entry)
+	l.updateUnstampedCount(hasStamp)
+	if hasStamp {
 		previousVersion, previousTime := l.version, l.head.Time
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
 		l.recordStampLag(l.head.Time - stamp)
@@ -292,6 +297,27 @@ func ReadLastApplied(state disk.Reader) (index uint64, stamp int64, err error) {
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
 	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
 	return l.head.Index, l.head.Time - l.stampLag, l.err
+}
+
+// ReadUnstampedCount returns how many entries a flushed state has applied since the last stamped one.
+// Before wire.EntryVersion3, it returns 0.
+func ReadUnstampedCount(state disk.Reader) (uint64, error) {
+	l := &Ledger{store: newStore(state, environment{}, nil)}
+	l.decode(l.makeKey(prefixUnstampedCount), l.readUnstampedCount)
+	return l.unstampedCount, l.err
+}
+
+func (l *Ledger) readUnstampedCount(d *wire.Decoder) { l.unstampedCount = d.ReadUvarint() }
+
+func (l *Ledger) updateUnstampedCount(hasStamp bool) {
+	switch {
+	case !hasStamp && l.version >= wire.EntryVersion3:
+		l.unstampedCount++
+		l.set(l.makeKey(prefixUnstampedCount), appendUvarints(nil, l.unstampedCount))
+	case hasStamp && l.unstampedCount > 0:
+		l.unstampedCount = 0
+		l.delete(l.makeKey(prefixUnstampedCount))
+	}
 }
 
 func (l *Ledger) readStampLag(d *wire.Decoder) { l.stampLag = int64(d.ReadUvarint()) }
