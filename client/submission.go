@@ -72,9 +72,9 @@ func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, i
 	if request.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, limits.MaxValidity), requestID, intent, builder); err != nil {
 		return nil, err
 	}
+	isBase, needsApproval := w.address.Chain == api.ChainBase, limits.needsApproval(intent.Amount)
 	payment, err := w.runUntilExpiry(ctx, request.Transaction, func(attemptCtx context.Context) (*api.Payment, error) {
-		canLoseApprovals := w.address.Chain == api.ChainBase && limits.needsApproval(intent.Amount)
-		if canLoseApprovals || limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
+		if isBase && needsApproval || limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
 			policyVersion, err := w.checkTransaction(attemptCtx, requestID, request)
 			isStale := policyVersion != 0 && policyVersion != limits.version
 			if isStale && hasDefaultValidity(builder) && (err != nil || limits.MaxValidity < defaultAuthorizationValidity) {
@@ -91,8 +91,11 @@ func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, i
 		}
 		return w.submitOrResume(attemptCtx, w.newPaymentSubmission(requestID, request, latestTimestamp))
 	})
-	if err == nil && payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded && payment.PolicyVersion.Wallet > limits.version {
-		w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
+	if err == nil && payment.PolicyVersion.Wallet > limits.version {
+		hasStaleTiers := isBase && !needsApproval && payment.Status == api.StatusPendingApproval
+		if hasStaleTiers || payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded {
+			w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
+		}
 	}
 	return payment, err
 }

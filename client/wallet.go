@@ -31,7 +31,8 @@ type Wallet struct {
 // policyCache only decides whether a dry run is needed, and the default validity of an authorization.
 type policyCache struct {
 	limits atomic.Pointer[policyLimits]
-	// refusalVersion is the policy version of a fee_limit_exceeded refusal. Limits of an earlier one are out of date.
+	// refusalVersion is the policy version of a fee_limit_exceeded refusal, or of a pending Base payment that the
+	// cached tiers do not explain. Limits of an earlier one are out of date.
 	refusalVersion atomic.Uint64
 	// readSemaphore admits one read of the policy at a time.
 	readSemaphore chan struct{}
@@ -47,16 +48,33 @@ func (c *policyCache) storeLimits(document *api.WalletPolicy) {
 	c.limits.Store(&policyLimits{policy.NewWallet(document).GetChainLimits(0), document.Version, document.Approvals})
 }
 
-// refreshPolicy reads the policy, unless a concurrent call has replaced stale.
+// refreshPolicy reads the policy, unless a concurrent call has replaced stale. The read outlives ctx, so that
+// callers with short deadlines do not restart it.
 func (w *Wallet) refreshPolicy(ctx context.Context, stale *policyLimits) error {
 	ctx, cancel := context.WithTimeout(ctx, w.client.timeout)
 	defer cancel()
 	select {
 	case w.policy.readSemaphore <- struct{}{}:
-		defer func() { <-w.policy.readSemaphore }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	result := make(chan error, 1)
+	go func() {
+		defer func() { <-w.policy.readSemaphore }()
+		result <- w.replaceStalePolicy(context.WithoutCancel(ctx), stale)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// replaceStalePolicy requires readSemaphore.
+func (w *Wallet) replaceStalePolicy(ctx context.Context, stale *policyLimits) error {
+	ctx, cancel := context.WithTimeout(ctx, w.client.timeout)
+	defer cancel()
 	if w.policy.limits.Load() != stale {
 		return nil
 	}

@@ -52,10 +52,11 @@ func completeRemote(list func(s *session, arguments []string, prefix string) []s
 }
 
 func listWalletIDs(s *session, _ []string, prefix string) (ids []string) {
-	if page, err := s.client.ListWallets(s.business, prefix).GetPage(s.ctx, "", 0); err == nil {
-		for _, wallet := range page.Items {
-			ids = append(ids, wallet.ID)
+	for wallet, err := range s.client.ListWallets(s.business, prefix).All(s.ctx) {
+		if err != nil {
+			return nil // A shell would complete a partial list's common prefix.
 		}
+		ids = append(ids, wallet.ID)
 	}
 	return ids
 }

@@ -90,10 +90,10 @@ export class Wallet {
   readonly #client: Client;
   readonly #connection: Connection;
   #policy: WalletPolicy;
-  /** The latest policy version under which a payment was refused with `fee_limit_exceeded`. */
-  #feeRefusalVersion = 0;
-  /** The read of the policy that is in progress, and the signal of the call that started it. */
-  #policyRead?: { result: Promise<void>; signal?: AbortSignal };
+  /** The latest policy version under which a payment had `fee_limit_exceeded` or an unexpected approval tier. */
+  #minPolicyVersion = 0;
+  /** The read of the policy that is in progress. */
+  #policyRead?: Promise<void>;
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -257,8 +257,10 @@ export class Wallet {
           latestTimestamp,
           body: { intent: request.intent, transaction },
         });
-        if (payment.reason?.code === "fee_limit_exceeded") {
-          this.#feeRefusalVersion = Math.max(this.#feeRefusalVersion, payment.policy_version.wallet);
+        const hasStaleTiers =
+          this.chain === "base" && payment.status === "pending_approval" && !needsApproval(request.intent, policy);
+        if (hasStaleTiers || payment.reason?.code === "fee_limit_exceeded") {
+          this.#minPolicyVersion = Math.max(this.#minPolicyVersion, payment.policy_version.wallet);
         }
         return payment;
       }
@@ -273,27 +275,24 @@ export class Wallet {
   }
 
   /** A lowered `max_authorization_seconds` must not discard approvals, so a Base payment that needs any gets a dry run. */
-  #needsDryRun({ amount }: Intent, build: TransactionBuilder, policy: WalletPolicy): boolean {
-    const canLoseApprovals =
-      this.chain === "base" && (policy.approvals ?? []).some(({ above }) => parseAmount(amount) > parseAmount(above));
-    return canLoseApprovals || policy.version < this.#feeRefusalVersion || !build.isAlwaysValid?.(policy);
+  #needsDryRun(intent: Intent, build: TransactionBuilder, policy: WalletPolicy): boolean {
+    const canLoseApprovals = this.chain === "base" && needsApproval(intent, policy);
+    return canLoseApprovals || policy.version < this.#minPolicyVersion || !build.isAlwaysValid?.(policy);
   }
 
-  /** Replaces the policy if it is still `stale`. Concurrent calls share one read, and its error unless that is an abort. */
+  /** Replaces the policy if it is still `stale`. Concurrent calls share one read, which no caller's signal aborts. */
   async #refreshPolicy(stale: WalletPolicy, signal?: AbortSignal): Promise<void> {
     const readPolicy = async (): Promise<void> => {
-      this.#policy = (await this.#client.getWallet(this.business, this.id, { signal })).policy;
+      this.#policy = (await this.#client.getWallet(this.business, this.id)).policy;
     };
-    while (this.#policy === stale) {
+    // A read that started before this call has used part of its timeout, so its failure is retried once.
+    for (let canRetry = this.#policyRead !== undefined; this.#policy === stale; canRetry = false) {
       signal?.throwIfAborted();
-      const read = (this.#policyRead ??= {
-        result: readPolicy().finally(() => (this.#policyRead = undefined)),
-        signal,
-      });
+      const read = (this.#policyRead ??= readPolicy().finally(() => (this.#policyRead = undefined)));
       try {
-        await runUntilAborted(() => read.result, signal);
+        await runUntilAborted(() => read, signal);
       } catch (error) {
-        if (!read.signal?.aborted) {
+        if (!canRetry || signal?.aborted) {
           throw error;
         }
       }
@@ -500,4 +499,8 @@ function reportVerdict(payment: Payment): SignedPayment | OpenPayment {
     throw new FailedError(payment, payment.reason);
   }
   return payment as SignedPayment | OpenPayment;
+}
+
+function needsApproval({ amount }: Intent, policy: WalletPolicy): boolean {
+  return (policy.approvals ?? []).some(({ above }) => parseAmount(amount) > parseAmount(above));
 }

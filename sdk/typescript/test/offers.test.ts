@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
-import { createAuthorizationBuilder, getSignedAuthorization, type SignedPayment } from "cuvane";
+import { createAuthorizationBuilder, getSignedAuthorization, RefusedError, type SignedPayment } from "cuvane";
 import { fetchPurchase } from "cuvane/x402";
 
 import { decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
@@ -96,11 +96,51 @@ async function setValidityLimit({ admin, business, wallet }: Market, seconds: nu
   });
 }
 
+/** Is an expected failure that accepts only a RefusedError. */
+async function expectLimitRefusal(payment: Promise<SignedPayment>): Promise<void> {
+  const [result] = await Promise.allSettled([payment]);
+  if (result.status === "rejected" && !(result.reason instanceof RefusedError)) {
+    assert.ifError(result.reason);
+  }
+  expectFailure(() => assert.equal(result.status, "fulfilled"));
+}
+
+test("an approval under a tier that was added after the wallet was opened survives a lowered limit", async (context) => {
+  const market = await createBaseMarket(context);
+  const { admin, business, wallet, policy } = market;
+  const otherHandle = await admin.withKey(market.agentConfig.key).openWallet(business, wallet.id);
+  await admin.putWalletPolicy(business, wallet.id, { ...policy, version: 2, approvals: [{ above: "1", required: 1 }] });
+  const intent = { ...INTENT, amount: "2" };
+  for (const requestId of ["order-1", "order-2"]) {
+    await wallet.startPayment(requestId, intent, createAuthorizationBuilder());
+    await decideNextPayment(market, "approve");
+  }
+  await setValidityLimit(market, 120);
+  await wallet.pay("order-1", intent, createAuthorizationBuilder());
+  await expectLimitRefusal(otherHandle.pay("order-2", intent, createAuthorizationBuilder()));
+});
+
+test("the shared read of the policy outlives its first caller", async (context) => {
+  const market = await createBaseMarket(context);
+  await setValidityLimit(market, 300);
+  const client = market.admin.withKey(market.agentConfig.key);
+  const wallet = await client.openWallet(market.business, market.wallet.id);
+  await setValidityLimit(market, 120);
+  const controller = new AbortController();
+  const getWallet = client.getWallet.bind(client);
+  const { mock } = context.mock.method(client, "getWallet", (...parameters: Parameters<typeof getWallet>) => {
+    queueMicrotask(() => controller.abort());
+    return getWallet(...parameters);
+  });
+  await assert.rejects(wallet.pay("order-1", INTENT, createAuthorizationBuilder(), { signal: controller.signal }));
+  await wallet.pay("order-1", INTENT, createAuthorizationBuilder());
+  assert.equal(mock.callCount(), 1);
+});
+
 test("a handle that skips dry runs follows a lowered max_authorization_seconds", async (context) => {
   const market = await createBaseMarket(context);
   await setValidityLimit(market, 120);
-  const [first] = await Promise.allSettled([market.wallet.pay("order-1", INTENT, createAuthorizationBuilder())]);
-  expectFailure(() => assert.equal(first.status, "fulfilled"));
+  await expectLimitRefusal(market.wallet.pay("order-1", INTENT, createAuthorizationBuilder()));
   await market.wallet.pay("order-2", INTENT, createAuthorizationBuilder());
 });
 

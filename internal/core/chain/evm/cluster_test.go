@@ -174,6 +174,33 @@ func TestDefaultValidityFollowsThePolicy(t *testing.T) {
 	_, err = wallet.StartPayment(ctx, "without-dry-run", intent, builder)
 	knownbug.ExpectFailure(t, err)
 	expectAccepted("after-refusal")
+
+	setLimit(60)
+	canceledCtx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	canceledCtx = httptrace.WithClientTrace(canceledCtx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
+		if name == ":path" && strings.HasSuffix(values[0], "/wallets/buyer") {
+			cancel()
+		}
+	}})
+	if _, err := wallet.StartPayment(canceledCtx, "canceled", intent, builder); err == nil {
+		t.Error("StartPayment succeeded with a canceled context")
+	}
+	readCount.Store(0)
+	expectAccepted("canceled")
+	if count := readCount.Load(); count != 0 {
+		t.Errorf("readCount = %d after a canceled caller's read, expected 0", count)
+	}
+
+	policy.Approvals = nil
+	setLimit(3600)
+	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), 2*api.Dollar
+	policy.Approvals = []api.ApprovalTier{{Above: api.Dollar, Required: 1}}
+	setLimit(3600)
+	expectAccepted("added-tier")
+	must(admin.DecidePayment(ctx, "acme", "buyer", "added-tier", api.DecisionApprove, intent))
+	setLimit(120)
+	expectAccepted("added-tier")
 }
 
 func TestClusterPaysOnBase(t *testing.T) {
