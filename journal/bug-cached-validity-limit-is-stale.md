@@ -13,5 +13,3 @@
 **Open.** A handle that skips dry runs has its first payments refused after the limit falls below 600; a fix would add a round trip to every Base payment. A slow local clock shortens the validity by its error; the builders do not know the cluster's time. Neither fix was tried.
 
 **Tests.** `evm.TestDefaultValidityFollowsThePolicy`, and the tests of `max_authorization_seconds` and of a slow clock in `offers.test.ts`. The open cases are expected failures.
-
-**Follow-up.** A model that tested the clients found two faults in this fix. The shared read used its first caller's signal or context, so callers with short deadlines restarted it forever. It now runs until the client's timeout, and a TypeScript call that joined it retries once, which can double its wait. The cached tiers also missed a tier that was added later. A handle now makes dry runs from its first unexpected `pending_approval` until it next reads the policy. An outdated handle that resumes another handle's approved payment still skips the dry run: `offers.test.ts` has the expected failure. The tests above cover both fixes, except the retry.

@@ -13,5 +13,3 @@
 **Cost.** Lists of large policies take more requests. A node of an earlier release has no such bound.
 
 **Tests.** `ledger.TestWalletPageEndsBeforeALargePolicy`.
-
-**Regression.** A model that tested the clients found that shell completion, which read one page, omitted wallets. It now reads all pages, and offers nothing if they take more than its 2 s. Test: `cli.TestWalletCompletionReadsAllPages`.
