@@ -59,7 +59,7 @@ func TestFailoverTime(t *testing.T) {
 		{70 * time.Millisecond, false, 500 * time.Millisecond},
 	} {
 		var durations []time.Duration
-		for seed := range uint64(*seedCount) {
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			c := newSettledCluster(t, seed, test.roundTrip)
 			c.runFor(c.drawDuration(100 * time.Millisecond))
 			c.nodes[0].crash(test.closesLinks)
@@ -126,7 +126,7 @@ func TestRivalThatCannotWinPausesOnlyOneCampaign(t *testing.T) {
 	// The staggered start and one pause. Then a round trip each for noticing the crash and the rival, the
 	// pre-vote, the vote and the first entry.
 	const limit = (2*staggerTicks+yieldTicks+cluster.OperatorCount)*TickInterval + 4*roundTrip + TickInterval
-	for seed := range uint64(*seedCount) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		c := newSettledCluster(t, seed, roundTrip)
 		c.runFor(c.drawDuration(100 * time.Millisecond))
 		for _, n := range c.nodes {

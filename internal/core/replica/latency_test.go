@@ -48,7 +48,7 @@ func runSlowEnvironments(t *testing.T, limit time.Duration, run func(c *testClus
 		t.Run(fmt.Sprint(environment.roundTrip, environment.syncDuration, environment.slowDiskCount), func(t *testing.T) {
 			t.Parallel()
 			var durations []time.Duration
-			for seed := range uint64(*seedCount+3) / 4 {
+			for seed := *firstSeed; seed < *firstSeed+(*seedCount+3)/4; seed++ {
 				c := newSettledCluster(t, seed, 2*time.Millisecond)
 				c.setEnvironment(environment)
 				c.jitter = c.latency / 16

@@ -12,10 +12,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 )
 
-var seedCount = flag.Int("seeds", 40, "number of seeds for each randomized simulation")
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of each randomized simulation")
+	seedCount = flag.Uint64("seeds", 40, "number of seeds for each randomized simulation")
+)
 
 func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
-	for seed := range uint64(*seedCount) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, seed)
