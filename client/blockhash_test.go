@@ -45,7 +45,7 @@ func TestOutageLeadsToAFreshBlockhash(t *testing.T) {
 }
 
 // checkPaymentAfterPause returns an error if a request that the client has abandoned gets its transaction signed.
-func (f *fixture) checkPaymentAfterPause(t *testing.T) error {
+func (f *fixture) checkPaymentAfterPause(t *testing.T, omittedHeaders ...string) error {
 	f.agent.SetBlockhashLifetime(8 * time.Second)
 	var buildCount atomic.Int64
 	var abandoned atomic.Pointer[http.Header]
@@ -63,6 +63,9 @@ func (f *fixture) checkPaymentAfterPause(t *testing.T) error {
 			body := must(api.Encode(api.PaymentRequest{Intent: newIntent(1), Transaction: stale}))
 			request := must(http.NewRequestWithContext(ctx, http.MethodPut, f.nodes.Nodes[0].URL+"/v1/businesses/acme/wallets/travel/payments/order", bytes.NewReader(body)))
 			request.Header = *abandoned.Load()
+			for _, name := range omittedHeaders {
+				request.Header.Del(name)
+			}
 			roundTrip(&http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: f.nodes.RootCAs}}, request)
 		}
 		return [32]byte{byte(buildCount.Add(1))}, nil
@@ -83,6 +86,32 @@ func TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause(t *testing.T) {
 	f := newFixture(t)
 	f.agent.SetClusterTime(time.Now().Add(time.Minute))
 	knownbug.ExpectFailure(t, f.checkPaymentAfterPause(t))
+}
+
+// The clients of earlier releases send no deadline.
+func TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause(t *testing.T) {
+	knownbug.ExpectFailure(t, newFixture(t).checkPaymentAfterPause(t, api.HeaderDeadline))
+}
+
+// The first transaction is signed, but no answer arrives during its blockhash's lifetime.
+func TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash(t *testing.T) {
+	f := newFixture(t)
+	f.agent.SetBlockhashLifetime(8 * time.Second)
+	staleBuilder := client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }}
+	sealed := must(f.wallet.Pay(t.Context(), "order", newIntent(1), staleBuilder))
+	var buildCount atomic.Int64
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		if buildCount.Load() == 1 {
+			return reply{status: http.StatusGatewayTimeout}
+		}
+		return forward()
+	})
+	builder := client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) { return [32]byte{byte(buildCount.Add(1))}, nil }}
+	var violation error
+	if payment, err := f.wallet.Pay(t.Context(), "order", newIntent(1), builder); err == nil && bytes.Equal(payment.Transaction, sealed.Transaction) {
+		violation = errors.New("the returned transaction has the expired blockhash")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestSlowClockMissesOneDeadline(t *testing.T) {

@@ -41,13 +41,22 @@ func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
 
 // The state does not hold the index of a rejection's entry.
 func TestFirstRefusalTimeExcludesAnEarlierRejection(t *testing.T) {
-	f := newFixture(t)
-	f.reserve("rejected", 300)
-	f.advance(time.Second)
-	f.expect(f.decide(approver1, "rejected", api.DecisionReject), "approval_rejected")
-	var violation error
-	if actual := f.FindFirstRefusalTime(f.head.Index, uint64(f.FindLastEvaluationTime(f.head.Index))); actual <= uint64(f.head.Time) {
-		violation = fmt.Errorf("FindFirstRefusalTime = %d, expected more than %d", actual, f.head.Time)
+	var seal wire.Seal
+	for name, refusePayment := range map[string]func(*fixture){
+		"rejection":    func(f *fixture) { f.expect(f.decide(approver1, "pending", api.DecisionReject), "approval_rejected") },
+		"cancellation": func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/pending", nil) },
+		"objection":    func(f *fixture) { f.apply(wire.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
+		"expiry":       func(f *fixture) { f.advance(48 * time.Hour) },
+	} {
+		f := newFixture(t)
+		f.reserve("pending", 300)
+		seal = newSeal(f.reserve("signing", 1).Open)
+		f.advance(time.Second)
+		refusePayment(f)
+		var violation error
+		if actual := f.FindFirstRefusalTime(f.head.Index, uint64(f.FindLastEvaluationTime(f.head.Index))); actual <= uint64(f.head.Time) {
+			violation = fmt.Errorf("%s: FindFirstRefusalTime = %d, expected more than %d", name, actual, f.head.Time)
+		}
+		knownbug.ExpectFailure(t, violation)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

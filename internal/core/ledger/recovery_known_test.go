@@ -52,3 +52,29 @@ func (f *fixture) replayInVersion2() *fixture {
 	replayed.now = f.now
 	return replayed
 }
+
+// The lost log created the wallet, and signed "order".
+func TestResentPaymentOfAMissingWalletCounts(t *testing.T) {
+	f := newFixture(t)
+	f.recoverAfter(time.Second)
+	f.call(agent1, "PUT", "/wallets/lost/payments/order", f.newPayment("w", "order", 0, 100))
+	var violation error
+	if total := f.loadBusiness("acme").signed.Get(f.now); total != 100 {
+		violation = fmt.Errorf("the business's total is %d, expected 100", total)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestSupersededRefusalLeavesTheBusinessCapToOtherWallets(t *testing.T) {
+	f := newFixture(t)
+	f.createWallets(newWalletPolicy(), "other")
+	f.expect(f.reserve("large", 1_000_000), "per_payment_limit_exceeded")
+	f.recoverWithUncommitted(f.now)
+	f.advance(time.Second)
+	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen, p.DailyCap = false, new(api.Amount(5000)) }), "ok")
+	var violation error
+	if reason := f.call(agent1, "PUT", "/wallets/other/payments/new", f.newPayment("other", "new", 0, 1)).Payment.Reason; reason != nil {
+		violation = fmt.Errorf("the other wallet's payment is refused with %s", reason.Code)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -371,17 +371,44 @@ func TestDeniedFloodOfEightBusinessesShedsNoOtherSender(t *testing.T) {
 	knownbug.ExpectFailure(t, checkPaymentsAfterFlood(flooding, connection, getWalletPath))
 }
 
+// findPathInDenialBucket returns a wallet path whose denial sets the bit index modulo DenialBucketCount.
+func findPathInDenialBucket(index int) string {
+	for number := 0; ; number++ {
+		tenant := newAdmissionRequest(&call{business: fmt.Sprint(number)}, 0).Tenant
+		if int(tenant%admission.DenialBucketCount) == index%admission.DenialBucketCount {
+			return getUnknownBusinessPath(number)
+		}
+	}
+}
+
 func TestDeniedFloodOfManyBusinessesShedsNoOtherSender(t *testing.T) {
 	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
 	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
 		flooding := acceptAuthenticatedConnection(t, sender)
-		sendDeniedPayments(t, flooding, floodBusinessCount, getUnknownBusinessPath)
+		sendDeniedPayments(t, flooding, 16, findPathInDenialBucket)
 		if err := checkPaymentsAfterFlood(flooding, connection, getUnknownBusinessPath); err != nil {
 			t.Errorf("a key of %s/%s: %v", sender.business, sender.wallet, err)
 		}
 	}
 	if sender := admission.Sender(0).AddDenial(1); sender != 0 {
 		t.Errorf("an unauthenticated connection has sender %d after a denial, expected 0", sender)
+	}
+}
+
+// 16 denials set all 15 bits for one hash seed in 40,000, so they name at most 14 businesses.
+func TestFloodWithSixteenDenialsShedsNoOtherSender(t *testing.T) {
+	connection := acceptAuthenticatedConnection(t, &call{business: "acme", wallet: "travel"})
+	for _, sender := range []*call{{business: "other", wallet: "travel"}, {business: "acme", wallet: "sibling"}} {
+		for _, businessCount := range []int{1, admission.DenialBucketCount - 1} {
+			flooding := acceptAuthenticatedConnection(t, sender)
+			sendDeniedPayments(t, flooding, 16, func(index int) string {
+				if index%businessCount == 0 {
+					return getTravelWalletPath(index)
+				}
+				return getUnknownBusinessPath(index % businessCount)
+			})
+			knownbug.ExpectFailure(t, checkPaymentsAfterFlood(flooding, connection, getUnknownBusinessPath))
+		}
 	}
 }
 

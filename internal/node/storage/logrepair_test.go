@@ -351,3 +351,27 @@ func TestRepairNamesTheCorruptionMarkerToRemove(t *testing.T) {
 		t.Errorf("error = %v, expected the advice to remove %s", err, path)
 	}
 }
+
+func TestRepairKeepsTheCommittedEntriesAfterADamagedOne(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
+	var violation error
+	if lastIndex := f.readLog(0).LastIndex; lastIndex != 25 {
+		violation = fmt.Errorf("the log ends at index %d, expected 25", lastIndex)
+	}
+	mustSucceed(t, f.store.Close())
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Without an anchor, the repair first compares the state with the entries after the stored commit index.
+func TestRepairDiscardsADamagedAppliedEntryAfterTheCommitIndex(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(25)
+	position := f.appendEntry(0, newEntry(26), 25)
+	mustSucceed(t, errors.Join(openReplica(t, f.store, 0).applyEntry(26), f.fileSystem.Remove(testOptions.AnchorFile)))
+	f.damageAndRepair(false, flipBitAt(position+recordHeaderSize))
+	if state := f.readLog(0); state.BaseIndex != 26 || state.LastIndex != 26 {
+		t.Errorf("the log is %+v, expected base and last index 26", state)
+	}
+	mustSucceed(t, f.store.Close())
+}

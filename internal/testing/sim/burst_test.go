@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // With fixed timeouts, the gaps between these bursts end the leader's term.
@@ -18,5 +21,19 @@ func TestLeaderStaysWhileBurstsAreUpToASecondLate(t *testing.T) {
 		}
 		termCount += s.requireSigning(30*time.Second, 20*time.Second)
 		s.require(termCount == 0, "%d terms began without a fault", termCount)
+	})
+}
+
+// The simulation has no CPU time. Messages that are suddenly late stand for an overload of nodes with one core.
+func TestLeaderStaysWhenLateBurstsBeginSuddenly(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		firstTerm := s.nodes[0].getStatus(0).Term
+		s.network.impair(s.nodes, s.nodes, impairment{orderedJitter: time.Second})
+		s.runFor(10 * time.Second)
+		var violation error
+		if status := s.nodes[0].getStatus(0); !status.IsLeader || status.Term != firstTerm {
+			violation = errors.New("the leader was deposed, although no node failed")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -72,3 +72,30 @@ func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+func TestLeaderThatSpoilsASealHoldsNoSignature(t *testing.T) {
+	runRogue(t, func(r *rogue) {
+		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
+		corrupted := *correct
+		corruptScalar(&corrupted.Masked)
+		r.appendEntry(0, wire.AppendSeal(nil, corrupted))
+		var violation error
+		if !r.canOpen(&corrupted) && r.canOpen(correct) {
+			violation = errors.New("the leader has a signature, although the log's seal opens to none")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestLeaderCannotAbortAnAllowedPayment(t *testing.T) {
+	runRogue(t, func(r *rogue) {
+		open := r.appendRequest(r.signPayment(r.newValidPayment()))
+		paymentID := open.ID
+		r.appendEntry(0, wire.AppendAbort(nil, r.signAbort(paymentID, open.Evaluation.Digest, 1)))
+		var violation error
+		if r.committed.ledger.GetOpenPayment(paymentID) == nil {
+			violation = errors.New("one operator's abort has refused an allowed payment")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}

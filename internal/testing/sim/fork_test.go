@@ -280,3 +280,35 @@ func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
 		})
 	}
 }
+
+// submitOnSide returns the outcome of request from the leader among side.
+func (s *scenario) submitOnSide(side []*node, request *wire.Request) (outcome ledger.Outcome) {
+	index := slices.IndexFunc(side, func(n *node) bool { return n.getStatus(0).IsLeader })
+	s.require(index >= 0, "the side has no leader")
+	side[index].process.set.Submit(0, request, func(result ledger.Outcome, err error) { outcome = must(result, err) })
+	s.runFor(time.Second)
+	return outcome
+}
+
+func TestForkedLogSignsARequestIDOnceAndObeysAFreeze(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.monitor.references, s.nodes[0].isDishonest = nil, true
+		first := slices.Concat(s.cloneNodes(s.nodes[:1]), s.nodes[1:3])
+		second := slices.Concat(s.cloneNodes(s.nodes[:1]), s.nodes[3:5])
+		s.connectSides(first, second)
+		checkUnsigned := func(side []*node, p *payment) error {
+			if answer := s.submitOnSide(side, s.signPayment(p)).Payment; answer != nil && answer.Status == api.StatusSigned {
+				return fmt.Errorf("the side of node %v signed %s", side[1].id, p.requestID)
+			}
+			return nil
+		}
+		original, conflicting := s.newValidPayment(), s.newValidPayment()
+		conflicting.requestID = original.requestID
+		s.require(checkUnsigned(first, original) != nil, "the first side did not sign %s", original.requestID)
+		knownbug.ExpectFailure(t, checkUnsigned(second, conflicting))
+
+		frozen := s.submitOnSide(first, s.signRequest(s.credentials.admin, "POST", s.wallet.business.getPath()+"/freeze", nil)).BusinessPolicy
+		s.require(frozen != nil && frozen.Frozen, "the freeze returned policy %+v, expected a frozen one", frozen)
+		knownbug.ExpectFailure(t, checkUnsigned(second, s.newValidPayment()))
+	})
+}

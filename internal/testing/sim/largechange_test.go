@@ -161,3 +161,35 @@ func TestLargeEditOnALossyUplinkKeepsItsLeader(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// Bandwidth is unlimited, but the first large message on each connection is slow. That stands for TCP's slow
+// start, the suspected cause of the 503 for a cluster's first edit of 8 MiB.
+func TestFirstLargeEditKeepsItsLeader(t *testing.T) {
+	t.Parallel()
+	checkFirstAttempt := func(firstTransferDuration time.Duration) (violation error) {
+		runScenario(t, 1, func(w *world) {
+			s := newScenario(w)
+			leader, hasSent := s.nodes[0], map[*node]bool{}
+			leader.rewrite = func(sent *packet) []*packet {
+				for to, l := range leader.process.links {
+					if to.id == sent.to && sent.isBulk && len(sent.data) >= replica.MinBulkProposalBytes && !hasSent[to] {
+						hasSent[to], l.lastArrival[1] = true, s.now+firstTransferDuration
+					}
+				}
+				return []*packet{sent}
+			}
+			s.wallet = s.addWallet(1_000_000 * api.Dollar)
+			s.requireSigning(2*time.Second, 2*time.Second)
+			s.startLargeEdit()
+			if s.requireSigning(3*time.Second, 3*time.Second) > 0 {
+				violation = errors.New("the leader was replaced during the edit")
+			}
+			s.require(!s.wallet.isEditing, "the edit did not complete")
+		})
+		return violation
+	}
+	if err := checkFirstAttempt(500 * time.Millisecond); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, checkFirstAttempt(1500*time.Millisecond))
+}

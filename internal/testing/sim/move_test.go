@@ -39,22 +39,28 @@ func TestMoveAmongThreeOperatorsKeepsTheLog(t *testing.T) {
 	})
 }
 
-// The leader's log starts at the checkpoint of an earlier move, and operators 2 and 3 hold the whole log.
+// newScenarioWithCheckpointedLeader stops operators 4 and 5. The log of leader starts at the checkpoint of a move
+// from target, which is still draining. Operators 2 and 3 hold the whole log.
+func newScenarioWithCheckpointedLeader(w *world) (s *scenario, leader, target *node) {
+	s = newScenarioWithSiblings(w, cluster.NewOperatorSet(1))
+	target, leader = s.nodes[0], s.nodes[5]
+	target.setDraining(true)
+	s.waitUntil(recoveryTimeout, "the first move has finished", func() bool { return !target.getStatus(0).IsHosted })
+	s.forceLeader(s.nodes[1:5], func() bool { return leader.getStatus(0).IsLeader })
+	s.nodes[3].kill()
+	s.nodes[4].kill()
+	s.runFor(3 * time.Second)
+	status := leader.getStatus(0)
+	s.require(status.IsLeader && status.BaseIndex > 0, "status is %+v, expected a leader with a positive BaseIndex", status)
+	s.require(s.nodes[1].getStatus(0).BaseIndex == 0 && s.nodes[2].getStatus(0).BaseIndex == 0, "expected BaseIndex 0 at operators 2 and 3")
+	return s, leader, target
+}
+
 func TestDrainWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
-		s := newScenarioWithSiblings(w, cluster.NewOperatorSet(1))
-		target, leader := s.nodes[0], s.nodes[5]
-		target.setDraining(true)
-		s.waitUntil(recoveryTimeout, "the first move has finished", func() bool { return !target.getStatus(0).IsHosted })
-		s.forceLeader(s.nodes[1:5], func() bool { return leader.getStatus(0).IsLeader })
-		s.nodes[3].kill()
-		s.nodes[4].kill()
-		s.runFor(3 * time.Second)
+		s, leader, target := newScenarioWithCheckpointedLeader(w)
 		status := leader.getStatus(0)
-		s.require(status.IsLeader && status.BaseIndex > 0, "status is %+v, expected a leader with a positive BaseIndex", status)
-		s.require(s.nodes[1].getStatus(0).BaseIndex == 0 && s.nodes[2].getStatus(0).BaseIndex == 0, "expected BaseIndex 0 at operators 2 and 3")
-
 		target.setDraining(false)
 		leader.setDraining(true)
 		s.runFor(45 * time.Second)
@@ -177,5 +183,28 @@ func TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog(t *testing.T) {
 
 		s.nodes[3].start()
 		s.waitUntil(time.Minute, "the drain has finished", func() bool { return !source.getStatus(0).IsHosted })
+	})
+}
+
+// Operators 2 and 3 hold the whole log, but only a drain transfers the leadership to them.
+func TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, func(w *world) {
+		s, leader, target := newScenarioWithCheckpointedLeader(w)
+		target.setDraining(false)
+		s.runFor(time.Second)
+		// One shard is never imbalanced, so the test sends the balancer's request.
+		target.process.set.HandleMessage(peers.Link{Peer: leader.id}, 0, &wire.MoveRequest{})
+		s.waitUntil(recoveryTimeout, "the move has begun", func() bool { return target.getStatus(0).IsHosted })
+		s.runFor(45 * time.Second)
+		var violation error
+		if !target.getStatus(0).IsVoter {
+			violation = errors.New("the move has not finished after 45 s")
+		}
+		knownbug.ExpectFailure(t, violation)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+
+		s.nodes[3].start()
+		s.waitUntil(time.Minute, "the move has finished", func() bool { return target.getStatus(0).IsVoter })
 	})
 }

@@ -292,28 +292,32 @@ func TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment(t *testing.T) {
 	})
 }
 
-// The original machines return after the recovered log is lost, and advance their log time past its payment.
+// restoreOriginalsAfterRecovery loses a recovered log. The original machines return, and advance their log time past its payment.
+func (r *repeatedRecoveryRun) restoreOriginalsAfterRecovery() {
+	r.runFor(time.Second)
+	r.killAll()
+	var originals []diskImage
+	for _, n := range r.nodes {
+		originals = append(originals, n.storage.disks.clone())
+	}
+	r.recoverFromBackup(originals[0])
+	r.reconcileBusiness()
+	r.sendPayment(r.newValidPayment(), api.StatusSigned)
+	r.killAll()
+	for i, n := range r.nodes {
+		n.storage.restore(originals[i])
+	}
+	r.startInOrder(r.nodes...)
+	r.sendPayment(r.newValidPayment(), api.StatusSigned)
+}
+
 func TestLostSincePrecedesThePaymentsOfALostRecovery(t *testing.T) {
 	t.Parallel()
 	for _, survivorCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				r := newRepeatedRecoveryRun(s, t.TempDir())
-				r.runFor(time.Second)
-				r.killAll()
-				var originals []diskImage
-				for _, n := range r.nodes {
-					originals = append(originals, n.storage.disks.clone())
-				}
-				r.recoverFromBackup(originals[0])
-				r.reconcileBusiness()
-				r.sendPayment(r.newValidPayment(), api.StatusSigned)
-				r.killAll()
-				for i, n := range r.nodes {
-					n.storage.restore(originals[i])
-				}
-				r.startInOrder(r.nodes...)
-				r.sendPayment(r.newValidPayment(), api.StatusSigned)
+				r.restoreOriginalsAfterRecovery()
 				wipeNodes(r.nodes[survivorCount:]...)
 				r.recoverShard(false)
 				mustSucceed(r.checkSignedPayments())
