@@ -242,6 +242,22 @@ func TestLostRolloverCertificateIsReportedWithoutKeyIDs(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
+// Clients with the private root accept both renewals, but the node does not know that root.
+func TestShorterChainAfterARolloverCertificateIsAccepted(t *testing.T) {
+	f := newCertificateFactory(t)
+	f.hasRolloverKeyIDs = true
+	rollover, otherRoot := f.issueCertificate("root", nil, f.issueCertificate("root", nil, nil)), f.issueCertificate("other root", nil, nil)
+	issuer, otherIssuer := f.issueCertificate("issuer", nil, rollover), f.issueCertificate("other issuer", nil, otherRoot)
+	knownbug.ExpectFailure(t, f.startNode(f.makeChain(issuer, issuer, rollover), f.makeChain(otherIssuer, otherIssuer)).runCertificateTask(t.Context()))
+
+	n, loneLeaf := f.startNode(f.makeChain(rollover, rollover)), f.makeChain(otherRoot)
+	if err := writeChain(n.settings.TLSCertFile, loneLeaf, f.keys[loneLeaf.Leaf]); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, n.runCertificateTask(t.Context()))
+	checkTaskError(t, "with the root", f.startNode(f.makeChain(rollover, rollover), f.makeChain(otherRoot, otherRoot)), "")
+}
+
 func TestCertificateMetricsCoverIntermediates(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCertificateFactory(t)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -75,6 +76,30 @@ func TestSupersededRefusalLeavesTheBusinessCapToOtherWallets(t *testing.T) {
 	var violation error
 	if reason := f.call(agent1, "PUT", "/wallets/other/payments/new", f.newPayment("other", "new", 0, 1)).Payment.Reason; reason != nil {
 		violation = fmt.Errorf("the other wallet's payment is refused with %s", reason.Code)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The payment was sealed after the start of a fork, so the dropped side may have another signature for it.
+func TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.finish(f.reserve("forked", 1)), "signed")
+	forkTime := f.now
+	f.advance(time.Second)
+	f.recoverAfter(time.Second)
+	upgraded := f.replayInVersion2()
+	upgraded.advance(time.Second)
+
+	var violation error
+	if !must(upgraded.openLister(admin1.key).ListPayments(api.PaymentFilter{}, "", 10)).Items[0].MayHaveOtherSignature {
+		violation = errors.New("MayHaveOtherSignature is false, so settlement can report a paid payment as expired")
+	}
+	knownbug.ExpectFailure(t, violation)
+
+	violation = nil
+	events, _ := upgraded.readEventsAfter(0)
+	if lostSince := events[len(events)-1].Change.LostSince.UnixMilli(); lostSince > forkTime {
+		violation = fmt.Errorf("lost_since is %d, expected at most %d", lostSince, forkTime)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

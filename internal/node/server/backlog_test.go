@@ -436,3 +436,35 @@ func TestOnlyMissingRolesAndInvalidSignaturesCountAsDenials(t *testing.T) {
 		}
 	}
 }
+
+// The later bursts take the room that the first has left to its share. All unauthenticated connections have one share.
+func TestSeveralBurstsShedNoLightWalletInTheShareOfTheFirst(t *testing.T) {
+	sender := admission.NewSender(0, 1)
+	for name, calls := range map[string][2]*call{
+		"one business":    {{business: "acme", wallet: "busy", sender: sender}, {business: "acme", wallet: "light", sender: admission.NewSender(0, 2)}},
+		"new connections": {{business: "acme"}, {business: "light"}},
+	} {
+		s := New(Config{Manifest: &cluster.Manifest{ShardCount: 1}, Self: cluster.NewNodeID(1, 1), Backend: leaderlessBackend{}, Logger: slog.New(slog.DiscardHandler)})
+		s.queues.initialize(leaderlessBackend{}, 1)
+		tryAcquire := func(c *call) bool {
+			c.routeIndex = paymentRoute
+			limiter, request := s.chooseLimiter(c)
+			_, isAcquired := limiter.TryAcquire(request)
+			return isAcquired
+		}
+		for range maxBacklogCount / 2 {
+			tryAcquire(calls[0])
+		}
+		if !tryAcquire(calls[1]) {
+			t.Fatalf("%s: one burst shed the light payment", name)
+		}
+		for index := range maxBacklogCount {
+			tryAcquire(&call{business: fmt.Sprint(index % 4), sender: admission.NewSender(uint64(2+2*(index%4)), 1)})
+		}
+		var violation error
+		if !tryAcquire(calls[1]) {
+			violation = fmt.Errorf("%s: the light payment was shed", name)
+		}
+		knownbug.ExpectFailure(t, violation)
+	}
+}

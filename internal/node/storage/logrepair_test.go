@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,7 @@ type repairFixture struct {
 	*testing.T
 	fileSystem vfs.FS
 	store      *Store
+	logger     *slog.Logger
 	// initialCatalog is the catalog file that a crash leaves.
 	initialCatalog []byte
 }
@@ -44,7 +46,7 @@ func newRepairFixture(t *testing.T) *repairFixture {
 
 func (f *repairFixture) openStore(mode OpenMode) (err error) {
 	options, sizes := testOptions, testSizes
-	options.Mode, options.IsStateOfLog, sizes.segment = mode, isStateOfLog, 1<<20
+	options.Mode, options.IsStateOfLog, options.Logger, sizes.segment = mode, isStateOfLog, f.logger, 1<<20
 	f.store, err = openStore(options, environment{f.fileSystem, "boot", sizes})
 	return err
 }
@@ -374,4 +376,28 @@ func TestRepairDiscardsADamagedAppliedEntryAfterTheCommitIndex(t *testing.T) {
 		t.Errorf("the log is %+v, expected base and last index 26", state)
 	}
 	mustSucceed(t, f.store.Close())
+}
+
+func TestRepairWarnsOfAStateWithoutALog(t *testing.T) {
+	f, output := newRepairFixture(t), new(strings.Builder)
+	f.writeLogs(25)
+	f.logger = slog.New(slog.NewTextHandler(output, nil))
+	f.damageAndRepair(true, flipBitAt(recordHeaderSize))
+	mustSucceed(t, f.store.Close())
+	if !strings.Contains(output.String(), "states without a log") {
+		t.Errorf("the output is %q, expected a warning about the discarded state", output)
+	}
+}
+
+// An earlier release's store has no cluster ID, and a log without its start shows none unless it has a business.
+func TestRepairIsRepeatableWithoutAnAnchorOrAKnownOrigin(t *testing.T) {
+	f := newRepairFixture(t)
+	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[1]+recordHeaderSize))
+	mustSucceed(t, errors.Join(f.store.Close(), f.fileSystem.Remove(testOptions.AnchorFile)))
+	options := testOptions
+	options.Mode, options.ClusterID = OpenAndRepair, cluster.ID{1}
+	options.FindOrigin = func(cluster.Shard, disk.Log, disk.Reader) (disk.Origin, error) { return disk.OriginUnknown, nil }
+	store, err := openStore(options, environment{f.fileSystem, "boot", testSizes})
+	mustSucceed(t, err)
+	mustSucceed(t, store.Close())
 }

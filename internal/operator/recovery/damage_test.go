@@ -112,3 +112,24 @@ func TestFalseReportLeavesAShardRecoverable(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	}
 }
+
+func TestInventedPlanInAReportSupersedesNoEarlierRefusal(t *testing.T) {
+	p := newParticipants()
+	source, falseReport := newReport(p[0], 9), newReport(p[4], 5)
+	log := &source.Logs[0]
+	log.CommitIndex, log.CommitTime, log.UncommittedTime, log.LastTime = 8, 1000, 2000, 2000
+	approvePlan := func() Plan {
+		approval, err := p[0].Approve([]*Report{signReport(p[0], source), signReport(p[4], falseReport)}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return approval.Plans[0]
+	}
+	expected := approvePlan().RefusalTime
+	falseReport.AppliedPlans = []PreviousPlan{{Term: 3, Time: falseReport.Time - 1, LossTime: earliestLogTime, RefusalTime: earliestLogTime}}
+	var violation error
+	if plan := approvePlan(); plan.RefusalTime < expected {
+		violation = fmt.Errorf("RefusalTime is %d, expected %d", plan.RefusalTime, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +98,32 @@ func TestLeaderCannotAbortAnAllowedPayment(t *testing.T) {
 		if r.committed.ledger.GetOpenPayment(paymentID) == nil {
 			violation = errors.New("one operator's abort has refused an allowed payment")
 		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// Four operators are connected at any time. Each of three leaders is isolated as soon as it leads.
+func TestFaultsInARowDelayNoPaymentBeyondTheLimit(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.setLatency(35 * time.Millisecond)
+		s.runFor(3 * time.Second)
+		p, deadline := s.newValidPayment(), s.now+history.MaxWait
+		var violation error
+		s.putPayment(p, func() {
+			if s.now > deadline {
+				violation = fmt.Errorf("the answer was %v late", s.now-deadline)
+			}
+		})
+		for term, faultCount := uint64(0), 0; faultCount < 3 && p.answer == nil && s.now < deadline+recoveryTimeout; s.runFor(time.Millisecond) {
+			for index, n := range s.nodes {
+				if status := n.getStatus(0); status.IsLeader && status.Term > term {
+					term, faultCount = status.Term, faultCount+1
+					s.network.impair(s.nodes, s.nodes, impairment{})
+					s.network.partition([]*node{n}, slices.Delete(slices.Clone(s.nodes), index, index+1))
+				}
+			}
+		}
+		s.waitForCalls(completionTimeout)
 		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -193,7 +193,7 @@ func TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T
 		s, leader, target := newScenarioWithCheckpointedLeader(w)
 		target.setDraining(false)
 		s.runFor(time.Second)
-		// One shard is never imbalanced, so the test sends the balancer's request.
+		// This request stands for that of the balancer.
 		target.process.set.HandleMessage(peers.Link{Peer: leader.id}, 0, &wire.MoveRequest{})
 		s.waitUntil(recoveryTimeout, "the move has begun", func() bool { return target.getStatus(0).IsHosted })
 		s.runFor(45 * time.Second)

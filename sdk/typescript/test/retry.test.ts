@@ -327,6 +327,7 @@ test("startedAt covers a freeze that made a version, and an insufficient age is 
   const liftFreeze = (): Promise<{ frozen?: boolean }> =>
     agent.withKey(adminKey).putBusiness(business, policy, { startedAt: new Date(Date.now() - 3_600_000) });
   await assert.rejects(liftFreeze(), { code: "version_conflict" });
+  assert.equal(new Set(proxies.requests.map(({ timestamp }) => timestamp)).size, 1, "the copies have one timestamp");
   proxies.intercept = ({ forward }) => {
     proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 7_200_000 }));
     return forward();
