@@ -102,7 +102,7 @@ func TestLeaderCannotAbortAnAllowedPayment(t *testing.T) {
 	})
 }
 
-// Four operators are connected at any time. Each of three leaders is isolated as soon as it leads.
+// Four operators are connected at any time. Each of five leaders is isolated as soon as it leads.
 func TestFaultsInARowDelayNoPaymentBeyondTheLimit(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.setLatency(35 * time.Millisecond)
@@ -114,11 +114,11 @@ func TestFaultsInARowDelayNoPaymentBeyondTheLimit(t *testing.T) {
 				violation = fmt.Errorf("the answer was %v late", s.now-deadline)
 			}
 		})
-		for term, faultCount := uint64(0), 0; faultCount < 3 && p.answer == nil && s.now < deadline+recoveryTimeout; s.runFor(time.Millisecond) {
+		for term, faultCount := uint64(0), 0; faultCount < 5 && p.answer == nil && s.now < deadline+recoveryTimeout; s.runFor(time.Millisecond) {
 			for index, n := range s.nodes {
 				if status := n.getStatus(0); status.IsLeader && status.Term > term {
 					term, faultCount = status.Term, faultCount+1
-					s.network.impair(s.nodes, s.nodes, impairment{})
+					s.network.heal()
 					s.network.partition([]*node{n}, slices.Delete(slices.Clone(s.nodes), index, index+1))
 				}
 			}
