@@ -53,3 +53,6 @@ Both tests are expected to fail.
 Such a burst on new connections can shed other new connections' payments, and one of repeats can shed its own business's other wallets.
 
 **Tests.** Those of `node/server/backlog_test.go` and `node/admission/limiter_test.go`, `client.TestPaymentSetsNoTimerWhileItsHedgeWaitsForTheBudget`, and TypeScript's `execution.test.ts`.
+
+A model that tested admission saw light wallets of a bursting business get 429 beside two other bursts. No fix was tried.
+`server.TestSeveralBurstsShedNoLightWalletInTheShareOfTheFirst` is expected to fail, also for new connections.

@@ -14,4 +14,4 @@ With only three operators, a leader whose log starts after a replica's applied i
 **Cost.** One transfer for each such shard, and uneven leadership until the drain ends. A move that only balances replicas still waits for a fourth operator in this case. So does a drain if no voter with the whole log is fit to lead.
 
 **Tests.** `sim.TestDrainWithTwoOperatorsDownAfterTheLeadersCheckpoint`, `placement.TestDrainTransfersEachBlockedShardOnce`.
-`sim.TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog` is expected to fail. It covers the drain that still waits, but not the balancing move.
+`sim.TestDrainWithTwoOperatorsDownAndNoLeaderWithTheWholeLog` and `sim.TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint` are expected to fail. No fix of those cases was tried.

@@ -21,3 +21,5 @@ had 63 changes of leader before and 53 after, the balancer's included. The longe
 
 **Tests.** `sim.TestLeaderStaysWhileAllMessagesArriveInBursts`, `peers.TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts`.
 The former also passes with fixed timeouts, and `sim.TestLeaderStaysWhileBurstsAreUpToASecondLate` does not.
+
+`sim.TestLeaderStaysWhenLateBurstsBeginSuddenly` is expected to fail.

@@ -10,8 +10,8 @@ and its correct signature share then looked wrong by its own word.
 **Follow-up.** A model that tested the fix found that with one operator down, such a signer was not even avoided, because suspects were recorded only with the proof
 of the failure (`sim.TestBadSignerWithAnUnsignedMaskShareIsAvoidedAmongFour`).
 
-**Still open.** With one operator down, a signer that also sends a wrong mask share spoils every payment that it signs: any of the four shares could be the wrong one.
-Trying other signers after such an opening would limit that, and was not tried. `sim.TestBadSignerWithAWrongMaskShareIsAvoidedAmongFour` is expected to fail.
+**Still open.** With one operator down, a signer that also sends a wrong mask share spoils the payments that it signs: any of the four shares could be the wrong one.
+The leader [now tries other signers](bug-stalled-opening-blames-nobody.md) after such an opening. `sim.TestPaymentWithAWrongMaskShareEndsAmongFour` is expected to fail.
 
 **Cost.** Judging a bad seal takes one more round trip. A cheater avoids the ban by not signing, as it could by sending a wrong mask share.
 

@@ -12,4 +12,4 @@
 
 **A missed case** was a [lost recovery from an older backup](bug-recovery-ignores-lost-recovery.md).
 
-**Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsChargeTheBusinessAtMostTheWalletsDailyCap`.
+**Tests.** `sim.TestRandomRepeatedRecoveries`, `ledger.TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs`, `ledger.TestSupersededRefusalsChargeTheBusinessInFull`.

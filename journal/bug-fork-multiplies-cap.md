@@ -17,3 +17,5 @@ with a copy of operator 1. Operators 2 and 3 receive the same messages in both, 
 **What the argument leaves.** It needs honest operators that cannot hear each other. Package `fork` covers the case in which they can.
 
 **Test.** `sim.TestForkedLogMultipliesCapByAtMostForkCount` is expected to fail on the cap, and requires the bounds of two and three times the cap.
+
+`sim.TestForkedLogSignsARequestIDOnceAndObeysAFreeze` and `sim.TestRestoredBackupsKeepTheBoundOnForks` are expected to fail too.

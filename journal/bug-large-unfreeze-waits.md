@@ -12,3 +12,5 @@ A conflict that only `Apply` finds was replicated, and keeps the full penalty (`
 **Cost.** Such an unfreeze still uploads its body twice, and waits for up to 0.5 s.
 
 **Test.** `server.TestLargeUnfreezeDoesNotWaitForThePenaltyOfItsConflict`.
+
+`server.TestOnlyALateFreezeConflictKeepsItsPenalty` covers a conflict whose body was replicated.

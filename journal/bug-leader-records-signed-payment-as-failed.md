@@ -33,3 +33,5 @@ the seal themselves. Shares are signed only after an opening has failed. Any oth
 
 **Tests.** `sim.TestLeaderCannotMisreportSealedPayment`, and those in `ledger/opening_test.go`. `sim.TestLeaderHoldsSignatureOfPaymentThatProvablyFailed` shows the first open case, and
 `sim.TestTwoOperatorsCannotFailAGoodSeal`, which is expected to fail, the second.
+
+`sim.TestLeaderThatSpoilsASealHoldsNoSignature` is the expected failure for the first case.

@@ -26,3 +26,5 @@ leaders that rotate on a schedule that followers enforce.
 **Cost.** None.
 
 **Tests.** `sim.TestEveryReplicaCountsALeadersAborts`. `sim.TestLeaderThatIgnoresRequestsIsReplaced` is expected to fail.
+
+`sim.TestLeaderCannotAbortAnAllowedPayment` is expected to fail too.

@@ -17,3 +17,5 @@ come back expired too. No fix is possible for those, because a request ID has on
 
 **Tests.** `client.TestAbandonedBytesAreNotSignedAfterAPause`, `client.TestSlowClockMissesOneDeadline`, and TypeScript's "a submission has a
 deadline, which a slow clock misses only once". `client.TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause` is expected to fail.
+
+`client.TestAbandonedBytesWithoutADeadlineAreNotSignedAfterAPause` and `client.TestPaymentThatWasSealedBeforeAPauseHasAFreshBlockhash` are expected to fail too.

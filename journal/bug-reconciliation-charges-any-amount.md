@@ -12,3 +12,5 @@
 admins can raise or remove the business's cap for that day.
 
 **Test.** `ledger.TestUnknownOutcomeLeavesTheBusinessCapToOtherWallets` is expected to fail.
+
+`ledger.TestSupersededRefusalLeavesTheBusinessCapToOtherWallets` is expected to fail too.

@@ -27,3 +27,5 @@ A fork recovery that is begun again from a log without the first attempt always 
 
 **Tests.** `e2e.TestRecoveryFromANewerBackupAccountsForALostRecovery`, `sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment`, `sim.TestLostSincePrecedesThePaymentsOfALostRecovery`,
 `recovery.TestLossStartsAtTheFirstMissedRecovery`. `sim.TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment` is expected to fail.
+
+`sim.TestLostSinceWithoutStoredApprovalsPrecedesTheLostPayments` and `sim.TestThreeVotersWithoutStoredApprovalsGetAPlan` are expected to fail too.

@@ -13,3 +13,5 @@ forces no wrong answer. That part was fixed: the businesses are frozen, and doub
 and the chain can tell a lost ID from a new one.
 
 **Test.** `sim.TestRecoveryKeepsEveryReturnedSignature` is expected to fail.
+
+`sim.TestRecoveryKeepsTheLatestChangesAndRequestIDs` and, for a damaged log, `storage.TestRepairKeepsTheCommittedEntriesAfterADamagedOne` are expected to fail too.

@@ -16,3 +16,5 @@ Two further bounds were rejected by argument. One that grows with the clock admi
 stops nothing, because a reporter becomes the source by claiming the longest log.
 
 **Tests.** `recovery.TestApproveRejectsReportedTermsAndTimesOutOfRange`. `recovery.TestFalseReportLeavesAShardRecoverable` is expected to fail.
+
+`recovery.TestInventedPlanInAReportSupersedesNoEarlierRefusal` is expected to fail too.

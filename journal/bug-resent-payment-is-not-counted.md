@@ -16,3 +16,5 @@ had signed the request ID, the kept side on the previous day, so the resend got 
 The manual has the admins lower the caps.
 
 **Test.** `ledger.TestEveryResentPaymentCountsOnTheDayOfTheRecovery` is expected to fail.
+
+`ledger.TestResentPaymentOfAMissingWalletCounts` is expected to fail too.

@@ -13,3 +13,6 @@ Two refusals by name still exempt rollover certificates, because they would refu
 **Cost.** After a chain with a rollover certificate, a leaf that the root issued needs that root appended. Without key identifiers, names still decide.
 
 **Tests.** `TestRenewalsDistinguishTheKeysOfARoot`. `TestLostRolloverCertificateIsReportedWithoutKeyIDs` is expected to fail.
+
+A model that tested this fix found that a valid, shorter chain of another private root is now reported too. No fix was tried.
+`TestShorterChainAfterARolloverCertificateIsAccepted` is expected to fail for that chain and for a lone leaf.

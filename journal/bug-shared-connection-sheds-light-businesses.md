@@ -20,3 +20,6 @@ A removed key that served 15 or more businesses can still lift the bound until t
 **Tests.** `TestBurstOnASharedConnectionShedsNoLightBusiness`, `TestDeniedFloodOfManyBusinessesShedsNoOtherSender` and `TestOnlyMissingRolesAndInvalidSignaturesCountAsDenials`.
 `TestUndeniedFloodOfManyBusinessesShedsNoOtherSender`, `TestDeniedFloodOfEightBusinessesShedsNoOtherSender` and
 `TestBurstAfterDenialsOfManyBusinessesShedsNoLightBusiness` are expected to fail.
+
+The second fix had raised the denials in `TestDeniedFloodOfManyBusinessesShedsNoOtherSender` from 16 to 1,000. It has 16 again, chosen to set every bit.
+Its original case, 16 denials for one business, no longer holds: `TestFloodWithSixteenDenialsShedsNoOtherSender` is expected to fail.

@@ -40,3 +40,6 @@ Before and after the fix, a cluster's first edit of 8 MiB took 18 to 23 s on unl
 
 **Tests.** `sim.TestLargeEditOnOneSlowUplinkDelaysNoPaymentBeyondTwoSeconds`. `sim.TestLargeEditCompletesIfAllLinksAreSlow` replaces a test
 that required the only slow node to stay the leader. The two expected failures now use five slow nodes, or only three nodes.
+
+`sim.TestFirstLargeEditKeepsItsLeader` is expected to fail too. In a real run, the leader changed five times during the first edit of 8 MiB.
+The test gives that effect by delaying each connection's first large message, as TCP's slow start would. That cause is not confirmed, and no fix was tried.

@@ -20,3 +20,5 @@ Neither meets the limit, and the second also deposes leaders when all messages a
 A call that stays with one of the two slow nodes also crosses its links, [for up to 4.2 s](two-slow-operators.md). No node can shorten that. The SDKs ask another node after 400 ms.
 
 **Test.** `sim.TestTwoSlowLeadersInARowDelayNoPaymentBeyondTheLimit` is expected to fail.
+
+`sim.TestFaultsInARowDelayNoPaymentBeyondTheLimit` is expected to fail too. It isolates five leaders in a row, and the payment takes 2.9 s. With four it took 2.15 s, and with three under 2 s.

@@ -15,3 +15,5 @@ the fork's start, so the only sound bound would supersede every refusal of the b
 **Cost.** That entry reads the latest policies of each frozen business. The superseded refusals count against the caps of the day of the upgrade.
 
 **Test.** `ledger.TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment`.
+
+`ledger.TestUpgradeCoversTheSealsBeforeTheFreezeOfAnEarlierRecovery` is expected to fail for the seals and `lost_since`.
