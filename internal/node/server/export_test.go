@@ -78,6 +78,8 @@ func (s *Server) WatchPayment(key api.Key, business, wallet, requestID string) (
 	}
 }
 
+const RoleLifetime = roleLifetime
+
 const RotationShare = rotationShare
 
 func (s *Server) FillRotations() (release func()) { return fillQueue(s.queues.rotations) }

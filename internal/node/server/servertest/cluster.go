@@ -68,6 +68,8 @@ type Node struct {
 	IsStockEmpty atomic.Bool
 	// ClearingCount is the result of CountClearingPayments on each chain.
 	ClearingCount atomic.Int64
+	// FixedClusterTime, unless zero, is the result of GetClusterTime, in Unix milliseconds.
+	FixedClusterTime atomic.Int64
 	// VerifiedSubmitCount counts the calls of Submit with isVerified, and ReplicaReadCount those of ReadReplica.
 	VerifiedSubmitCount, ReplicaReadCount atomic.Int64
 	clockError                            atomic.Pointer[time.Duration]
@@ -197,6 +199,9 @@ func (n *Node) Stop() {
 
 // GetClusterTime implements server.Backend.
 func (n *Node) GetClusterTime() (int64, bool) {
+	if now := n.FixedClusterTime.Load(); now != 0 {
+		return now, true
+	}
 	if clockError := n.clockError.Load(); clockError != nil {
 		return time.Now().Add(*clockError).UnixMilli(), false
 	}
