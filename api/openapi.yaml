@@ -596,7 +596,7 @@ components:
     freeze_id:
       name: freeze_id
       in: query
-      description: The `freeze_id` of a 409. For 5 minutes after a repeated freeze, an edit that lifts it needs this. With 64 zeros, an edit that lifts any freeze gets that 409.
+      description: The `freeze_id` of a 409, or of the 429 that replaces it. For 5 minutes after a repeated freeze, an edit that lifts it needs this. With 64 zeros, an edit that lifts any freeze gets that 409.
       schema: {$ref: "#/components/schemas/Hash"}
     business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
@@ -705,7 +705,7 @@ components:
         detail: {type: string, description: Names the field and the value.}
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
         freeze_id: {$ref: "#/components/schemas/Hash"}
-        freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze. The time since the freeze that `freeze_id` names.}
+        freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze and the `quota_exceeded` that replaces it. The time since the freeze that `freeze_id` names.}
         cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `unauthenticated` after a timestamp has expired.}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         unsubmitted: {type: boolean, description: For `overloaded` and a missed `Cuvane-Deadline`. No copy of this HTTP request was submitted to the log.}

@@ -53,8 +53,8 @@ type Problem struct {
 	Detail string      `json:"detail"`
 	// LatestTimestamp accompanies the conflict of a decision with a later one. A new decision must exceed it.
 	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`
-	// FreezeID and FreezeAgeMilliseconds accompany the conflict of an unfreeze with a repeated freeze. The age is
-	// the time since that freeze. See FreezeIDParameter.
+	// FreezeID and FreezeAgeMilliseconds accompany the conflict of an unfreeze with a freeze, and the
+	// ProblemQuotaExceeded that replaces it. The age is the time since that freeze. See FreezeIDParameter.
 	FreezeID              Hash  `json:"freeze_id,omitzero"`
 	FreezeAgeMilliseconds int64 `json:"freeze_age_ms,omitzero"`
 	// ClusterTime, in Unix milliseconds, accompanies ProblemIncompleteRequest if HeaderDeadline has passed, and

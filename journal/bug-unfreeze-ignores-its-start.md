@@ -15,7 +15,10 @@ Returning the conflict after a lost answer was tried and reverted: one dishonest
 **Cost.** A command's unfreeze uploads its body twice and logs a rejection. With 5 copies, none of 300 commands and 1 of 450 SDK calls with `startedAt` got a false conflict
 directly after a freeze, on a busy machine. Ages do not grow while log time is ahead of the clocks, which can delay the unfreeze of a recent freeze.
 
-**Open.** A version from that period has no age, and is lifted as before. Otherwise one slow clock could block each unfreeze for 5 minutes.
-`ledger.TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks` is expected to fail.
+**A missed case.** A version from that period had no age, and was lifted. Its record now also has the lag of its entry's stamp, and the leader measures the age from
+that stamp until log time moves again: `ledger.TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks`. That adds an optional field in entry version 3. It was not run on real processes.
+
+**Open.** If the time steps back after the freeze, the age is negative, and the version is lifted as before. Refusing that was not built: it would block each unfreeze for the step's length.
+`ledger.TestFrozenVersionHasAnAgeAfterALaterStepBack` is expected to fail.
 
 **Tests.** `ledger.TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze`, `client/unfreeze_test.go`, and TypeScript's "startedAt covers a freeze that made a version".

@@ -10,6 +10,9 @@
 
 **Rejected approach.** A 409 without a record. A request with the zero ID can take effect after the cluster's time has stepped back, so a replay could contradict that 409.
 
-**Cost.** Each unfreeze still records a rejection if there is room. If the table becomes full while that rejection is replicated, the 429 lacks the ID, and the command must be repeated.
+**Cost.** Each unfreeze still records a rejection if there is room.
 
-**Tests.** `ledger.TestUnfreezeNeedsNoRoomInTheRejectionTable`.
+**Two missed cases.** The 429 still lacked the ID if the table filled while the rejection was replicated, or if only `Apply` found the conflict. All three now use `ledger.ReplaceRejection`, which changes no verdict.
+
+**Tests.** `ledger.TestUnfreezeNeedsNoRoomInTheRejectionTable`, `ledger.TestLateFreezeConflictNeedsNoRoomInTheRejectionTable`,
+`sim.TestUnfreezeGetsTheFreezeIDIfTheRejectionTableFillsAfterItsPrecheck`.

@@ -56,7 +56,7 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 		l.commitChange(b, c)
 		return
 	}
-	renewal := freezeRenewal{version, l.head.Time, sha256.Sum256(request.Signature[:])}
+	renewal := freezeRenewal{version: version, logTime: l.head.Time, id: sha256.Sum256(request.Signature[:])}
 	//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
 	l.set(l.makeFreezeRenewalKey(b, request.Wallet), renewal.append(nil))
 	proposalCount := len(b.proposals)
@@ -71,7 +71,7 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 func (l *Ledger) recordFrozenVersion(b *business, w *wallet, c *ChangeRecord) {
 	isFrozen := c.Kind == api.ChangeBusinessPolicy && b.policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.policy.Frozen
 	if isFrozen && l.version >= wire.EntryVersion3 {
-		renewal := freezeRenewal{logTime: l.head.Time, id: c.ID}
+		renewal := freezeRenewal{logTime: l.head.Time, id: c.ID, stampLag: l.stampLag}
 		//guard:effect I5 TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze
 		l.set(l.makeFreezeRenewalKey(b, c.Wallet), renewal.append(nil))
 	}
@@ -84,15 +84,24 @@ type freezeRenewal struct {
 	logTime int64
 	// id is the hash of the freeze's signature, which only its sender can know in advance, or the new version's change ID.
 	id api.Hash
+	// stampLag is logTime minus the stamp of the entry that made a new version. It is stored only if it is not zero.
+	stampLag int64
 }
 
 func (r *freezeRenewal) append(data []byte) []byte {
-	return append(appendUvarints(data, r.version, uint64(r.logTime)), r.id[:]...)
+	data = append(appendUvarints(data, r.version, uint64(r.logTime)), r.id[:]...)
+	if r.stampLag != 0 {
+		data = appendUvarints(data, uint64(r.stampLag))
+	}
+	return data
 }
 
 func (r *freezeRenewal) read(d *wire.Decoder) {
 	r.version, r.logTime = d.ReadUvarint(), int64(d.ReadUvarint())
 	d.ReadFixed(r.id[:])
+	if d.Len() > 0 {
+		r.stampLag = int64(d.ReadUvarint())
+	}
 }
 
 // makeFreezeRenewalKey returns the key for a wallet's policy, or for b's if walletID is empty.
@@ -112,7 +121,10 @@ func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVer
 	maxTimestamp := renewal.logTime + api.MaxClockSkew.Milliseconds()
 	isSignedLater := renewal.version != currentVersion || request.Timestamp > maxTimestamp
 	age := max(l.head.Time, l.clusterTime) - renewal.logTime
-	hasAge := age > 0 || l.clusterTime == renewal.logTime // Log time stands still while it is ahead of the clocks.
+	hasAge := age > 0
+	if stamp := renewal.logTime - renewal.stampLag; !hasAge && l.clusterTime != 0 && l.clusterTime >= stamp {
+		age, hasAge = l.clusterTime-stamp, true // Log time stands still while it is ahead of the clocks.
+	}
 	if renewal == (freezeRenewal{}) || isSignedLater && (!hasAge || !request.HasFreezeIDParameter()) {
 		return nil
 	}

@@ -248,6 +248,24 @@ func TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze(t *testing.T) {
 }
 
 func TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks(t *testing.T) {
+	for _, path := range freezePaths {
+		f := newFixture(t)
+		f.now -= time.Minute.Milliseconds()
+		f.expect(f.call(admin2, "POST", path, nil), "ok")
+		var freezeID api.Hash
+		for _, age := range []int64{0, 7000, 59_000} {
+			outcome, _, err := f.Precheck(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery), f.now+age)
+			f.check(err)
+			if !IsFreezeConflict(outcome.Problem) || outcome.Problem.FreezeAgeMilliseconds != age {
+				t.Fatalf("the problem is %+v, expected a freeze ID and the age %d", outcome.Problem, age)
+			}
+			freezeID = outcome.Problem.FreezeID
+		}
+		f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+freezeID.String())), "ok")
+	}
+}
+
+func TestFrozenVersionHasAnAgeAfterALaterStepBack(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
 	outcome, _, err := f.Precheck(f.signUnfreezeWithQuery(admin1, "/freeze", zeroFreezeIDQuery), f.now-time.Minute.Milliseconds())
@@ -283,5 +301,20 @@ func TestUnfreezeNeedsNoRoomInTheRejectionTable(t *testing.T) {
 			t.Fatalf("the outcome is %+v, expected quota_exceeded with the freeze's ID and age", outcome)
 		}
 		f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+problem.FreezeID.String())), "ok")
+	}
+}
+
+func TestLateFreezeConflictNeedsNoRoomInTheRejectionTable(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
+	f.advance(time.Second)
+	var problem *api.Problem
+	for range MaxRejectionsPerKey + 1 {
+		vote := f.signUnfreezeWithQuery(admin1, "/freeze", zeroFreezeIDQuery)
+		f.apply(f.AppendRequest(nil, vote))
+		problem = f.outcomes[vote.Signature].Problem
+	}
+	if !IsFreezeConflict(problem) || problem.Code != api.ProblemQuotaExceeded || problem.FreezeAgeMilliseconds != 1000 {
+		t.Errorf("the problem is %+v, expected quota_exceeded with the freeze's ID and age", problem)
 	}
 }

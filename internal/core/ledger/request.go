@@ -41,7 +41,7 @@ func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
 
 func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.version >= wire.EntryVersion2 {
-		a.problem = cmp.Or(l.rememberRejection(request, a.problem.Code), a.problem)
+		a.problem = ReplaceRejection(a.problem, l.rememberRejection(request, a.problem.Code))
 	}
 	if a.problem != nil {
 		l.verdicts = append(l.verdicts, verdictProblem, byte(a.problem.Status-400))
@@ -92,10 +92,17 @@ func (l *Ledger) RejectFutureRequest(request *wire.Request, clusterTime int64) O
 
 func (l *Ledger) predictRejection(request *wire.Request, problem *api.Problem) Outcome {
 	_, isNeeded, overload := l.planRejection(request, problem.Code)
-	if overload != nil { // An unfreeze must get the freeze's ID even if its rejection cannot be recorded.
-		overload.FreezeID, overload.FreezeAgeMilliseconds = problem.FreezeID, problem.FreezeAgeMilliseconds
+	return Outcome{Problem: ReplaceRejection(problem, overload), IsProvisional: isNeeded}
+}
+
+// ReplaceRejection returns rejection if overload is nil. Otherwise it adds the freeze's ID and age to overload and
+// returns that, because an unfreeze needs them even if its rejection cannot be recorded.
+func ReplaceRejection(rejection, overload *api.Problem) *api.Problem {
+	if overload == nil {
+		return rejection
 	}
-	return Outcome{Problem: cmp.Or(overload, problem), IsProvisional: isNeeded}
+	overload.FreezeID, overload.FreezeAgeMilliseconds = rejection.FreezeID, rejection.FreezeAgeMilliseconds
+	return overload
 }
 
 // predictOutcome returns the outcome that Apply would give. done is false if only Apply can decide, or if

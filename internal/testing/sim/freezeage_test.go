@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,5 +27,30 @@ func TestStepOfTheClocksDoesNotAgeAFreeze(t *testing.T) {
 		policy.Version, policy.Frozen = policy.Version+1, false
 		problem := sendChange("PUT", "/policy", &policy).Problem
 		s.require(ledger.IsFreezeConflict(problem) && problem.FreezeAgeMilliseconds/1000 == 3, "the problem is %v, expected a freeze that is 3 s old", problem)
+	})
+}
+
+// The leader prechecks the whole burst before it applies the first rejection.
+func TestUnfreezeGetsTheFreezeIDIfTheRejectionTableFillsAfterItsPrecheck(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		const burstSize = 7
+		s.editWallet(s.wallet, func(policy *api.WalletPolicy) { policy.Frozen = true })
+		s.runFor(time.Second)
+		policy, target := *s.wallet.policy, s.wallet.getPath()+"/policy?freeze_id="+api.Hash{}.String()
+		policy.Version, policy.Frozen = policy.Version+1, false
+		var problems []*api.Problem
+		for len(problems) <= ledger.MaxRejectionsPerKey {
+			expectedCount := len(problems) + burstSize
+			for range burstSize {
+				policy.DailyCap++ // Each request needs its own signature.
+				s.submit(s.signRequest(s.credentials.admin, "PUT", target, &policy), func(answer response) { problems = append(problems, answer.Problem) })
+			}
+			s.waitUntil(5*time.Second, "the burst is answered", func() bool { return len(problems) == expectedCount })
+		}
+		for _, problem := range problems {
+			s.require(ledger.IsFreezeConflict(problem) && problem.FreezeAgeMilliseconds > 0, "the problem is %v, expected the freeze's ID and age", problem)
+		}
+		isQuotaExceeded := func(problem *api.Problem) bool { return problem.Code == api.ProblemQuotaExceeded }
+		s.require(slices.ContainsFunc(problems, isQuotaExceeded), "no problem is quota_exceeded")
 	})
 }

@@ -284,7 +284,7 @@ export interface Problem {
   detail: string;
   /** Unix milliseconds. Accompanies the conflict of a decision with a later one. */
   latest_timestamp?: number;
-  /** Accompanies the conflict of an unfreeze with a repeated freeze. */
+  /** Accompanies the conflict of an unfreeze with a freeze, and the `quota_exceeded` that replaces it. */
   freeze_id?: string;
   /** The time since that freeze. */
   freeze_age_ms?: number;
