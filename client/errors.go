@@ -23,10 +23,15 @@ func newUnknownOutcomeError(cause error) error {
 	case errors.Is(cause, ErrOutcomeUnknown):
 		return cause
 	case getProblemCode(cause) != "" || isInvalidTransaction(cause):
-		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, opaqueError{cause})
 	}
 	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
 }
+
+// opaqueError has the text of cause, and hides it from errors.As.
+type opaqueError struct{ cause error }
+
+func (e opaqueError) Error() string { return e.cause.Error() }
 
 // wrapErrorAfterEffect returns the error of a call whose earlier step has taken effect. It keeps an
 // *InvalidTransactionError, which also asks for the same request ID: a retry without a correction would never end.

@@ -143,7 +143,7 @@ func TestEditThatAProxyResendsIsNotReportedAsRejected(t *testing.T) {
 
 func TestTimestampThatExpiresDuringACallIsAnUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
-	for timeSinceExpiry, expected := range map[time.Duration]bool{time.Millisecond: true, time.Minute: false} {
+	for timeSinceExpiry, expected := range map[time.Duration]bool{time.Millisecond: true, api.MaxClockSkew: true, api.MaxClockSkew + time.Minute: false} {
 		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
 			if request.Method != http.MethodPut {
 				return forward()
@@ -162,15 +162,25 @@ func TestTimestampThatExpiresDuringACallIsAnUnknownOutcome(t *testing.T) {
 	}
 }
 
-// The second copy's answer equals that to a client whose clock is slow.
 func TestClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
+	if err := checkClockStepBetweenCopies(t, time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+// The second copy's answer equals that to a client whose clock is slow.
+func TestLargeClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
+	knownbug.ExpectFailure(t, checkClockStepBetweenCopies(t, time.Hour))
+}
+
+func checkClockStepBetweenCopies(t *testing.T, step time.Duration) error {
 	f := newFixture(t)
 	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
 		if answer := forward(); request.Method != http.MethodPut {
 			return answer
 		}
 		return editReply(newProblemReply(api.ProblemUnauthenticated), func(problem *api.Problem) {
-			problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + time.Minute).Milliseconds()
+			problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + step).Milliseconds()
 		})
 	})
 	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
@@ -178,7 +188,7 @@ func TestClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
 		t.Fatalf("the policy has version %d, expected 2", version)
 	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
-		err = nil
+		return nil
 	}
-	knownbug.ExpectFailure(t, err)
+	return err
 }

@@ -27,8 +27,9 @@ const (
 	rejectionTimeout = time.Second
 	// stallTimeout is how long a large transfer may delay its own data, or a probe, before the call is hedged.
 	stallTimeout = time.Second
-	// clusterTimeTolerance allows for the difference between two nodes' estimates of the cluster's time.
-	clusterTimeTolerance = 5 * time.Second
+	// clusterTimeTolerance allows for the difference between two nodes' estimates of the cluster's time, and for
+	// a forward step of that time within api.MaxClockSkew.
+	clusterTimeTolerance = 5*time.Second + api.MaxClockSkew
 )
 
 type attempt struct {

@@ -106,18 +106,31 @@ func hasDefaultValidity(builder TransactionBuilder) bool {
 }
 
 // runUntilExpiry ends submit, which is a dry run and a submission, shortly before transaction expires.
+// A slow local clock ends it too late, so a rejection that its expiry explains also gets errTransactionExpiring.
 func (w *Wallet) runUntilExpiry(ctx context.Context, transaction []byte, submit func(context.Context) (*api.Payment, error)) (*api.Payment, error) {
-	if lifetime := w.getLifetime(transaction) - expiryMargin; lifetime > expiryMargin && lifetime < 2*w.client.timeout {
+	startedAt, lifetime := time.Now(), w.getLifetime(transaction)-expiryMargin
+	if lifetime > expiryMargin && lifetime < 2*w.client.timeout {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, lifetime, errTransactionExpiring)
 		defer cancel()
 	}
 	payment, err := submit(ctx)
 	isUnanswered := errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded)
-	if isUnanswered && errors.Is(context.Cause(ctx), errTransactionExpiring) {
+	age := time.Since(startedAt)
+	mayHaveExpired := w.address.Chain == api.ChainBase && lifetime > expiryMargin && age > expiryMargin && lifetime-age < api.MaxClockSkew
+	if isUnanswered && errors.Is(context.Cause(ctx), errTransactionExpiring) || mayHaveExpired && hasExpiryCode(err) {
 		err = fmt.Errorf("%w: %w", err, errTransactionExpiring)
 	}
 	return payment, err
+}
+
+// hasExpiryCode reports whether err has the code that a dry run or a submission gives an expired authorization.
+func hasExpiryCode(err error) bool {
+	if opaque, isOpaque := errors.AsType[opaqueError](err); isOpaque {
+		err = opaque.cause
+	}
+	invalid, isInvalid := errors.AsType[*InvalidTransactionError](err)
+	return isInvalid && invalid.Code == api.ReasonTransactionInvalid || getProblemCode(err) == api.ProblemInvalidRequest
 }
 
 // getLifetime returns the time until a transaction that was just built expires by the local clock, or zero if it never does.

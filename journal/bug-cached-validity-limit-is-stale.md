@@ -10,6 +10,6 @@
 
 **Cost.** One more round trip for Base payments that need approval. Under a limit below 600, payments wait for one read after each edit.
 
-**Open.** A handle that skips dry runs has its first payments refused after the limit falls below 600; a fix would add a round trip to every Base payment. A slow local clock shortens the validity by its error; the builders do not know the cluster's time. Neither fix was tried.
+**Open.** A handle that skips dry runs has its first payments refused after the limit falls below 600; a fix would add a round trip to every Base payment, and was not tried. A slow local clock [shortens the validity](bug-slow-clock-shortens-authorization.md) by its error.
 
 **Tests.** `evm.TestDefaultValidityFollowsThePolicy`, and the tests of `max_authorization_seconds` and of a slow clock in `offers.test.ts`. The open cases are expected failures.

@@ -18,3 +18,6 @@ executed if its timestamp is old enough for it to have been displaced. Keeping e
 - Decisions from before the upgrade had no fingerprints. The switch to entry version 3 now counts them as displaced: `ledger.TestDisplacedDecisionOfEntryVersion2CountsAsExecuted`.
 - Open: a final payment has no trace of a key whose retractions were trimmed. A fix must store each such key, which the trimming exists to prevent, or give `executed`
   to strangers. `ledger.TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted` is expected to fail.
+
+**Failed attempt.** A decision on a final payment counted as executed if it preceded any stored retraction. That test passed, but an approval by a key that never had
+a role counted too, which is wrong and reveals the payment. It was left out. A filter of the dropped keys would change the payment's stored record, and was not built.

@@ -8,7 +8,9 @@
 
 **Fix.** That 401 has `cluster_time`. The SDKs report an unknown outcome if the timestamp was valid when their attempt began. A look-up in the ledger would miss a copy that is not applied yet.
 
-**Cost.** A clock that is 300 to 305 s slow also gives an unknown outcome, whose text has the 401. A forward step of the cluster's time by more than 5 s between the two copies can still hide the effect.
+**Cost.** The SDKs allow for a forward step of the cluster's time by 305 s between the copies, at first by only 5 s. So a clock that is 300 to 605 s slow also gives an unknown outcome, whose text has the 401. Reads still get the 401.
+
+**Open.** A larger step hides the effect. Its answer equals that to a slower clock, so a client could cover it only by calling every expired timestamp unknown.
 
 **Tests.** `server.TestExpiredTimestampIsReportedWithTheClusterTime`, `client.TestTimestampThatExpiresDuringACallIsAnUnknownOutcome`, and TypeScript's `execution.test.ts`.
-`client.TestClockStepBetweenResentCopiesIsAnUnknownOutcome` is expected to fail.
+`client.TestClockStepBetweenResentCopiesIsAnUnknownOutcome` has a step of a minute, and `client.TestLargeClockStepBetweenResentCopiesIsAnUnknownOutcome` is expected to fail.

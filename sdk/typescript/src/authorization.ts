@@ -33,7 +33,7 @@ export const DEFAULT_VALIDITY_SECONDS = 600;
 const DEFAULT_MAX_AUTHORIZATION_SECONDS = 3600;
 const CLOCK_MARGIN_SECONDS = 5;
 /** The cluster accepts requests from a clock that differs from its own by this much. */
-const MAX_CLOCK_SKEW_SECONDS = 300;
+export const MAX_CLOCK_SKEW_SECONDS = 300;
 const PRIMARY_TYPE = "TransferWithAuthorization";
 const DOMAIN_TYPE = "EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)";
 const FIELDS = [

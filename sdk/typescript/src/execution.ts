@@ -32,8 +32,11 @@ const RESIGN_INTERVAL_MS = 60_000;
 const REJECTION_TIMEOUT_MS = 1000;
 /** Like a 5xx, these say only that a node could not read the request. */
 const TRANSPORT_FAILURE_STATUSES = [408, 431];
-/** A timestamp is valid for 5 minutes. The rest allows for the difference between the nodes' estimates of the time. */
-const MAX_TIMESTAMP_AGE_MS = 305_000;
+/**
+ * A timestamp is valid for 5 minutes. The rest allows for a forward step of the cluster's time by as much, and for the
+ * difference between the nodes' estimates of that time.
+ */
+const MAX_TIMESTAMP_AGE_MS = 605_000;
 
 /** The state that all calls to one cluster share. */
 export interface Session {
@@ -375,7 +378,8 @@ class Execution<T> {
 
   #reportRejection(rejection: ProblemError): void {
     if (this.#isAmbiguous(rejection) && (this.#mayHaveApplied || this.#running.size > 0)) {
-      this.#abandon(new Error(`one attempt ended with ${this.#lastError}, and another with ${rejection.message}`));
+      const message = `one attempt ended with ${this.#lastError}, and another with ${rejection.message}`;
+      this.#abandon(new Error(message, { cause: rejection }));
     } else {
       this.#fail(rejection);
     }

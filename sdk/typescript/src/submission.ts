@@ -1,7 +1,14 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
 import { runWithSignals } from "./abort.js";
-import { OutcomeUnknownError, TimeoutError, wrapErrorAfterEffect } from "./errors.js";
+import { MAX_CLOCK_SKEW_SECONDS } from "./authorization.js";
+import {
+  InvalidTransactionError,
+  isProblem,
+  OutcomeUnknownError,
+  TimeoutError,
+  wrapErrorAfterEffect,
+} from "./errors.js";
 import type { Payment } from "./types.js";
 
 /**
@@ -33,6 +40,28 @@ export function runUntilExpiry(
         signal,
       )
     : operation(signal);
+}
+
+/** A slow local clock aborts `operation` too late, so a rejection that the authorization's expiry explains ends it alike. */
+export function detectEarlyExpiry(operation: Operation, lifetimeMs: number): Operation {
+  return (signal) => {
+    const startedAt = performance.now();
+    return operation(signal).catch((error: unknown) => {
+      const [ageMs, delayMs] = [performance.now() - startedAt, lifetimeMs - EXPIRY_MARGIN_MS];
+      const mayHaveExpired =
+        delayMs > EXPIRY_MARGIN_MS && ageMs > EXPIRY_MARGIN_MS && delayMs - ageMs < MAX_CLOCK_SKEW_SECONDS * 1000;
+      throw mayHaveExpired && hasExpiryCode(error)
+        ? new OutcomeUnknownError(new TransactionExpiringError("the transaction has expired", { cause: error }))
+        : error;
+    });
+  };
+}
+
+/** Reports whether `error` or a cause has the code that a dry run or a submission gives an expired authorization. */
+function hasExpiryCode(error: unknown): boolean {
+  return error instanceof InvalidTransactionError
+    ? error.reason.code === "transaction_invalid"
+    : isProblem(error, "invalid_request") || (error instanceof Error && hasExpiryCode(error.cause));
 }
 
 /**

@@ -27,7 +27,7 @@ import {
 } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { verifySignature } from "./signature.js";
-import { MAX_SUBMISSION_COUNT, repeatSubmission, runUntilExpiry } from "./submission.js";
+import { detectEarlyExpiry, MAX_SUBMISSION_COUNT, repeatSubmission, runUntilExpiry } from "./submission.js";
 import type {
   Chain,
   CheckResult,
@@ -305,7 +305,8 @@ export class Wallet {
     signal?: AbortSignal,
   ): Promise<Payment> {
     const lifetimeMs = this.chain === "base" ? getLifetimeMs(bytes) : BLOCKHASH_LIFETIME_MS;
-    return runUntilExpiry(operation, lifetimeMs, this.#connection.timeoutMs, signal);
+    const submit = this.chain === "base" ? detectEarlyExpiry(operation, lifetimeMs) : operation;
+    return runUntilExpiry(submit, lifetimeMs, this.#connection.timeoutMs, signal);
   }
 
   /** Returns a dry run's `reason` if a submission would be refused for it, and `transaction` is its cause. */

@@ -215,13 +215,17 @@ test("the rejection of a request that a proxy had sent before throws OutcomeUnkn
   const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
   const route = { shard: 0, signRequest: () => ({}) };
   const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
-  await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: "OutcomeUnknownError" });
+  const result = executeCall(session, { ...call, accept: decodeResponse });
+  await assert.rejects(result, { name: "OutcomeUnknownError" });
+  // The rebuild of an expired authorization needs the rejection's code.
+  await assert.rejects(result, (error: Error) => ((error.cause as Error).cause as Error).name === "ProblemError");
 });
 
 test("a timestamp that expires during a call throws OutcomeUnknownError", async () => {
   for (const [clusterTime, name] of [
     [1_300_001, "OutcomeUnknownError"],
-    [1_360_000, "ProblemError"],
+    [1_600_000, "OutcomeUnknownError"],
+    [1_660_000, "ProblemError"],
   ] as const) {
     const body = JSON.stringify({ status: 401, code: "unauthenticated", cluster_time: clusterTime });
     const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 401, body });

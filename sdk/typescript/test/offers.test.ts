@@ -137,6 +137,55 @@ test("the shared read of the policy outlives its first caller", async (context) 
   assert.equal(mock.callCount(), 1);
 });
 
+for (const failureCount of [1, 2]) {
+  test(`a call that joined a failed read of the policy retries once, with ${failureCount} failing`, async (context) => {
+    const market = await createBaseMarket(context);
+    await setValidityLimit(market, 300);
+    const client = market.admin.withKey(market.agentConfig.key);
+    const wallet = await client.openWallet(market.business, market.wallet.id);
+    await setValidityLimit(market, 400);
+    // Both dry runs end in microtasks, so the second call joins the read before that fails.
+    const checkResult = await wallet.checkPayment({ intent: INTENT });
+    context.mock.method(client, "checkPayment", () => Promise.resolve(checkResult));
+    const getWallet = client.getWallet.bind(client);
+    let readCount = 0;
+    context.mock.method(client, "getWallet", async (...parameters: Parameters<typeof getWallet>) => {
+      await sleep(0);
+      if (++readCount <= failureCount) {
+        throw new Error(`read ${readCount} failed`);
+      }
+      return getWallet(...parameters);
+    });
+    const first = wallet.pay("order-1", INTENT, createAuthorizationBuilder());
+    const joined = wallet.pay("order-2", INTENT, createAuthorizationBuilder());
+    await Promise.all([
+      assert.rejects(first, /read 1 failed/),
+      failureCount === 1 ? joined : assert.rejects(joined, /read 2 failed/),
+    ]);
+    assert.equal(readCount, 2);
+  });
+}
+
+for (const stage of ["dry run", "submission"]) {
+  test(`an authorization from a slow clock that expires before its ${stage} is rebuilt`, async (context) => {
+    const market = await createBaseMarket(context);
+    const client = market.admin.withKey(market.agentConfig.key);
+    const wallet = await client.openWallet(market.business, market.wallet.id);
+    const [getTrueTime, getMonotonicTime] = [Date.now, performance.now.bind(performance)];
+    // The clock is 60 s slow, and the first bytes are built 20 s before the cluster evaluates them.
+    let delayMs = 0;
+    context.mock.method(Date, "now", () => getTrueTime() - 80_000 + delayMs);
+    context.mock.method(performance, "now", () => getMonotonicTime() + delayMs);
+    const checkPayment = wallet.checkPayment.bind(wallet);
+    context.mock.method(wallet, "checkPayment", (payment: Parameters<typeof checkPayment>[0]) => {
+      delayMs = 20_000;
+      return checkPayment(stage === "dry run" ? payment : { intent: INTENT });
+    });
+    await wallet.pay("order-1", INTENT, createAuthorizationBuilder(78));
+    assert.equal(await getSignedTotal(market), "1.000000");
+  });
+}
+
 test("a handle that skips dry runs follows a lowered max_authorization_seconds", async (context) => {
   const market = await createBaseMarket(context);
   await setValidityLimit(market, 120);
