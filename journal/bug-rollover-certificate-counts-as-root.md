@@ -10,9 +10,11 @@ and after a truncated chain or a lone leaf had replaced a chain with one.
 **Fix.** It counts as an intermediate. Issuers are compared by signature, or by key identifier if the chain lacks them.
 Two refusals by name still exempt rollover certificates, because they would refuse complete chains of the root's old key. The task reports an unknown key of that name instead.
 
-**Cost.** After a chain with a rollover certificate, a leaf that the root issued needs that root appended. Without key identifiers, names still decide.
+**Cost.** After a chain with a rollover certificate, a leaf that the root issued [needed that root appended](bug-lone-leaf-refused-after-rollover.md). Without key identifiers, names still decide.
 
 **Tests.** `TestRenewalsDistinguishTheKeysOfARoot`. `TestLostRolloverCertificateIsReportedWithoutKeyIDs` is expected to fail.
 
-A model that tested this fix found that a valid, shorter chain of another private root is now reported too. No fix was tried.
+A model that tested this fix found that a valid, shorter chain of another private root is now reported too.
+The file does not show whether its absent issuer is a root or an intermediate. An attempt left rollover certificates out of the
+comparison of lengths. It silenced 8 complete chains and 24 that clients reject, so it was reverted.
 `TestShorterChainAfterARolloverCertificateIsAccepted` is expected to fail for that chain and for a lone leaf.

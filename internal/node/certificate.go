@@ -85,7 +85,7 @@ func (n *Node) checkMissingIssuer(chain *tls.Certificate) error {
 }
 
 // mayLackNewIntermediate reports whether chain ends below an unknown issuer, although previous, which may be nil, had more
-// intermediates, had one with that issuer's name or led to one of roots. That issuer may also be a new private root.
+// intermediates, had a CA with that issuer's name or led to one of roots. That issuer may also be a new private root.
 // If roots is nil, the system's are used.
 func mayLackNewIntermediate(chain, previous *tls.Certificate, roots *x509.CertPool) bool {
 	path := findPath(chain)
@@ -93,7 +93,7 @@ func mayLackNewIntermediate(chain, previous *tls.Certificate, roots *x509.CertPo
 		return false
 	}
 	previousPath := slices.DeleteFunc(findPath(previous), isSelfSigned)
-	isIssuerRekeyed := slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return c.IsCA && hasIssuerName(c, path[len(path)-1]) })
+	isIssuerRekeyed := slices.ContainsFunc(findPath(previous)[1:], func(c *x509.Certificate) bool { return hasIssuerName(c, path[len(path)-1]) })
 	return isIssuerRekeyed || len(path) < len(previousPath) || reachesRoot(previousPath, roots)
 }
 
@@ -170,18 +170,28 @@ func retainIntermediates(chain, previous *tls.Certificate) (subjects []string) {
 }
 
 // checkIssuerIsKept detects a lone leaf in place of previous, which may be nil, if that needed an intermediate.
-// The leaf needs none if one of roots issued it. If roots is nil, the system's are used.
+// The leaf needs none if one of roots issued it, or the root above a rollover certificate that issued the previous leaf.
+// If roots is nil, the system's are used.
 func checkIssuerIsKept(chain, previous *tls.Certificate, roots *x509.CertPool) error {
 	if previous == nil || len(chain.Certificate) > 1 {
 		return nil
 	}
-	if path := findPath(previous); len(path) == 1 || isSelfSigned(path[1]) {
+	if path := findPath(previous); len(path) == 1 || isSelfSigned(path[1]) || isSelfIssued(path[1]) && isIssuedByRootOf(path, chain.Leaf) {
 		return nil
 	}
 	if needsIssuer(chain.Leaf, roots) {
 		return fmt.Errorf("chain lacks the intermediate certificate %q: append it to the file, even if it is a root", chain.Leaf.Issuer)
 	}
 	return nil
+}
+
+// isIssuedByRootOf reports whether the root to which path leads issued c. If path omits that root, key identifiers must prove it.
+func isIssuedByRootOf(path []*x509.Certificate, c *x509.Certificate) bool {
+	last := path[len(path)-1]
+	if isSelfSigned(last) {
+		return isIssuer(last, c)
+	}
+	return len(c.AuthorityKeyId) > 0 && len(last.AuthorityKeyId) > 0 && hasSameIssuer(c, last)
 }
 
 // checkPreviousIssuerKey detects a chain that ends below a rekeyed intermediate of previous, which may be nil.
