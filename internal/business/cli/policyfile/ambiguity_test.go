@@ -149,3 +149,18 @@ func TestUnlistedTitleWithAConditionValueIsAnError(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, failure)
 }
+
+func TestLeadingSemicolonAllowsNoPayee(t *testing.T) {
+	for _, text := range []string{
+		"address\n; $A\n", ";$A\n;$B\n", " ;\t$A\n", ";;$A\n", ";name;address\n;Acme;$A\n", "name;address\nAcme;$A\n;$B\n",
+	} {
+		payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{AcceptsAll: true})
+		if err == nil || !strings.Contains(err.Error(), "the row starts with ;") {
+			t.Errorf("%q: got %v and %v, expected an error that names the semicolon", text, payees, err)
+		}
+	}
+	selection := policyfile.RowSelection{Where: map[string]string{"approved": "yes"}}
+	if payees, err := policyfile.ParsePayees(expandPayees("approved;address\nyes;$A\n;$B\n"), selection); err != nil || len(payees) != 1 {
+		t.Errorf("got %v and %v, expected only the selected payee", payees, err)
+	}
+}

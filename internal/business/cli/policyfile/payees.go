@@ -24,7 +24,8 @@ var (
 
 // A table is a file split at one candidate delimiter.
 type table struct {
-	rows []row
+	delimiter rune
+	rows      []row
 	// firstRows maps each column that holds an address to the index of the first such row.
 	firstRows    map[int]int
 	addressCount int
@@ -67,11 +68,39 @@ func ParsePayees(text string, selection RowSelection) ([]api.Address, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rows.selectPayees(selection)
+	payees, err := rows.selectPayees(selection)
+	if err != nil {
+		return nil, err
+	}
+	if err := best.checkLeadingDelimiters(column, payees); err != nil {
+		return nil, err
+	}
+	return payees, nil
+}
+
+// checkLeadingDelimiters returns an error if the row of one of payees starts with a delimiter that is also a comment marker.
+func (t *table) checkLeadingDelimiters(column int, payees []api.Address) error {
+	if !commentMarker.MatchString(string(t.delimiter)) {
+		return nil
+	}
+	isSelected := make(map[api.Address]bool, len(payees))
+	for _, payee := range payees {
+		isSelected[payee] = true
+	}
+	for _, r := range t.rows {
+		if r.cells[0] != "" {
+			continue
+		}
+		if address, err := api.ParseAddress(r.getCell(column)); err == nil && isSelected[address] {
+			return fmt.Errorf("line %d: the row starts with %c, which can mark a comment or an empty first cell: "+
+				"delete the row, fill that cell, or delete the empty column", r.line, t.delimiter)
+		}
+	}
+	return nil
 }
 
 func splitTable(text string, delimiter rune) table {
-	t := table{firstRows: make(map[int]int)}
+	t := table{delimiter: delimiter, firstRows: make(map[int]int)}
 	t.rows, t.err = splitRows(text, delimiter)
 	for index, r := range t.rows {
 		for column, cell := range r.cells {
