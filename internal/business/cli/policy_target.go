@@ -161,10 +161,12 @@ func (t *policyTarget[P]) explainStaleFile(current, edited *P, result comparison
 		return "has no version", nil
 	case version != result.CurrentVersion:
 		return fmt.Sprintf("is based on version %d", version), nil
-	case baseVersion != 0 || version == 1 || result.baseHash == t.hash(current).String():
+	case baseVersion != 0 || result.baseHash == t.hash(current).String():
 		return "", nil
 	case result.baseHash != "":
 		return "has the base_hash of another policy or version", nil
+	case version == 1: // No earlier edit exists that the file could undo.
+		return "", nil
 	}
 	previous, err := t.getVersion(result.CurrentVersion - 1)
 	if err != nil {
