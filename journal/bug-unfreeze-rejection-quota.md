@@ -16,3 +16,5 @@
 
 **Tests.** `ledger.TestUnfreezeNeedsNoRoomInTheRejectionTable`, `ledger.TestLateFreezeConflictNeedsNoRoomInTheRejectionTable`,
 `sim.TestUnfreezeGetsTheFreezeIDIfTheRejectionTableFillsAfterItsPrecheck`.
+
+**The exit code.** A model that tested the clients then found that an unfreeze that met a later freeze exited with 13 and advised a repetition, because the command line ignored the 429's `freeze_id`. It now exits with 6 and names the freeze (`cli.TestUnfreezeReportsAFreezeConflictInAQuotaError`).
