@@ -11,3 +11,5 @@
 **Cost.** More requests. Command lines of earlier releases still read one page.
 
 **Test.** `cli.TestWalletCompletionReadsAllPages`.
+
+**Missed cases.** Payments and changes still had one page: with 150 waiting payments, `order-2` offered 0 of 11. All lists now use `collectIDs`. The history has no bound, so only its newest 1,000 payments are read. `cli.TestOnlyHistoryCompletionOffersAPartialList` covers the bound and errors; no test in the repository has several pages of payments or changes.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +13,11 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/profile"
 )
 
-const completionTimeout = 2 * time.Second
+const (
+	completionTimeout = 2 * time.Second
+	// maxCompletionHistory bounds the payments that are read from the history, which grows without limit.
+	maxCompletionHistory = 1000
+)
 
 func registerCompletion(command *cobra.Command, flagName string, complete cobra.CompletionFunc) {
 	cobra.CheckErr(command.RegisterFlagCompletionFunc(flagName, complete))
@@ -51,14 +56,25 @@ func completeRemote(list func(s *session, arguments []string, prefix string) []s
 	}
 }
 
-func listWalletIDs(s *session, _ []string, prefix string) (ids []string) {
-	for wallet, err := range s.client.ListWallets(s.business, prefix).All(s.ctx) {
-		if err != nil {
-			return nil // A shell would complete a partial list's common prefix.
+// collectIDs returns the sorted, distinct IDs of items. With a zero maxCount it returns all or none, because a shell would
+// complete a partial list's common prefix. Otherwise it stops after maxCount items or at an error.
+func collectIDs[T any](items iter.Seq2[T, error], maxCount int, getID func(T) string) (ids []string) {
+	for item, err := range items {
+		if err != nil && maxCount == 0 {
+			return nil
+		} else if err != nil {
+			break
 		}
-		ids = append(ids, wallet.ID)
+		if ids = append(ids, getID(item)); len(ids) == maxCount {
+			break
+		}
 	}
-	return ids
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func listWalletIDs(s *session, _ []string, prefix string) []string {
+	return collectIDs(s.client.ListWallets(s.business, prefix).All(s.ctx), 0, func(wallet api.Wallet) string { return wallet.ID })
 }
 
 // completeWallet completes a first argument that is a wallet.
@@ -69,27 +85,26 @@ var completeWallet = completeRemote(func(s *session, arguments []string, prefix 
 	return listWalletIDs(s, arguments, prefix)
 })
 
-// completePayment completes the wallet and the request ID of a recent payment with the given status.
+// completePayment completes the wallet and the request ID of any payment with status, or of a recent one if status is empty.
 func completePayment(status api.Status) cobra.CompletionFunc {
-	return completeRemote(func(s *session, arguments []string, _ string) (ids []string) {
-		filter := api.PaymentFilter{Wallet: getOptionalArgument(arguments), Status: status}
-		page, err := s.client.ListPayments(s.business, filter).GetPage(s.ctx, "", 0)
-		if err != nil || len(arguments) > 1 {
+	maxCount := 0
+	if status == "" {
+		maxCount = maxCompletionHistory
+	}
+	return completeRemote(func(s *session, arguments []string, _ string) []string {
+		if len(arguments) > 1 {
 			return nil
 		}
-		for _, payment := range page.Items {
-			ids = append(ids, []string{payment.Wallet, payment.RequestID}[len(arguments)])
-		}
-		slices.Sort(ids)
-		return slices.Compact(ids)
+		filter := api.PaymentFilter{Wallet: getOptionalArgument(arguments), Status: status}
+		return collectIDs(s.client.ListPayments(s.business, filter).All(s.ctx), maxCount, func(payment api.Payment) string {
+			return []string{payment.Wallet, payment.RequestID}[len(arguments)]
+		})
 	})
 }
 
-var completeChange = completeRemote(func(s *session, arguments []string, _ string) (ids []string) {
-	if page, err := s.client.ListChanges(s.business).GetPage(s.ctx, "", 0); err == nil && len(arguments) == 0 {
-		for _, change := range page.Items {
-			ids = append(ids, abbreviateID(change.ID))
-		}
+var completeChange = completeRemote(func(s *session, arguments []string, _ string) []string {
+	if len(arguments) > 0 {
+		return nil
 	}
-	return ids
+	return collectIDs(s.client.ListChanges(s.business).All(s.ctx), 0, func(change api.Change) string { return abbreviateID(change.ID) })
 })

@@ -31,3 +31,14 @@ func TestWalletCompletionReadsAllPages(t *testing.T) {
 		t.Errorf("ids = %v, expected %v", ids, expected)
 	}
 }
+
+func TestOnlyHistoryCompletionOffersAPartialList(t *testing.T) {
+	items := func(yield func(string, error) bool) {
+		_ = yield("b", nil) && yield("a", nil) && yield("", api.NewProblem(api.ProblemUnavailable, "no leader"))
+	}
+	for maxCount, expected := range map[int][]string{0: nil, 1: {"b"}, 5: {"a", "b"}} {
+		if ids := collectIDs(items, maxCount, func(id string) string { return id }); !slices.Equal(ids, expected) {
+			t.Errorf("maxCount %d: ids = %v, expected %v", maxCount, ids, expected)
+		}
+	}
+}
