@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,7 +95,21 @@ func (w *world) approvePlans(reports []*recovery.Report, previous ...*recovery.A
 // runRecoveryTool follows the operator guide up to the start of the nodes, and returns the operators of the sources.
 func (w *world) runRecoveryTool() (sources cluster.OperatorSet) {
 	w.killAll()
-	approvals := w.approvePlans(w.inspectNodes(nil))
+	return w.recoverFromReports(w.inspectNodes(nil))
+}
+
+// repeatRecoveryTool is runRecoveryTool after an earlier recovery, for which the guide allows one more inspection.
+func (w *world) repeatRecoveryTool() (sources cluster.OperatorSet) {
+	w.killAll()
+	reports := w.inspectNodes(nil)
+	if _, err := w.nodes[0].newParticipant().Approve(reports, 0); err != nil && strings.Contains(err.Error(), "run inspect again") {
+		reports = w.inspectNodes(reports)
+	}
+	return w.recoverFromReports(reports)
+}
+
+func (w *world) recoverFromReports(reports []*recovery.Report) (sources cluster.OperatorSet) {
+	approvals := w.approvePlans(reports)
 	plans := approvals[0].Plans
 	if w.logger.Info("recovering", "plans", fmt.Sprintf("%+v", plans)); len(plans) != w.shardCount {
 		w.fail("plans are %+v, expected one for each of %d shards", plans, w.shardCount)
@@ -260,7 +275,7 @@ func (r *recoveryRun) run() {
 		r.killAll()
 		lost := drawItem(r.world, r.listNodes(drawItem(r.world, sources, cluster.AllOperators))...)
 		r.replaceDisks(map[*node]diskImage{lost: nil})
-		sources = r.runRecoveryTool()
+		sources = r.repeatRecoveryTool()
 	}
 
 	// One operator may stop before the fourth has started, and stay down until the shards serve.
