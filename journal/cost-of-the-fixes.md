@@ -21,3 +21,16 @@ The figures from separate machines were not measured again.
 
 df41ea4 also [verifies each recorded signature](bug-leader-records-signed-payment-as-failed.md). In the same comparison, the host withheld CPU time from three of the six runs.
 In the others, both commits signed all of `peak` and `base`. At `capacity`, 6bd499d signed 19,600 a second (one run), and df41ea4 18,000 and 17,300, and shed the rest.
+
+6bd499d and ed6c659 then ran in the same way, on a host without IFMA. Later commits change only rejections, clients and certificates.
+
+| Workload, rate | Commit | Signed a second | p50, ms | p99, ms | CPU a payment, µs |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 3,000 | 6bd499d | 3,170 | 6.3, 5.9, 5.7 | 10.4, 9.2, 8.9 | 3,800, 3,730, 3,680 |
+| | ed6c659 | 3,170 | 7.4, 7.4, 7.3 | 11.1, 11.2, 11.0 | 4,060, 4,120, 4,110 |
+| `capacity`, 20,000 | 6bd499d | 19,590, 19,600, 19,610 | 56, 47, 42 | 142, 98, 106 | 1,280, 1,280, 1,270 |
+| | ed6c659 | 17,960, 18,220, 18,800 | 444, 403, 291 | 1,420, 1,100, 610 | 1,450, 1,450, 1,410 |
+| `base`, 3,000 | 6bd499d | 2,920 | 14.1, 13.8, 13.5 | 27, 28, 27 | 6,570, 6,480, 6,480 |
+| | ed6c659 | 2,920 | 17.7, 17.6, 17.4 | 33, 33, 32 | 7,290, 7,360, 7,340 |
+
+The median CPU time of a payment rose by 10 to 13%. `capacity` now overloads this host: ed6c659 shed 32,204, 21,787 and 9,579 calls, and had 256, 54 and 15 violations of P5, with waits of up to 3.0 s. 6bd499d had none of either.

@@ -77,20 +77,22 @@ func TestRandomFaultsAfterUpgradeAndRecovery(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*historySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runScenario(t, seed, func(w *world) {
-				w.createCluster(w.drawSettings())
-				w.writeVersion1Logs()
-				traffic := w.startWorkload()
-				if seed%2 == 0 {
-					w.runFor(w.drawDuration(time.Second))
-					start := w.getTime()
-					w.recoverShards()
-					w.history.RecordOutage(start, w.getTime())
-				}
-				w.runFaultsToCompletion(traffic)
-			})
+			runScenario(t, seed, func(w *world) { w.runFaultsAfterUpgrade(seed%2 == 0) })
 		})
 	}
+}
+
+func (w *world) runFaultsAfterUpgrade(hasRecovery bool) {
+	w.createCluster(w.drawSettings())
+	w.writeVersion1Logs()
+	traffic := w.startWorkload()
+	if hasRecovery {
+		w.runFor(w.drawDuration(time.Second))
+		start := w.getTime()
+		w.recoverShards()
+		w.history.RecordOutage(start, w.getTime())
+	}
+	w.runFaultsToCompletion(traffic)
 }
 
 func TestOpeningWaitsForNoSingleOperator(t *testing.T) {
