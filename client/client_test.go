@@ -20,7 +20,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
@@ -48,8 +48,8 @@ func collect[T any](items iter.Seq2[T, error]) (collected []T) {
 func TestPay(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.nodes.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
-			if request.Kind == wire.PutPayment && !request.IsCanonical() {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
+			if request.Kind == logformat.PutPayment && !request.IsCanonical() {
 				t.Errorf("body %s is not canonical", request.GetSignedCall().Body)
 			}
 			return submit(ctx, request)

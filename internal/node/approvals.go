@@ -37,9 +37,9 @@ type StoredApproval struct {
 	Signature []byte `json:"signature"`
 }
 
-// loadAppliedEpochTimes returns shard.Config.AppliedEpochTimes. It skips the approvals of other clusters.
-func loadAppliedEpochTimes(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (map[cluster.Shard]uint64, error) {
-	epochTimes := make(map[cluster.Shard]uint64)
+// loadAppliedRecoveryTimes returns shard.Config.AppliedRecoveryTimes. It skips the approvals of other clusters.
+func loadAppliedRecoveryTimes(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (map[cluster.Shard]uint64, error) {
+	recoveryTimes := make(map[cluster.Shard]uint64)
 	for _, file := range []string{settings.KeyFile, settings.AnchorFile} {
 		paths, ignoredPaths, err := ListApprovalFiles(file, AppliedApprovalInfix)
 		// Earlier releases need no read permission for these directories.
@@ -61,11 +61,11 @@ func loadAppliedEpochTimes(settings *config.Node, manifest *cluster.Manifest, lo
 				continue
 			}
 			for _, plan := range approval.Plans {
-				epochTimes[plan.Shard] = max(epochTimes[plan.Shard], plan.Time)
+				recoveryTimes[plan.Shard] = max(recoveryTimes[plan.Shard], plan.Time)
 			}
 		}
 	}
-	return epochTimes, nil
+	return recoveryTimes, nil
 }
 
 // ReadStoredApproval fails if the file is damaged. isOwn is false for the file of another cluster, which it cannot verify.
@@ -86,7 +86,7 @@ func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval Store
 	isValid := len(approval.Signature) == ed25519.SignatureSize &&
 		manifest.VerifyStatement(approval.Operator, []byte(statement), [ed25519.SignatureSize]byte(approval.Signature))
 	isOwn = approval.ClusterID == ownID
-	//guard:reject I8 TestAppliedEpochTimesAreTheLatestOfTheOwnCluster
+	//guard:reject I8 TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster
 	if isOwn != isValid {
 		return approval, false, fmt.Errorf("the signature on the file is invalid for its cluster_id %s", approval.ClusterID)
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/keyfile/keyfiletest"
 )
 
-func TestAppliedEpochTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
+func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	settings := &config.Node{KeyFile: filepath.Join(t.TempDir(), "operator.key"), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
 	manifest, keys := keyfiletest.NewCluster(1)
 	var output strings.Builder
@@ -40,8 +40,8 @@ func TestAppliedEpochTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	writeFile(settings.KeyFile+".approved-4.json", signApproval(own, `{"shard":0,"time":40}`))
 	writeFile(checksumPath, []byte("checksum"))
 	expected := map[cluster.Shard]uint64{0: 20, 2: 11}
-	if actual, err := loadAppliedEpochTimes(settings, manifest, logger); err != nil || !maps.Equal(actual, expected) {
-		t.Errorf("loadAppliedEpochTimes = %v, %v, expected %v", actual, err, expected)
+	if actual, err := loadAppliedRecoveryTimes(settings, manifest, logger); err != nil || !maps.Equal(actual, expected) {
+		t.Errorf("loadAppliedRecoveryTimes = %v, %v, expected %v", actual, err, expected)
 	}
 	for _, path := range []string{foreignPath, checksumPath} {
 		if err := os.Remove(path); err != nil || !strings.Contains(output.String(), path) {
@@ -60,7 +60,7 @@ func TestAppliedEpochTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	for _, data := range damagedFiles {
 		path := settings.KeyFile + ".applied-5.json"
 		writeFile(path, data)
-		if _, err := loadAppliedEpochTimes(settings, manifest, logger); err == nil || !strings.Contains(err.Error(), path) {
+		if _, err := loadAppliedRecoveryTimes(settings, manifest, logger); err == nil || !strings.Contains(err.Error(), path) {
 			t.Fatalf("content %s gave error %v, expected one with %q", data, err, path)
 		}
 	}

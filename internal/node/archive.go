@@ -13,8 +13,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -218,7 +218,7 @@ func readLatestStamp(log disk.Log, afterIndex, lastIndex uint64) (int64, error) 
 		if err != nil {
 			return 0, err
 		}
-		if stamp, hasStamp := wire.ReadStamp(replica.GetPayload(entries[0])); hasStamp {
+		if stamp, hasStamp := logformat.ReadStamp(replica.GetPayload(entries[0])); hasStamp {
 			return stamp, nil
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestFindLastOldIndex(t *testing.T) {
@@ -17,7 +17,7 @@ func TestFindLastOldIndex(t *testing.T) {
 	for i, stamp := range stamps {
 		entry := disk.Entry{Index: uint64(i + 1), Term: 1}
 		if stamp != 0 {
-			entry.Data = wire.EncodeEntry(stamp, nil)
+			entry.Data = logformat.EncodeEntry(stamp, nil)
 		}
 		write.Entries = append(write.Entries, entry)
 	}

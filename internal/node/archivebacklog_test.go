@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -40,7 +40,7 @@ func newSegmentedStore(t *testing.T, freeBytes uint64) *segmentedStore {
 	s := &segmentedStore{t: t, initialFreeBytes: freeBytes, disks: map[cluster.Shard]*memorydisk.Disk{}}
 	var write disk.LogWrite
 	for index := uint64(1); index <= backlogEntryCount; index++ {
-		write.Entries = append(write.Entries, disk.Entry{Index: index, Term: 1, Data: wire.EncodeEntry(int64(index), nil)})
+		write.Entries = append(write.Entries, disk.Entry{Index: index, Term: 1, Data: logformat.EncodeEntry(int64(index), nil)})
 	}
 	for shard := range cluster.Shard(backlogShardCount) {
 		s.disks[shard] = memorydisk.New()

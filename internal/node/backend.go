@@ -12,9 +12,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/server"
 )
 
@@ -69,7 +69,7 @@ var submitWaiterPool = sync.Pool{New: func() any {
 	return w
 }}
 
-func (b backend) Submit(ctx context.Context, id cluster.Shard, request *wire.Request, isVerified bool) (ledger.Outcome, error) {
+func (b backend) Submit(ctx context.Context, id cluster.Shard, request *logformat.Request, isVerified bool) (ledger.Outcome, error) {
 	w := submitWaiterPool.Get().(*submitWaiter)
 	if isVerified {
 		b.node.set.SubmitVerified(id, request, w.finish)

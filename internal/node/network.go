@@ -6,29 +6,29 @@ import (
 	"sync"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
 // peerProtocol is the name that the transport's handshake compares.
-var peerProtocol = "node/" + strconv.Itoa(wire.PeerVersion)
+var peerProtocol = "node/" + strconv.Itoa(peerproto.Version)
 
 var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // coreNetwork is the transport as the deterministic core sees it.
 type coreNetwork struct{ node *Node }
 
-func (n coreNetwork) Send(to cluster.NodeID, shard cluster.Shard, message wire.Message) {
+func (n coreNetwork) Send(to cluster.NodeID, shard cluster.Shard, message peerproto.Message) {
 	lane := transport.LaneConsensus
-	if wire.IsBulk(message) {
+	if peerproto.IsBulk(message) {
 		lane = transport.LaneBulk
 	}
-	if chunk, isChunk := message.(*wire.Chunk); isChunk && chunk.IsRedundant(n.node.transport.CountQueuedBytes(to, lane)) {
+	if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.IsRedundant(n.node.transport.CountQueuedBytes(to, lane)) {
 		return
 	}
 	buffer := messageBuffers.Get().(*[]byte)
-	*buffer = wire.AppendMessage((*buffer)[:0], shard, message)
+	*buffer = peerproto.AppendMessage((*buffer)[:0], shard, message)
 	n.node.transport.Send(to, lane, *buffer)
 	messageBuffers.Put(buffer)
 }
@@ -54,7 +54,7 @@ func (n forwardingNetwork) ListNodes() []transport.NodeInfo { return n.node.tran
 type linkHandler struct{ node *Node }
 
 func convertLink(link transport.Link) peers.Link {
-	return peers.Link{Peer: link.Peer, Epoch: link.Epoch}
+	return peers.Link{Peer: link.Peer, ConnectionID: link.ConnectionID}
 }
 
 func (h linkHandler) HandleConnect(link transport.Link) {
@@ -84,7 +84,7 @@ func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) {
 			h.node.server.HandlePeerMessage(link.Peer, bytes.Clone(encoded))
 			continue
 		}
-		shard, message, err := wire.DecodeMessage(encoded)
+		shard, message, err := peerproto.DecodeMessage(encoded)
 		if err != nil {
 			h.reportMalformedMessage(link, err)
 			continue
@@ -95,8 +95,8 @@ func (h linkHandler) HandleMessages(link transport.Link, messages [][]byte) {
 
 // reportMalformedMessage warns at most once for each connection, so that no peer can flood the log.
 func (h linkHandler) reportMalformedMessage(link transport.Link, err error) {
-	reported := &h.node.reportedEpochs[link.Peer.Operator()-1]
-	if previous := reported.Load(); link.Epoch > previous && reported.CompareAndSwap(previous, link.Epoch) {
+	reported := &h.node.reportedConnections[link.Peer.Operator()-1]
+	if previous := reported.Load(); link.ConnectionID > previous && reported.CompareAndSwap(previous, link.ConnectionID) {
 		h.node.logger.Warn("dropped a peer message that cannot be decoded", "peer", link.Peer.String(), "error", err)
 	}
 }

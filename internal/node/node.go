@@ -93,8 +93,8 @@ type Node struct {
 	baseRoundTrip atomic.Int64
 	// hasTransport is closed once transport is set.
 	hasTransport chan struct{}
-	// reportedEpochs holds each operator's latest connection that has carried a malformed message.
-	reportedEpochs [cluster.OperatorCount]atomic.Uint64
+	// reportedConnections holds each operator's latest connection that has carried a malformed message.
+	reportedConnections [cluster.OperatorCount]atomic.Uint64
 }
 
 type clock struct {
@@ -163,7 +163,7 @@ func (n *Node) buildCore(options Options) error {
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
 		return err
 	}
-	epochTimes, err := loadAppliedEpochTimes(n.settings, n.manifest, n.logger)
+	recoveryTimes, err := loadAppliedRecoveryTimes(n.settings, n.manifest, n.logger)
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (n *Node) buildCore(options Options) error {
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning, AppliedEpochTimes: epochTimes,
+		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  NewChains(n.manifest),
 		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},

@@ -9,13 +9,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
 	own, other, memory := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}, memorydisk.New()
-	entry := disk.Entry{Index: 1, Term: 1, Data: wire.EncodeEntry(1, nil)}
+	entry := disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}
 	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
 	memory.Sync()
 	checkOrigin := func(manifest *cluster.Manifest, expected disk.Origin) {
@@ -36,7 +36,7 @@ func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
 // The hash chain cannot be replayed without the first entries, and nothing else depends on the cluster ID.
 func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
 	own, other, memory := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}, memorydisk.New()
-	entry := disk.Entry{Index: 1, Term: 1, Data: wire.EncodeEntry(1, nil)}
+	entry := disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}
 	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
 	memory.Sync()
 	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0)})
@@ -60,12 +60,12 @@ func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	applied, err := ledger.Open(ledger.Config{
 		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
 	})
-	if err := errors.Join(err, applied.Apply(1, wire.EncodeEntry(900, nil)), applied.Apply(2, nil), applied.Flush()); err != nil {
+	if err := errors.Join(err, applied.Apply(1, logformat.EncodeEntry(900, nil)), applied.Apply(2, nil), applied.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	for stamp, expected := range map[int64]bool{100: false, 900: true, 901: false} {
 		memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{
-			{Index: 1, Term: 1, Data: wire.EncodeEntry(stamp, nil)}, {Index: 2, Term: 2}, {Index: 3, Term: 2, Data: wire.EncodeEntry(1000, nil)},
+			{Index: 1, Term: 1, Data: logformat.EncodeEntry(stamp, nil)}, {Index: 2, Term: 2}, {Index: 3, Term: 2, Data: logformat.EncodeEntry(1000, nil)},
 		}}, func(error) {})
 		memory.Sync()
 		if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != expected || err != nil {
@@ -75,29 +75,29 @@ func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 }
 
 func TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog(t *testing.T) {
-	if err := checkStampsBehindLogTime(t, wire.EntryVersion3); err != nil {
+	if err := checkStampsBehindLogTime(t, logformat.EntryVersion3); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestStampsBehindLogTimeOfEntryVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, checkStampsBehindLogTime(t, wire.EntryVersion2))
+	knownbug.ExpectFailure(t, checkStampsBehindLogTime(t, logformat.EntryVersion2))
 }
 
 // checkStampsBehindLogTime reopens the ledger for each entry, and compares it with a log that has that entry or another.
-func checkStampsBehindLogTime(t *testing.T, version wire.EntryVersion) error {
+func checkStampsBehindLogTime(t *testing.T, version logformat.EntryVersion) error {
 	memory := memorydisk.New()
 	for i, appliedStamp := range []int64{900, 500, 0, 901} {
 		applied, err := ledger.Open(ledger.Config{
 			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
 		})
-		index, entry := uint64(i+1), wire.EncodeEntry(appliedStamp, nil)
+		index, entry := uint64(i+1), logformat.EncodeEntry(appliedStamp, nil)
 		entry[0] = byte(version)
 		if err := errors.Join(err, applied.Apply(index, entry), applied.Flush()); err != nil || applied.GetVersion() != version {
 			t.Fatalf("version = %d, error = %v", applied.GetVersion(), err)
 		}
 		for _, stamp := range []int64{499, 900, appliedStamp} {
-			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: wire.EncodeEntry(stamp, nil)}}}, func(error) {})
+			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: logformat.EncodeEntry(stamp, nil)}}}, func(error) {})
 			memory.Sync()
 			if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (stamp == appliedStamp) || err != nil {
 				return errors.Join(fmt.Errorf("applied stamp %d, stored stamp %d: isStateOfLog = %t", appliedStamp, stamp, actual), err)
@@ -108,13 +108,13 @@ func checkStampsBehindLogTime(t *testing.T, version wire.EntryVersion) error {
 }
 
 func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
-	if err := checkArchivedStamps(t, wire.EntryVersion3); err != nil {
+	if err := checkArchivedStamps(t, logformat.EntryVersion3); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestArchivedStampsOfEntryVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, checkArchivedStamps(t, wire.EntryVersion2))
+	knownbug.ExpectFailure(t, checkArchivedStamps(t, logformat.EntryVersion2))
 }
 
 // archivedLog reports its entries up to baseIndex as archived.
@@ -130,8 +130,8 @@ func (l archivedLog) Load() (disk.LogState, error) {
 }
 
 // checkArchivedStamps reopens the ledger for each entry, and compares it with a log of empty entries at each base index.
-func checkArchivedStamps(t *testing.T, version wire.EntryVersion) error {
-	memory, stampedEntry, stampedIndex := memorydisk.New(), wire.EncodeEntry(900, nil), uint64(0)
+func checkArchivedStamps(t *testing.T, version logformat.EntryVersion) error {
+	memory, stampedEntry, stampedIndex := memorydisk.New(), logformat.EncodeEntry(900, nil), uint64(0)
 	stampedEntry[0] = byte(version)
 	for i, entry := range [][]byte{stampedEntry, nil, nil, stampedEntry, nil} {
 		applied, err := ledger.Open(ledger.Config{

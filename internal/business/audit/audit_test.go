@@ -14,7 +14,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
@@ -251,7 +251,7 @@ func TestVerifyDoesNotTrustOperators(t *testing.T) {
 		"1 authorized keys signed":         func(e []*ledger.Event) { e[walletEdit].Change.Calls[1] = e[walletEdit].Change.Calls[0] },
 		"signed another change":            func(e []*ledger.Event) { e[quorumChange].Change.Calls = e[walletFreeze].Change.Calls },
 		"version is 3, expected 2":         func(e []*ledger.Event) { e[walletFreeze] = e[walletEdit] },
-		"by operator 1 has an invalid sig": func(e []*ledger.Event) { e[quorumChange].Change.FreezeAll = &wire.FreezeAll{Operator: 1} },
+		"by operator 1 has an invalid sig": func(e []*ledger.Event) { e[quorumChange].Change.FreezeAll = &logformat.FreezeAll{Operator: 1} },
 	})
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -65,7 +65,7 @@ type walletHistory struct {
 }
 
 // checkCall returns the request of a call that its key signed for this business.
-func (v *verifier) checkCall(call *wire.SignedCall) (*wire.Request, error) {
+func (v *verifier) checkCall(call *logformat.SignedCall) (*logformat.Request, error) {
 	request, err := call.Parse()
 	if err != nil {
 		return nil, fmt.Errorf("the request of key %s: %w", call.Key, err)
@@ -100,7 +100,7 @@ func (v *verifier) checkChange(record *ledger.ChangeRecord, logTime int64) (*api
 	return change, v.policies.apply(change, logTime)
 }
 
-func (v *verifier) checkRecoveryFreeze(freeze *wire.FreezeAll, change *api.Change) error {
+func (v *verifier) checkRecoveryFreeze(freeze *logformat.FreezeAll, change *api.Change) error {
 	statement := freeze.AppendStatement(nil, cluster.ID(v.header.ClusterID), v.manifest.LocateShard(v.header.Business))
 	if !v.manifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
 		return fmt.Errorf("the freeze by operator %d has an invalid signature", freeze.Operator)
@@ -114,7 +114,7 @@ func (v *verifier) checkRecoveryFreeze(freeze *wire.FreezeAll, change *api.Chang
 
 // checkSenders requires that a platform key created the business, that an admin sent a freeze or a platform
 // key that of the business, and that a quorum of the admins in force sent any other change.
-func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) error {
+func (v *verifier) checkSenders(calls []logformat.SignedCall, change *api.Change) error {
 	business, required := v.policies.business.getCurrent(), 1
 	senders := make(map[api.Key]bool)
 	for i := range calls {
@@ -125,11 +125,11 @@ func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) err
 		if !v.isVoteFor(request, change.ID) {
 			return fmt.Errorf("key %s signed another change than %s", request.Key, change.ID)
 		}
-		allowsPlatform := business == nil || request.Kind == wire.FreezeBusiness
+		allowsPlatform := business == nil || request.Kind == logformat.FreezeBusiness
 		if allowsPlatform && slices.Contains(v.manifest.PlatformKeys, [32]byte(request.Key)) || business != nil && business.IsAdmin(request.Key) {
 			senders[request.Key] = true
 		}
-		if business != nil && request.Kind != wire.FreezeBusiness && request.Kind != wire.FreezeWallet {
+		if business != nil && request.Kind != logformat.FreezeBusiness && request.Kind != logformat.FreezeWallet {
 			required = business.GetQuorum()
 		}
 	}
@@ -141,7 +141,7 @@ func (v *verifier) checkSenders(calls []wire.SignedCall, change *api.Change) err
 
 // consumeVotes requires that calls could be pending at logTime and have not counted before. A withdrawal,
 // a rotation and a freeze name no version, so nothing else keeps their requests from counting again.
-func (v *verifier) consumeVotes(calls []wire.SignedCall, logTime int64) error {
+func (v *verifier) consumeVotes(calls []logformat.SignedCall, logTime int64) error {
 	for _, call := range calls {
 		age, skew := logTime-call.Timestamp, api.MaxClockSkew.Milliseconds()
 		if age < -skew || age > ledger.ProposalLifetime+skew {
@@ -157,7 +157,7 @@ func (v *verifier) consumeVotes(calls []wire.SignedCall, logTime int64) error {
 }
 
 // isVoteFor reports whether request asks for the change with the given ID, or for an equivalent withdrawal.
-func (v *verifier) isVoteFor(request *wire.Request, id api.Hash) bool {
+func (v *verifier) isVoteFor(request *logformat.Request, id api.Hash) bool {
 	change := v.policies.deriveChange(request)
 	if change.Withdrawal == nil {
 		return ledger.ComputeChangeID(v.header.Business, change) == id
@@ -169,21 +169,21 @@ func (v *verifier) isVoteFor(request *wire.Request, id api.Hash) bool {
 }
 
 // deriveChange returns the change that a request asks for, or an empty one.
-func (h *policyHistory) deriveChange(request *wire.Request) *api.Change {
+func (h *policyHistory) deriveChange(request *logformat.Request) *api.Change {
 	switch request.Kind {
-	case wire.PutBusiness:
+	case logformat.PutBusiness:
 		return &api.Change{Kind: api.ChangeBusinessPolicy, BusinessPolicy: request.BusinessPolicy}
-	case wire.PutWalletPolicy:
+	case logformat.PutWalletPolicy:
 		return &api.Change{Kind: api.ChangeWalletPolicy, Wallet: request.Wallet, WalletPolicy: request.WalletPolicy}
-	case wire.CreateWallets:
+	case logformat.CreateWallets:
 		return &api.Change{Kind: api.ChangeCreateWallets, Wallets: request.Wallets}
-	case wire.PutWithdrawal:
+	case logformat.PutWithdrawal:
 		return &api.Change{Kind: api.ChangeWithdrawal, Wallet: request.Wallet, RequestID: request.RequestID, Withdrawal: request.Withdrawal}
-	case wire.CloseWallet:
+	case logformat.CloseWallet:
 		return &api.Change{Kind: api.ChangeCloseWallet, Wallet: request.Wallet}
-	case wire.RotateAgent:
+	case logformat.RotateAgent:
 		return &api.Change{Kind: api.ChangeRotateAgent, Rotation: request.Rotation}
-	case wire.FreezeBusiness, wire.FreezeWallet:
+	case logformat.FreezeBusiness, logformat.FreezeWallet:
 		return h.deriveFreeze(request.Wallet)
 	}
 	return &api.Change{}

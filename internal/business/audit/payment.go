@@ -9,8 +9,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, error) {
@@ -62,14 +62,14 @@ func (v *verifier) checkDecisions(record *ledger.PaymentRecord) error {
 }
 
 // checkDecisionCalls checks that each of calls is the expected decision. A cancellation counts as a rejection.
-func (v *verifier) checkDecisionCalls(record *ledger.PaymentRecord, calls []wire.SignedCall, expected api.Decision) error {
+func (v *verifier) checkDecisionCalls(record *ledger.PaymentRecord, calls []logformat.SignedCall, expected api.Decision) error {
 	for _, call := range calls {
 		request, err := v.checkCall(&call)
 		if err != nil {
 			return err
 		}
-		isExpected := request.Kind == wire.DecidePayment && request.Intent == record.Intent && request.Decision == expected ||
-			request.Kind == wire.CancelPayment && expected == api.DecisionReject
+		isExpected := request.Kind == logformat.DecidePayment && request.Intent == record.Intent && request.Decision == expected ||
+			request.Kind == logformat.CancelPayment && expected == api.DecisionReject
 		if !isExpected || request.Wallet != record.Wallet || request.RequestID != record.RequestID {
 			return fmt.Errorf("key %s signed another decision, or one on another payment", call.Key)
 		}

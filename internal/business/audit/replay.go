@@ -11,8 +11,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -81,7 +81,7 @@ type replayer struct {
 	ledger    *ledger.Ledger
 	result    ReplayResult
 	// sealed holds the requests whose signatures are not verified yet.
-	sealed []*wire.Request
+	sealed []*logformat.Request
 }
 
 func (r *replayer) applyArchives(ctx context.Context) error {
@@ -106,7 +106,7 @@ func (r *replayer) applyArchives(ctx context.Context) error {
 }
 
 func (r *replayer) verifySealed() error {
-	for i, isValid := range wire.VerifyRequests(r.clusterID, r.sealed) {
+	for i, isValid := range logformat.VerifyRequests(r.clusterID, r.sealed) {
 		if request := r.sealed[i]; !isValid {
 			return fmt.Errorf("payment %s/%s/%s was sealed, but key %s did not sign it", request.Business, request.Wallet, request.RequestID, request.Key)
 		}
@@ -132,7 +132,7 @@ func (*replayer) AwaitsRequest(*[64]byte) bool            { return false }
 func (*replayer) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*replayer) HandleKeyBatch(*ledger.KeyBatch)         {}
 func (*replayer) HandleKeyRemoval(ledger.Topic)           {}
-func (*replayer) HandleCheckpoint(wire.Checkpoint)        {}
+func (*replayer) HandleCheckpoint(logformat.Checkpoint)   {}
 
 // CompareWithArchive verifies the export at exportPath, replays its business's shard from directory,
 // and checks that both have the same history as far as both reach.

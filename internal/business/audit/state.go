@@ -8,8 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // VerifyState checks the policies, wallet addresses, pending votes and authorized withdrawals in a replica's state
@@ -44,7 +44,7 @@ func (v stateVerifier) VisitPolicy(document *api.BusinessPolicy) error {
 	return nil
 }
 
-func (v stateVerifier) VisitPendingVote(changeID api.Hash, call *wire.SignedCall) error {
+func (v stateVerifier) VisitPendingVote(changeID api.Hash, call *logformat.SignedCall) error {
 	request, err := v.checkCall(call)
 	if err == nil && !v.isVoteFor(request, changeID) {
 		return fmt.Errorf("key %s signed another change than the pending %s", request.Key, changeID)

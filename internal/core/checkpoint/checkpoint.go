@@ -17,8 +17,9 @@ import (
 	"log/slog"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Environment is what sources and fetchers use.
@@ -46,7 +47,7 @@ type chunkReader struct {
 
 // readChunk returns up to size bytes of source's stream from cursor, and the position after them. It
 // returns fewer only at the end of the stream. All calls must pass the same source.
-func (r *chunkReader) readChunk(source *content, cursor wire.StreamCursor, size int) (chunk []byte, next wire.StreamCursor, err error) {
+func (r *chunkReader) readChunk(source *content, cursor peerproto.StreamCursor, size int) (chunk []byte, next peerproto.StreamCursor, err error) {
 	chunk = make([]byte, 0, size)
 	skip := cursor.Skip
 	appendRecord := func() (hasRoom bool) {
@@ -55,7 +56,7 @@ func (r *chunkReader) readChunk(source *content, cursor wire.StreamCursor, size 
 		if chunk, skip = append(chunk, r.record[start:end]...), 0; len(chunk) < size {
 			return true
 		}
-		next = wire.StreamCursor{Key: bytes.Clone(r.key), Skip: uint64(end)}
+		next = peerproto.StreamCursor{Key: bytes.Clone(r.key), Skip: uint64(end)}
 		return false
 	}
 	if bytes.Equal(cursor.Key, r.key) && len(r.record) >= size && skip <= uint64(len(r.record)-size) {
@@ -64,7 +65,7 @@ func (r *chunkReader) readChunk(source *content, cursor wire.StreamCursor, size 
 	}
 	r.record = nil // It may be large.
 	err = source.scanRecords(cursor.Key, func(key, value []byte) bool {
-		r.key, r.record = append(r.key[:0], key...), wire.AppendBytes(wire.AppendBytes(r.record[:0], key), value)
+		r.key, r.record = append(r.key[:0], key...), codec.AppendBytes(codec.AppendBytes(r.record[:0], key), value)
 		r.maxFieldSize = max(r.maxFieldSize, len(key), len(value))
 		return appendRecord()
 	})

@@ -14,7 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -66,7 +66,7 @@ type transfer struct {
 	installed  recordList
 	background *work.Queue[func()]
 	// rewrite may change a message from a source, or drop it by returning false.
-	rewrite func(from cluster.NodeID, message wire.Message) bool
+	rewrite func(from cluster.NodeID, message peerproto.Message) bool
 	// beforeTick, if set, runs before each tick of run.
 	beforeTick func()
 }
@@ -76,28 +76,28 @@ type endpoint struct {
 	self cluster.NodeID
 }
 
-func (e endpoint) Send(to cluster.NodeID, _ cluster.Shard, sent wire.Message) {
-	_, message, err := wire.DecodeMessage(wire.AppendMessage(nil, 0, sent))
+func (e endpoint) Send(to cluster.NodeID, _ cluster.Shard, sent peerproto.Message) {
+	_, message, err := peerproto.DecodeMessage(peerproto.AppendMessage(nil, 0, sent))
 	mustSucceed(err)
 	if e.sources[e.self] != nil && e.rewrite != nil && !e.rewrite(e.self, message) {
 		return
 	}
 	e.background.Push(func() {
 		switch message := message.(type) {
-		case *wire.CheckpointRequest:
+		case *peerproto.CheckpointRequest:
 			e.sources[to].HandleRequest(e.now, e.self, message)
-		case *wire.ChunkRequest:
+		case *peerproto.ChunkRequest:
 			e.sources[to].HandleChunkRequest(e.now, e.self, message)
-		case *wire.CheckpointOffer:
+		case *peerproto.CheckpointOffer:
 			e.fetcher.HandleOffer(e.now, e.self, message)
-		case *wire.Chunk:
+		case *peerproto.Chunk:
 			e.fetcher.HandleChunk(e.now, e.self, message)
 		}
 	})
 }
 
-func makeOfferWithoutLog(index uint64) wire.CheckpointOffer {
-	return wire.CheckpointOffer{Index: index, Term: 1, BaseIndex: index}
+func makeOfferWithoutLog(index uint64) peerproto.CheckpointOffer {
+	return peerproto.CheckpointOffer{Index: index, Term: 1, BaseIndex: index}
 }
 
 // newTransfer gives operator i the state at index i-1.
@@ -146,7 +146,7 @@ func (x *transfer) run() (state State) {
 func TestStateArrivesAtEveryChunkSize(t *testing.T) {
 	for _, keyCount := range []int{0, 1, 6} {
 		state := drawState(byte(keyCount), keyCount)
-		stream, _, err := new(chunkReader).readChunk(&content{state: state}, wire.StreamCursor{}, 1<<16)
+		stream, _, err := new(chunkReader).readChunk(&content{state: state}, peerproto.StreamCursor{}, 1<<16)
 		mustSucceed(err)
 		for chunkSize := 1; chunkSize <= len(stream)+1; chunkSize++ {
 			x := newTransfer(chunkSize, state, state, state)
@@ -163,8 +163,8 @@ func TestSlowWriteDoesNotShortenTheChunkTimeout(t *testing.T) {
 	var writeChunk func()
 	x.fetcher.environment.StartTask = func(task func()) { writeChunk = task }
 	secondChunkCount := 0
-	x.rewrite = func(_ cluster.NodeID, message wire.Message) bool {
-		if chunk, isChunk := message.(*wire.Chunk); isChunk && chunk.Offset > 0 {
+	x.rewrite = func(_ cluster.NodeID, message peerproto.Message) bool {
+		if chunk, isChunk := message.(*peerproto.Chunk); isChunk && chunk.Offset > 0 {
 			secondChunkCount++
 			return false
 		}
@@ -212,7 +212,7 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 	batch, messageCount := state.NewBatch(), 0
 	batch.Set([]byte("later"), nil)
 	mustSucceed(batch.Commit())
-	x.rewrite = func(cluster.NodeID, wire.Message) bool {
+	x.rewrite = func(cluster.NodeID, peerproto.Message) bool {
 		messageCount++
 		return messageCount%2 == 0
 	}
@@ -228,18 +228,18 @@ func TestCheckpointIgnoresLaterWritesAndLostMessages(t *testing.T) {
 
 func TestLyingSourceIsNeverVerified(t *testing.T) {
 	state := drawState(2, 10)
-	stream, _, err := new(chunkReader).readChunk(&content{state: state}, wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(&content{state: state}, peerproto.StreamCursor{}, 1<<16)
 	mustSucceed(err)
-	lies := map[string]func(*wire.Chunk){
-		"a short chunk":  func(chunk *wire.Chunk) { chunk.Data = chunk.Data[1:] },
-		"a long chunk":   func(chunk *wire.Chunk) { chunk.Data = append(chunk.Data, 0) },
-		"a huge length":  func(chunk *wire.Chunk) { copy(chunk.Data, "\xff\xff\xff\xff\x7f") },
-		"another offset": func(chunk *wire.Chunk) { chunk.Offset++ },
-		"a stuck cursor": func(chunk *wire.Chunk) { chunk.Next = wire.StreamCursor{} },
-		"a huge skip":    func(chunk *wire.Chunk) { chunk.Next.Skip = math.MaxUint64 },
+	lies := map[string]func(*peerproto.Chunk){
+		"a short chunk":  func(chunk *peerproto.Chunk) { chunk.Data = chunk.Data[1:] },
+		"a long chunk":   func(chunk *peerproto.Chunk) { chunk.Data = append(chunk.Data, 0) },
+		"a huge length":  func(chunk *peerproto.Chunk) { copy(chunk.Data, "\xff\xff\xff\xff\x7f") },
+		"another offset": func(chunk *peerproto.Chunk) { chunk.Offset++ },
+		"a stuck cursor": func(chunk *peerproto.Chunk) { chunk.Next = peerproto.StreamCursor{} },
+		"a huge skip":    func(chunk *peerproto.Chunk) { chunk.Next.Skip = math.MaxUint64 },
 	}
 	for offset := range uint64(len(stream)) {
-		lies[fmt.Sprint("a changed byte at offset ", offset)] = func(chunk *wire.Chunk) {
+		lies[fmt.Sprint("a changed byte at offset ", offset)] = func(chunk *peerproto.Chunk) {
 			if offset-chunk.Offset < uint64(len(chunk.Data)) {
 				chunk.Data[offset-chunk.Offset] ^= 1 << (offset % 8)
 			}
@@ -247,8 +247,8 @@ func TestLyingSourceIsNeverVerified(t *testing.T) {
 	}
 	for name, lie := range lies {
 		x := newTransfer(len(stream)/3, state, state, state)
-		x.rewrite = func(_ cluster.NodeID, message wire.Message) bool {
-			if chunk, isChunk := message.(*wire.Chunk); isChunk {
+		x.rewrite = func(_ cluster.NodeID, message peerproto.Message) bool {
+			if chunk, isChunk := message.(*peerproto.Chunk); isChunk {
 				lie(chunk)
 			}
 			return true
@@ -269,8 +269,8 @@ func TestOfferNeedsThreeOperatorsSignatures(t *testing.T) {
 	}
 	// Two operators repeat their offer from further nodes, and one of them in the name of a third.
 	x := newTransfer(64, forged, forged)
-	x.rewrite = func(from cluster.NodeID, message wire.Message) bool {
-		if offer, isOffer := message.(*wire.CheckpointOffer); isOffer {
+	x.rewrite = func(from cluster.NodeID, message peerproto.Message) bool {
+		if offer, isOffer := message.(*peerproto.CheckpointOffer); isOffer {
 			x.fetcher.HandleOffer(x.now, cluster.NewNodeID(from.Operator(), 2), offer)
 			x.fetcher.HandleOffer(x.now, cluster.NewNodeID(3, 1), offer)
 		}
@@ -282,12 +282,12 @@ func TestOfferNeedsThreeOperatorsSignatures(t *testing.T) {
 }
 
 func FuzzReceiver(f *testing.F) {
-	stream, _, err := new(chunkReader).readChunk(&content{state: drawState(5, 4)}, wire.StreamCursor{}, 1<<16)
+	stream, _, err := new(chunkReader).readChunk(&content{state: drawState(5, 4)}, peerproto.StreamCursor{}, 1<<16)
 	mustSucceed(err)
 	f.Add(stream, uint(7))
 	f.Fuzz(func(t *testing.T, stream []byte, split uint) {
 		var whole, parts recordList
-		offer := &wire.CheckpointOffer{Size: math.MaxUint64, MaxFieldSize: 1 << 20}
+		offer := &peerproto.CheckpointOffer{Size: math.MaxUint64, MaxFieldSize: 1 << 20}
 		split %= uint(len(stream) + 1)
 		_, wholeErr := newReceiver(offer, &whole).write(stream)
 		r := newReceiver(offer, &parts)

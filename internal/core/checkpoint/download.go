@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -38,7 +38,7 @@ type download struct {
 	receiver *receiver
 	// sources starts with the one that gets the next request.
 	sources []chunkSource
-	request wire.ChunkRequest
+	request peerproto.ChunkRequest
 	timeout time.Duration
 	// stallDeadline is zero until the current chunk's first request is due.
 	stallDeadline time.Duration
@@ -46,8 +46,8 @@ type download struct {
 	isWriting bool
 }
 
-func (f *Fetcher) startDownload(now time.Duration, offer *wire.CheckpointOffer, signers []cluster.NodeID) {
-	f.download = download{receiver: newReceiver(offer, f.installation), request: wire.ChunkRequest{Index: offer.Index}, timeout: chunkTimeout}
+func (f *Fetcher) startDownload(now time.Duration, offer *peerproto.CheckpointOffer, signers []cluster.NodeID) {
+	f.download = download{receiver: newReceiver(offer, f.installation), request: peerproto.ChunkRequest{Index: offer.Index}, timeout: chunkTimeout}
 	for i := range sourceCount {
 		f.sources = append(f.sources, chunkSource{node: signers[(int(f.choice%uint64(len(signers)))+i)%len(signers)]})
 	}
@@ -59,7 +59,7 @@ func (f *Fetcher) tickDownload(now time.Duration, responsiveNodes []cluster.Node
 	if now >= f.nextPoll {
 		f.nextPoll = now + renewalInterval
 		for _, source := range f.sources {
-			f.environment.Network.Send(source.node, f.environment.Shard, &wire.ChunkRequest{Index: f.request.Index, IsRenewal: true})
+			f.environment.Network.Send(source.node, f.environment.Shard, &peerproto.ChunkRequest{Index: f.request.Index, IsRenewal: true})
 		}
 	}
 	if f.isWriting || now < f.deadline {
@@ -100,7 +100,7 @@ func (f *Fetcher) requestChunk(now time.Duration) {
 }
 
 // HandleChunk takes the next part of the stream.
-func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *wire.Chunk) {
+func (f *Fetcher) HandleChunk(now time.Duration, from cluster.NodeID, chunk *peerproto.Chunk) {
 	index := slices.IndexFunc(f.sources, func(s chunkSource) bool { return s.node == from })
 	switch {
 	case f.state != Fetching || f.isWriting || index < 0 || chunk.Index != f.request.Index:
@@ -132,7 +132,7 @@ func (f *Fetcher) dropSource(now time.Duration, index int, reason error) {
 	}
 }
 
-func (f *Fetcher) writeChunk(now time.Duration, from cluster.NodeID, chunk *wire.Chunk) {
+func (f *Fetcher) writeChunk(now time.Duration, from cluster.NodeID, chunk *peerproto.Chunk) {
 	f.isWriting = true
 	f.environment.StartTask(func() {
 		isComplete, err := f.receiver.write(chunk.Data)

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // scanCounter counts the scans of a snapshot.
@@ -53,8 +53,8 @@ func newLongState() disk.State {
 // returns the number of chunks that were sent.
 func (x *transfer) runWithDelays(getArrival func(from cluster.NodeID) time.Duration) (state State, sentCount int) {
 	var deliveries []func() (isDelivered bool)
-	x.rewrite = func(from cluster.NodeID, message wire.Message) bool {
-		chunk, isChunk := message.(*wire.Chunk)
+	x.rewrite = func(from cluster.NodeID, message peerproto.Message) bool {
+		chunk, isChunk := message.(*peerproto.Chunk)
 		if isChunk {
 			sentCount++
 			arrival := getArrival(from)
@@ -96,8 +96,8 @@ type queuedEndpoint struct {
 	countQueuedBytes func() int
 }
 
-func (e queuedEndpoint) Send(to cluster.NodeID, shard cluster.Shard, message wire.Message) {
-	if chunk, isChunk := message.(*wire.Chunk); !isChunk || !chunk.IsRedundant(e.countQueuedBytes()) {
+func (e queuedEndpoint) Send(to cluster.NodeID, shard cluster.Shard, message peerproto.Message) {
+	if chunk, isChunk := message.(*peerproto.Chunk); !isChunk || !chunk.IsRedundant(e.countQueuedBytes()) {
 		e.endpoint.Send(to, shard, message)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // A checkpoint's stream starts with one record for each log entry in (BaseIndex, Index]. The new replica does not
@@ -87,7 +87,7 @@ func (c *content) checkEntries() error {
 }
 
 // readBaseTerm returns the term at offer.BaseIndex, or disk.ErrOutOfRange if log starts later.
-func readBaseTerm(log disk.Log, offer *wire.CheckpointOffer) (uint64, error) {
+func readBaseTerm(log disk.Log, offer *peerproto.CheckpointOffer) (uint64, error) {
 	if stored, err := log.Load(); err != nil || stored.BaseIndex == offer.BaseIndex {
 		return stored.BaseTerm, err
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const testBaseIndex, testLastIndex = 2, checkpointIndex + 1
@@ -34,7 +34,7 @@ func newTransferWithLogs(chunkSize int, state disk.State, fillers ...byte) (x *t
 		stored := memorydisk.New()
 		stored.Log().Append(disk.LogWrite{Entries: makeEntries(filler)}, mustSucceed)
 		stored.Sync()
-		x.sources[x.nodes[i]].Add(0, stored.Log(), state, wire.CheckpointOffer{Index: testLastIndex, Term: testLastIndex, BaseIndex: testBaseIndex})
+		x.sources[x.nodes[i]].Add(0, stored.Log(), state, peerproto.CheckpointOffer{Index: testLastIndex, Term: testLastIndex, BaseIndex: testBaseIndex})
 		disks = append(disks, stored)
 	}
 	return x, disks
@@ -113,7 +113,7 @@ func TestSourcesFallBackToTheStateAlone(t *testing.T) {
 			x := newTransfer(64<<10, state, state, state)
 			x.fetcher.after = checkpointIndex
 			for _, node := range x.nodes {
-				x.sources[node].Add(0, log, state, wire.CheckpointOffer{Index: testLastIndex, Term: testLastIndex, BaseIndex: testLastIndex - 1})
+				x.sources[node].Add(0, log, state, peerproto.CheckpointOffer{Index: testLastIndex, Term: testLastIndex, BaseIndex: testLastIndex - 1})
 			}
 			if x.run() != Verified || !slices.Equal(x.installed.records[test.expectedEntryCount:], listRecords(state)) {
 				t.Fatalf("%d records arrived, expected %d entries and the state", len(x.installed.records), test.expectedEntryCount)

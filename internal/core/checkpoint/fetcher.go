@@ -8,8 +8,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 
 type receivedOffer struct {
 	from       cluster.NodeID
-	offer      *wire.CheckpointOffer
+	offer      *peerproto.CheckpointOffer
 	statement  []byte
 	receivedAt time.Duration
 }
@@ -78,14 +78,14 @@ func (f *Fetcher) Tick(now time.Duration, nodes []cluster.NodeID) (State, error)
 	case now >= f.nextPoll:
 		f.nextPoll = now + pollInterval
 		for _, node := range nodes {
-			f.environment.Network.Send(node, f.environment.Shard, &wire.CheckpointRequest{After: f.after, OmitsLog: f.OmitsLog})
+			f.environment.Network.Send(node, f.environment.Shard, &peerproto.CheckpointRequest{After: f.after, OmitsLog: f.OmitsLog})
 		}
 	}
 	return f.state, f.err
 }
 
 // HandleOffer takes a replica's offer, and starts to stream once three operators have signed the same.
-func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *wire.CheckpointOffer) {
+func (f *Fetcher) HandleOffer(now time.Duration, from cluster.NodeID, offer *peerproto.CheckpointOffer) {
 	if f.receiver != nil || offer.Index <= f.after {
 		return
 	}

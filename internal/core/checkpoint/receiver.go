@@ -7,13 +7,13 @@ import (
 	"hash"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // receiver decodes a stream into an installation, which stays invisible until the digest has matched.
 type receiver struct {
-	offer        *wire.CheckpointOffer
+	offer        *peerproto.CheckpointOffer
 	installation disk.Installation
 	hash         hash.Hash
 	size         uint64
@@ -24,7 +24,7 @@ type receiver struct {
 	lastIndex uint64
 }
 
-func newReceiver(offer *wire.CheckpointOffer, installation disk.Installation) *receiver {
+func newReceiver(offer *peerproto.CheckpointOffer, installation disk.Installation) *receiver {
 	return &receiver{offer: offer, installation: installation, hash: sha256.New(), lastIndex: offer.BaseIndex}
 }
 

@@ -5,8 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 type acceptingInstallation struct{ disk.Installation }
@@ -26,16 +27,16 @@ func TestRecordThatNoStateCanStoreIsABadStream(t *testing.T) {
 		{sequenceKey, "1234567", nil},
 		{sequenceKey + "\x00", "", errBadStream},
 	} {
-		r := newReceiver(&wire.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
-		if _, err := r.write(wire.AppendBytes(wire.AppendBytes(nil, c.key), c.value)); !errors.Is(err, c.expected) {
+		r := newReceiver(&peerproto.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
+		if _, err := r.write(codec.AppendBytes(codec.AppendBytes(nil, c.key), c.value)); !errors.Is(err, c.expected) {
 			t.Errorf("%+v: error is %v", c, err)
 		}
 	}
 }
 
 func TestFieldAboveTheSignedBoundIsNotBuffered(t *testing.T) {
-	r := newReceiver(&wire.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
-	if _, err := r.write(append(wire.AppendBytes(nil, "key"), 101)); !errors.Is(err, errBadStream) {
+	r := newReceiver(&peerproto.CheckpointOffer{Size: 1000, MaxFieldSize: 100}, acceptingInstallation{})
+	if _, err := r.write(append(codec.AppendBytes(nil, "key"), 101)); !errors.Is(err, errBadStream) {
 		t.Errorf("error is %v, expected errBadStream", err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type snapshot struct {
 	state    disk.Snapshot
 	content  content
-	offer    wire.CheckpointOffer
+	offer    peerproto.CheckpointOffer
 	deadline time.Duration
 	// logDeadline is the time until which the entries are kept from archiving. No request extends it.
 	logDeadline time.Duration
@@ -37,7 +37,7 @@ type snapshot struct {
 	// A hashing task owns hash, hashReader and cursor while isHashing is set.
 	hash       hash.Hash
 	hashReader chunkReader
-	cursor     wire.StreamCursor
+	cursor     peerproto.StreamCursor
 	isHashing  bool
 	// readers holds the operators for which a task is reading a chunk. That task owns the operator's chunkReader.
 	readers      cluster.OperatorSet
@@ -61,7 +61,7 @@ func NewSource(environment Environment, identity ed25519.PrivateKey) *Source {
 
 // Add starts a checkpoint of state, which must reflect exactly the entries up to offer.Index. It also takes
 // Term, BaseIndex and Membership from offer.
-func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer wire.CheckpointOffer) {
+func (s *Source) Add(now time.Duration, log disk.Log, state disk.State, offer peerproto.CheckpointOffer) {
 	if len(s.snapshots) >= maxSnapshots && !s.evictSnapshot(now) {
 		return
 	}
@@ -158,7 +158,7 @@ func (s *Source) continueHashing(hashed *snapshot) {
 }
 
 // HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one.
-func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *wire.CheckpointRequest) bool {
+func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *peerproto.CheckpointRequest) bool {
 	for _, offered := range s.snapshots {
 		if offered.offer.Index > request.After && offered.deadline != 0 {
 			offered.deadline = now + leaseDuration
@@ -171,10 +171,10 @@ func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *
 }
 
 // HandleChunkRequest renews the lease and sends a chunk, unless one is already being read for that operator.
-func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, request *wire.ChunkRequest) {
+func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, request *peerproto.ChunkRequest) {
 	index := slices.IndexFunc(s.snapshots, func(s *snapshot) bool { return s.offer.Index == request.Index && s.deadline != 0 })
 	if index < 0 {
-		s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{Index: request.Index, IsMissing: true})
+		s.environment.Network.Send(from, s.environment.Shard, &peerproto.Chunk{Index: request.Index, IsMissing: true})
 		return
 	}
 	served := s.snapshots[index]
@@ -192,7 +192,7 @@ func (s *Source) HandleChunkRequest(now time.Duration, from cluster.NodeID, requ
 				return
 			}
 			end, sentEnd := request.Offset+uint64(len(chunk)), &served.sentEnds[from.Operator()-1]
-			s.environment.Network.Send(from, s.environment.Shard, &wire.Chunk{
+			s.environment.Network.Send(from, s.environment.Shard, &peerproto.Chunk{
 				Index: request.Index, Offset: request.Offset, Data: chunk, Next: next, IsRepeated: end == *sentEnd,
 			})
 			*sentEnd = end

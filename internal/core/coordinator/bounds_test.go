@@ -6,16 +6,17 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/signer"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
 func TestCoordinatorBoundsWaitingCalls(t *testing.T) {
 	var c Coordinator
 	var overloadedCount, failedReadCount int
-	request := &wire.Request{Kind: wire.FreezeWallet}
+	request := &logformat.Request{Kind: logformat.FreezeWallet}
 	for range maxWaitingSubmissions + 1 {
 		c.Submit(&SubmittedRequest{Request: request, Done: func(outcome ledger.Outcome, _ error) {
 			if outcome.Problem.Code == api.ProblemOverloaded {
@@ -31,10 +32,10 @@ func TestCoordinatorBoundsWaitingCalls(t *testing.T) {
 
 func TestPoolTakesEachCommitmentOfALinkOnce(t *testing.T) {
 	const size, batchSize = 8, signer.MaxNoncesPerRequest
-	log, link := new(requestLog), peers.Link{Peer: cluster.NewNodeID(2, 1), Epoch: 2}
+	log, link := new(requestLog), peers.Link{Peer: cluster.NewNodeID(2, 1), ConnectionID: 2}
 	pool := NewPool(size, log, log)
 	deliver := func(from peers.Link, firstID, count int) {
-		pool.HandleCommitments(from, &wire.Commitments{FirstID: uint64(firstID), Commitments: make([]frost.Commitment, count)})
+		pool.HandleCommitments(from, &peerproto.Commitments{FirstID: uint64(firstID), Commitments: make([]frost.Commitment, count)})
 	}
 	expectCount := func(event string, expected int) {
 		t.Helper()
@@ -44,7 +45,7 @@ func TestPoolTakesEachCommitmentOfALinkOnce(t *testing.T) {
 	}
 	deliver(link, 0, 1)
 	pool.HandleConnect(link)
-	deliver(peers.Link{Peer: link.Peer, Epoch: 1}, 0, 1)
+	deliver(peers.Link{Peer: link.Peer, ConnectionID: 1}, 0, 1)
 	deliver(link, 0, batchSize+1)
 	expectCount("deliveries without a link, on an old link and above the batch size", 0)
 	deliver(link, 0, 1)
@@ -60,7 +61,7 @@ func TestPoolTakesEachCommitmentOfALinkOnce(t *testing.T) {
 
 func TestKeyProposalsAreDroppedAtTheBacklogLimit(t *testing.T) {
 	var c Coordinator
-	message := wire.KeyMessage{Kind: wire.KeyRepair, Operator: 2, Data: make([]byte, entrySizeTarget)}
+	message := logformat.KeyMessage{Kind: logformat.KeyRepair, Operator: 2, Data: make([]byte, entrySizeTarget)}
 	for range maxBacklogEntries + 1 {
 		c.HandleKeyProposal(2, message)
 	}

@@ -13,9 +13,10 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Config holds all that a Coordinator uses.
@@ -25,7 +26,7 @@ type Config struct {
 	Ledger  *ledger.Ledger
 	Random  *rand.Rand
 	// FindObjection returns an authentic objection to any evaluation of an unsealed payment, or nil.
-	FindObjection func(wire.PaymentID) *wire.Objection
+	FindObjection func(logformat.PaymentID) *peerproto.Objection
 	// Post schedules a call on the shard's event loop. It is safe for concurrent use.
 	Post func(func())
 }
@@ -43,16 +44,16 @@ type Coordinator struct {
 	gates      editGates
 	barriers   barriers
 	early      earlyRounds
-	dealers    map[wire.KeyBatchID]*dealerCount
+	dealers    map[logformat.KeyBatchID]*dealerCount
 
-	payments serialTable[wire.PaymentID, payment]
+	payments serialTable[logformat.PaymentID, payment]
 	// ordered holds the payments in the order in which tracking began. Each tick removes the final ones.
 	ordered []*payment
 	// changed holds the payments that have something to do in the next Process.
 	changed []*payment
 
 	// highestPayment is the highest ID tracked so far. The voters send plain mask shares up to plainSharesThrough.
-	highestPayment, plainSharesThrough wire.PaymentID
+	highestPayment, plainSharesThrough logformat.PaymentID
 	// clearingCounts is the result of countClearingPayments at the latest tick.
 	clearingCounts [scheme.Count]int64
 
@@ -70,7 +71,7 @@ type Coordinator struct {
 // earlier terms. It resumes every open reservation and opens every seal that has no record.
 func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	c := &Coordinator{
-		service: s, config: config, now: now, gates: newGates(), dealers: make(map[wire.KeyBatchID]*dealerCount),
+		service: s, config: config, now: now, gates: newGates(), dealers: make(map[logformat.KeyBatchID]*dealerCount),
 		// Round IDs start at a random number, so that a late reply to a round of an earlier term matches no
 		// round of this term.
 		lastID: uint64(config.Random.Uint32()),
@@ -83,7 +84,7 @@ func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	}
 	// The current rules apply only once the log has an entry of their version. Before version 2, replicas cannot
 	// compare their heads either, and release no mask share or receipt.
-	if config.Ledger.GetVersion() < wire.CurrentEntryVersion {
+	if config.Ledger.GetVersion() < logformat.CurrentEntryVersion {
 		c.ProposeCommands(nil)
 	}
 	return c

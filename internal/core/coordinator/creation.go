@@ -40,7 +40,7 @@ func (c *Coordinator) answerCreation(creation *SubmittedRequest) error {
 // HandleKeyBatch takes a key batch that the ledger has created or changed.
 func (c *Coordinator) HandleKeyBatch(batch *ledger.KeyBatch) {
 	if len(batch.Dealings) == 0 {
-		delete(c.dealers, batch.ID) // A new epoch needs three new dealings.
+		delete(c.dealers, batch.ID) // A new dealing attempt needs three new dealings.
 	}
 	if count := batch.Confirmed.Len(); count == cluster.Threshold || count > cluster.Threshold && !batch.AwaitsConfirmations() {
 		c.recheckCreations()

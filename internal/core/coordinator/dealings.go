@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const (
@@ -46,7 +46,7 @@ func (q *dealingQueue) take(now time.Duration) []byte {
 }
 
 // queueDealing drops a dealing that its batch does not need, or that the queue has no room for.
-func (c *Coordinator) queueDealing(message wire.KeyMessage) {
+func (c *Coordinator) queueDealing(message logformat.KeyMessage) {
 	count := c.dealers[message.Batch]
 	if count == nil {
 		count = &dealerCount{deadline: c.now + dealingTimeout}
@@ -55,10 +55,10 @@ func (c *Coordinator) queueDealing(message wire.KeyMessage) {
 	queue := &c.proposer.dealings
 	if count.dealers.Len() < cluster.Threshold && !count.dealers.Contains(message.Operator) && len(queue.commands) < maxQueuedDealings {
 		count.dealers = count.dealers.With(message.Operator)
-		queue.commands = append(queue.commands, wire.AppendKeyMessage(nil, message))
+		queue.commands = append(queue.commands, logformat.AppendKeyMessage(nil, message))
 	}
 }
 
 func (c *Coordinator) expireDealers() {
-	maps.DeleteFunc(c.dealers, func(_ wire.KeyBatchID, count *dealerCount) bool { return c.now >= count.deadline })
+	maps.DeleteFunc(c.dealers, func(_ logformat.KeyBatchID, count *dealerCount) bool { return c.now >= count.deadline })
 }

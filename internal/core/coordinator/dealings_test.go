@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestDealingsArePacedBySize(t *testing.T) {
 	const batchCount, tick = 8, 20 * time.Millisecond
 	for _, test := range []struct{ size, expectedMaxPerTick int }{{700, batchCount * cluster.Threshold}, {23_000, 3}} {
-		c := &Coordinator{now: time.Hour, dealers: make(map[wire.KeyBatchID]*dealerCount)}
-		for batch := range wire.KeyBatchID(batchCount) {
+		c := &Coordinator{now: time.Hour, dealers: make(map[logformat.KeyBatchID]*dealerCount)}
+		for batch := range logformat.KeyBatchID(batchCount) {
 			for operator := range cluster.AllOperators.All() {
-				c.queueDealing(wire.KeyMessage{Kind: wire.KeyDealing, Batch: batch + 1, Operator: operator, Data: make([]byte, test.size)})
+				c.queueDealing(logformat.KeyMessage{Kind: logformat.KeyDealing, Batch: batch + 1, Operator: operator, Data: make([]byte, test.size)})
 			}
 		}
 		var totalCount, maxPerTick int

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -26,7 +26,7 @@ type earlyRound struct {
 	// isDecided says that the ledger has applied the request.
 	isDecided bool
 	// buffered holds the replies that arrived before payment was set, indexed by the signer's rank.
-	buffered [cluster.Threshold]*wire.SignReply
+	buffered [cluster.Threshold]*peerproto.SignReply
 }
 
 type earlyRounds struct {
@@ -65,7 +65,7 @@ func (c *Coordinator) startEarlyRound(submission *SubmittedRequest, index uint64
 	criteria := signerCriteria{scheme: scheme.GetByChain(submission.Request.Intent.Payee.Chain), confirmed: cluster.AllOperators}
 	early := &earlyRound{round: round{startedAt: c.now}}
 	if signers, isReady := c.prepareRound(&criteria, &early.round); isReady {
-		c.sendRound(&early.round, wire.SignRequest{Tag: submission.Request.GetTag(), Index: index, Signers: signers, Verified: submission.Request})
+		c.sendRound(&early.round, peerproto.SignRequest{Tag: peerproto.GetRequestTag(submission.Request), Index: index, Signers: signers, Verified: submission.Request})
 		c.early.byID.insert(c.lastID, early)
 		c.early.ordered, submission.earlyRound = append(c.early.ordered, early), early
 	}
@@ -87,7 +87,7 @@ func (c *Coordinator) adoptEarlyRound(p *payment) {
 	}
 }
 
-func (c *Coordinator) handleEarlyReply(from cluster.NodeID, reply *wire.SignReply) {
+func (c *Coordinator) handleEarlyReply(from cluster.NodeID, reply *peerproto.SignReply) {
 	early := c.early.byID.get(reply.Round)
 	if early == nil {
 		return

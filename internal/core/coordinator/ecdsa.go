@@ -5,7 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -28,7 +28,7 @@ func (ecdsaScheme) prepare(round *round) cluster.OperatorSet {
 	return 0
 }
 
-func (ecdsaScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte {
+func (ecdsaScheme) combineNonces(replies *[cluster.Threshold]*peerproto.SignReply) []byte {
 	var shares [cluster.Threshold]dkls.Share
 	for rank, reply := range replies {
 		if len(reply.R) != ecdsaNonceSize {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // gateTimeout bounds how long a policy edit waits for running rounds.
@@ -14,7 +14,7 @@ const gateTimeout = 500 * time.Millisecond
 // scope is what a policy edit affects: one wallet, or the whole business if wallet is empty.
 type scope struct{ business, wallet string }
 
-func (s scope) contains(request *wire.Request) bool {
+func (s scope) contains(request *logformat.Request) bool {
 	return request.Business == s.business && (s.wallet == "" || request.Wallet == s.wallet)
 }
 
@@ -36,14 +36,14 @@ type editGates struct {
 
 func newGates() editGates { return editGates{closed: make(map[scope]*editGate)} }
 
-func (g *editGates) countUnsealed(request *wire.Request, change int) {
+func (g *editGates) countUnsealed(request *logformat.Request, change int) {
 	for held := range g.findClosed(request) {
 		held.unsealedCount += change
 	}
 }
 
 // findClosed returns the closed gates of a payment's wallet and of its business, in that order.
-func (g *editGates) findClosed(request *wire.Request) iter.Seq[*editGate] {
+func (g *editGates) findClosed(request *logformat.Request) iter.Seq[*editGate] {
 	return func(yield func(*editGate) bool) {
 		if len(g.ordered) == 0 {
 			return
@@ -83,14 +83,14 @@ func (c *Coordinator) admit(submission *SubmittedRequest) {
 		return
 	}
 	switch request.Kind {
-	case wire.PutBusiness, wire.PutWalletPolicy:
+	case logformat.PutBusiness, logformat.PutWalletPolicy:
 		held := c.gates.closed[key]
 		if held == nil {
 			held = c.closeGate(key)
 		}
 		held.edits = append(held.edits, submission)
 		return
-	case wire.PutPayment:
+	case logformat.PutPayment:
 		for held := range c.gates.findClosed(request) {
 			held.payments = append(held.payments, submission)
 			return

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
@@ -15,7 +15,7 @@ import (
 func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signature [64]byte) {
 	signed, share := p.signedShares, p.plainShares.shares[from-1]
 	//guard:reject I7 sim.TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure only=VerifyMaskShare
-	if signed.Holders.Contains(from) || !wire.VerifyMaskShare(c.service.config.Manifest, from, p.seal, share, signature) {
+	if signed.Holders.Contains(from) || !logformat.VerifyMaskShare(c.service.config.Manifest, from, p.seal, share, signature) {
 		return
 	}
 	signed.Holders, signed.Shares[from-1], signed.Signatures[from-1] = signed.Holders.With(from), share, signature
@@ -29,7 +29,7 @@ func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signatur
 // the mask shares that job has tried are signed and agree, which replicas require as proof.
 func (c *Coordinator) proposeFailure(job *opening) bool {
 	p := job.payment
-	failure := &wire.Failure{Payment: job.seal.Payment, Faulty: job.faulty, SignedMaskShares: *p.signedShares}
+	failure := &logformat.Failure{Payment: job.seal.Payment, Faulty: job.faulty, SignedMaskShares: *p.signedShares}
 	for excluded := range cluster.AllOperators.All() {
 		failure.Holders = p.signedShares.Holders & job.holders.Without(excluded)
 		if !mask.AreConsistent(job.keys.Batch.Group, failure.Holders, &failure.Shares) {
@@ -38,7 +38,7 @@ func (c *Coordinator) proposeFailure(job *opening) bool {
 		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard, fmt.Sprintf(
 			"the seal of the payment evaluated at log index %d, with signers %v, does not open to a valid signature", p.evaluation.Index, job.seal.Signers.ListNumbers()))
 		c.setPhase(p, phaseRecording)
-		c.ProposeCommands(wire.AppendFailure(nil, failure))
+		c.ProposeCommands(logformat.AppendFailure(nil, failure))
 		return true
 	}
 	return false

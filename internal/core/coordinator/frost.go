@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -35,7 +35,7 @@ func (s frostScheme) prepare(round *round) cluster.OperatorSet {
 	return 0
 }
 
-func (frostScheme) combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte {
+func (frostScheme) combineNonces(replies *[cluster.Threshold]*peerproto.SignReply) []byte {
 	r := replies[0].R
 	//guard:reject I3 sim.TestUnusableReplyIsNotSealed only=Equal
 	if len(r) != frostPointSize || !bytes.Equal(r, replies[1].R) || !bytes.Equal(r, replies[2].R) {

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -24,7 +25,7 @@ const latencyDecayTime = 100 * time.Millisecond
 type latencyEstimate struct {
 	peak, sampledAt time.Duration
 	// probe is the payment whose fast share is awaited, or zero. Its seal was proposed at probeStartedAt.
-	probe          wire.PaymentID
+	probe          logformat.PaymentID
 	probeStartedAt time.Duration
 }
 
@@ -65,7 +66,7 @@ func (c *Coordinator) startProbes(p *payment) {
 	}
 }
 
-func (c *Coordinator) answerProbe(from cluster.Operator, id wire.PaymentID) {
+func (c *Coordinator) answerProbe(from cluster.Operator, id logformat.PaymentID) {
 	if estimate := &c.latencies[from-1]; estimate.probe == id && id != 0 {
 		estimate.finishProbe(c.now)
 	}
@@ -83,7 +84,7 @@ func (c *Coordinator) requestPlainShares() {
 	if c.plainSharesThrough < c.highestPayment && c.payments.getCount() > 0 && !c.HasFastQuorum() {
 		c.plainSharesThrough = c.highestPayment
 		for _, voter := range c.status.Voters {
-			c.service.config.Network.Send(voter, c.config.Shard, &wire.OpenRequest{Payment: c.highestPayment})
+			c.service.config.Network.Send(voter, c.config.Shard, &peerproto.OpenRequest{Payment: c.highestPayment})
 		}
 	}
 }

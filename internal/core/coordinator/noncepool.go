@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/signer"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
@@ -82,7 +82,7 @@ func (p *Pool) HandleDisconnect(link peers.Link) {
 }
 
 // HandleCommitments adds a signer's commitments. A full pool keeps the newest.
-func (p *Pool) HandleCommitments(link peers.Link, message *wire.Commitments) {
+func (p *Pool) HandleCommitments(link peers.Link, message *peerproto.Commitments) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	source := p.findSource(link.Peer)
@@ -140,7 +140,7 @@ func (p *Pool) refill(source *source) {
 		}
 		source.requestedCount += batchSize
 		source.requestedTotal += uint64(batchSize)
-		p.network.Send(source.link.Peer, 0, &wire.NonceRequest{Count: uint16(batchSize), Total: source.requestedTotal})
+		p.network.Send(source.link.Peer, 0, &peerproto.NonceRequest{Count: uint16(batchSize), Total: source.requestedTotal})
 	}
 }
 

@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // HandleObjection says that Config.FindObjection has an objection to a payment.
-func (c *Coordinator) HandleObjection(id wire.PaymentID) {
+func (c *Coordinator) HandleObjection(id logformat.PaymentID) {
 	if p := c.payments.get(id); p != nil {
 		c.abortIfObjected(p)
 	}
@@ -23,8 +23,8 @@ func (c *Coordinator) abortIfObjected(p *payment) {
 // about the current digest.
 func (c *Coordinator) proposeOwnAbort(p *payment, message string) {
 	config, digest := &c.service.config, p.evaluation.Digest
-	c.proposeAbort(p, wire.Abort{
+	c.proposeAbort(p, logformat.Abort{
 		Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
-		Signature: wire.SignObjection(config.Identity, digest, message),
+		Signature: logformat.SignObjection(config.Identity, digest, message),
 	})
 }

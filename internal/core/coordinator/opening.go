@@ -10,8 +10,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
@@ -26,7 +27,7 @@ type opening struct {
 	coordinator *Coordinator
 	payment     *payment        // only for the coordinator's own use
 	open        *ledger.Payment // only for DescribeSigned
-	seal        *wire.Seal
+	seal        *logformat.Seal
 	keys        *ledger.KeyBatch
 	// sealedRound is the round whose seal this coordinator proposed, if any. Another seal may have preceded that.
 	sealedRound *round
@@ -65,7 +66,7 @@ type shareSet struct {
 var noShares shareSet
 
 // HandleMaskShare takes an operator's mask share, which may arrive before this replica applies the seal.
-func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *wire.MaskShare) {
+func (c *Coordinator) HandleMaskShare(from cluster.Operator, message *peerproto.MaskShare) {
 	if message.IsFast {
 		c.answerProbe(from, message.Payment)
 	}
@@ -114,7 +115,7 @@ func (c *Coordinator) advanceOpening(p *payment) {
 		answered = p.signedShares.Holders
 	}
 	for operator := range (cluster.AllOperators &^ answered).All() {
-		c.service.config.Network.Send(c.status.Voters[operator-1], c.config.Shard, &wire.OpenRequest{Payment: p.open.ID, NeedsSignature: p.isOpeningStalled})
+		c.service.config.Network.Send(c.status.Voters[operator-1], c.config.Shard, &peerproto.OpenRequest{Payment: p.open.ID, NeedsSignature: p.isOpeningStalled})
 	}
 	p.attemptCount++
 	p.deadline = c.now + c.computeTimeout(p)
@@ -301,7 +302,7 @@ func (o *opening) finish() {
 		p.result = o.result
 		p.finishWaiters(ledger.Outcome{Payment: p.result})
 		c.setPhase(p, phaseRecording)
-		c.proposer.addRecord(c.now, wire.NewRecord(o.seal, o.candidate.Signature))
+		c.proposer.addRecord(c.now, logformat.NewRecord(o.seal, o.candidate.Signature))
 	case o.isFast: // Only plain shares can show whether a share or the seal is wrong.
 		c.setPhase(p, phaseSealed)
 		p.deadline = c.now
@@ -310,7 +311,7 @@ func (o *opening) finish() {
 	default:
 		c.setPhase(p, phaseSealed)
 		if !p.isOpeningStalled {
-			p.diagnosisAt, p.signedShares = c.now+diagnosisDelay, new(wire.SignedMaskShares)
+			p.diagnosisAt, p.signedShares = c.now+diagnosisDelay, new(logformat.SignedMaskShares)
 		}
 		p.isOpeningStalled, p.deadline = true, c.now
 		c.markChanged(p)

@@ -7,9 +7,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -28,13 +29,13 @@ func diagnoseBadSeal(edit func(*opening)) (job *opening, banned cluster.Operator
 	service.protocols[scheme.FROST] = zeroScheme{}
 	job = &opening{
 		coordinator: new(Coordinator), sealedRound: new(round), holders: cluster.AllOperators, signedHolders: cluster.AllOperators,
-		seal:      &wire.Seal{Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}},
+		seal:      &logformat.Seal{Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}},
 		candidate: ledger.OpenedSeal{Evaluation: new(ledger.Evaluation)},
 		keys:      &ledger.KeyBatch{Batch: dkg.Batch{Group: group.Ed25519}},
 	}
 	for rank := range cluster.Threshold {
 		job.sealedRound.signers[rank] = cluster.NewNodeID(cluster.Operator(rank+1), 1)
-		job.sealedRound.replies[rank] = &wire.SignReply{R: job.seal.R}
+		job.sealedRound.replies[rank] = &peerproto.SignReply{R: job.seal.R}
 	}
 	edit(job)
 	service.diagnose(job)
@@ -70,7 +71,7 @@ func TestDiagnosisBansOnlyWithProof(t *testing.T) {
 		},
 		"operator 1 passes off another round as the sealed one": {
 			edit: func(job *opening) {
-				job.sealedRound.replies[1] = &wire.SignReply{R: []byte{2}, Masked: group.Scalar{1}}
+				job.sealedRound.replies[1] = &peerproto.SignReply{R: []byte{2}, Masked: group.Scalar{1}}
 			},
 		},
 	} {

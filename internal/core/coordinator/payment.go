@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const noDeadline = time.Duration(math.MaxInt64)
@@ -35,7 +35,7 @@ type payment struct {
 	evaluation *ledger.Evaluation
 	keys       *ledger.KeyBatch
 	// verified is the request, if this node has verified its signature.
-	verified *wire.Request
+	verified *logformat.Request
 	waiters  []*SubmittedRequest
 	// deadline is when to start another round or to ask for mask shares.
 	deadline  time.Duration
@@ -55,14 +55,14 @@ type payment struct {
 	earlyRound *earlyRound
 
 	// seal is open.Seal from phaseSealed on.
-	seal       *wire.Seal
+	seal       *logformat.Seal
 	fastShares shareSet
 	// plainShares is nil until the first one arrives.
 	plainShares *shareSet
 	// isOpeningStalled says that an opening with plain shares has failed, so that the next one looks for the cause.
 	isOpeningStalled bool
 	// signedShares holds those of plainShares that have a valid signature. It is set with isOpeningStalled.
-	signedShares *wire.SignedMaskShares
+	signedShares *logformat.SignedMaskShares
 	// diagnosisAt is the time from which an opening looks for that cause even if a mask share is still missing.
 	// isDiagnosed says that the latest opening looked for it.
 	diagnosisAt time.Duration

@@ -2,7 +2,8 @@ package coordinator
 
 import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
@@ -13,33 +14,33 @@ import (
 
 // PrefetchMessages makes HandleSignReply and HandleMaskShare faster for up to ledger.PrefetchWindow messages.
 // It ignores other kinds.
-func (c *Coordinator) PrefetchMessages(messages []wire.Message) {
+func (c *Coordinator) PrefetchMessages(messages []peerproto.Message) {
 	for _, message := range messages {
 		switch message := message.(type) {
-		case *wire.SignReply:
+		case *peerproto.SignReply:
 			prefetch.Value(message)
-		case *wire.MaskShare:
+		case *peerproto.MaskShare:
 			prefetch.Value(message)
 		}
 	}
 	for _, message := range messages {
 		switch message := message.(type) {
-		case *wire.SignReply:
+		case *peerproto.SignReply:
 			c.early.byID.prefetchSlot(message.Round)
 			prefetch.Slice(message.R)
-		case *wire.MaskShare:
+		case *peerproto.MaskShare:
 			c.payments.prefetchSlot(message.Payment)
 		}
 	}
 	rounds := make([]*earlyRound, 0, ledger.PrefetchWindow)
 	for _, message := range messages {
 		switch message := message.(type) {
-		case *wire.SignReply:
+		case *peerproto.SignReply:
 			if early := c.early.byID.get(message.Round); early != nil {
 				prefetch.Value(early)
 				rounds = append(rounds, early)
 			}
-		case *wire.MaskShare:
+		case *peerproto.MaskShare:
 			prefetch.Value(c.payments.get(message.Payment))
 		}
 	}
@@ -66,7 +67,7 @@ func prefetchSubmissions(submissions []*SubmittedRequest) {
 
 // prefetchRequests prepares the ledger and the intake for the first ledger.PrefetchWindow of submissions.
 func (c *Coordinator) prefetchRequests(submissions []*SubmittedRequest) {
-	requests := make([]*wire.Request, 0, ledger.PrefetchWindow)
+	requests := make([]*logformat.Request, 0, ledger.PrefetchWindow)
 	for _, submission := range submissions[:min(len(submissions), ledger.PrefetchWindow)] {
 		request := submission.Request
 		prefetch.String(request.Business)

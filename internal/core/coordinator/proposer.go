@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -48,11 +48,11 @@ func (p *proposer) add(commands []byte) {
 	}
 }
 
-func (p *proposer) addRecord(now time.Duration, record wire.Record) {
+func (p *proposer) addRecord(now time.Duration, record logformat.Record) {
 	if len(p.commands) == 0 {
 		p.recordDeadline = now + recordDelay
 	}
-	if p.commands = wire.AppendRecord(p.commands, record); len(p.commands) >= entrySizeTarget {
+	if p.commands = logformat.AppendRecord(p.commands, record); len(p.commands) >= entrySizeTarget {
 		p.add(p.commands)
 	}
 }
@@ -74,7 +74,7 @@ func (c *Coordinator) propose() (index uint64) {
 	}
 	isSingleEntry := len(p.full) == 0
 	for ; len(p.full) > 0; p.full = p.full[1:] {
-		if c.config.Replica.Propose(wire.EncodeEntry(stamp, p.full[0])) != nil {
+		if c.config.Replica.Propose(logformat.EncodeEntry(stamp, p.full[0])) != nil {
 			return 0
 		}
 		p.full[0] = nil
@@ -82,7 +82,7 @@ func (c *Coordinator) propose() (index uint64) {
 	expiry := c.config.Ledger.GetNextExpiry()
 	isExpiryDue := expiry != 0 && stamp > expiry && c.now >= p.nextExpiry
 	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
-	if (p.isUrgent || isRecordDue || isExpiryDue) && c.config.Replica.Propose(wire.EncodeEntry(stamp, p.commands)) == nil {
+	if (p.isUrgent || isRecordDue || isExpiryDue) && c.config.Replica.Propose(logformat.EncodeEntry(stamp, p.commands)) == nil {
 		p.commands, p.isUrgent, p.nextExpiry = p.commands[:0], false, c.now+expiryInterval
 		if isSingleEntry {
 			index = c.status.LastIndex + 1
@@ -102,14 +102,14 @@ func (c *Coordinator) ProposeCommands(commands []byte) {
 
 // HandleKeyProposal appends an operator's key message, unless it is a dealing that is not needed.
 // The operator repeats a message that has no effect.
-func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message wire.KeyMessage) {
-	isSenderAllowed := message.Operator == from || message.Kind == wire.KeyComplaint
+func (c *Coordinator) HandleKeyProposal(from cluster.Operator, message logformat.KeyMessage) {
+	isSenderAllowed := message.Operator == from || message.Kind == logformat.KeyComplaint
 	//guard:reject I7 TestKeyProposalsAreDroppedAtTheBacklogLimit only=maxBacklogEntries
 	if !isSenderAllowed || len(message.Data) > maxKeyMessageSize || len(c.proposer.full) >= maxBacklogEntries {
 		return
 	}
-	if message.Kind != wire.KeyDealing {
-		c.proposer.add(wire.AppendKeyMessage(c.proposer.commands, message))
+	if message.Kind != logformat.KeyDealing {
+		c.proposer.add(logformat.AppendKeyMessage(c.proposer.commands, message))
 	} else if batch := c.config.Ledger.FindKeySummary(message.Batch); batch != nil && batch.AwaitsDealing(from) {
 		c.queueDealing(message)
 	}

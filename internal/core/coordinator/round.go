@@ -7,7 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -30,8 +31,8 @@ type round struct {
 	hasSlowSigner bool
 	// The arrays are in ascending order of operator.
 	signers  [cluster.Threshold]cluster.NodeID
-	requests [cluster.Threshold]wire.SignRequest
-	replies  [cluster.Threshold]*wire.SignReply
+	requests [cluster.Threshold]peerproto.SignRequest
+	replies  [cluster.Threshold]*peerproto.SignReply
 }
 
 // startRound starts a payment's first round, or hedges its latest one.
@@ -64,7 +65,7 @@ func (c *Coordinator) startRound(p *payment) {
 	}
 	budget.spend(hedgeCost, c.now)
 	c.addRound(p, next)
-	c.sendRound(next, wire.SignRequest{
+	c.sendRound(next, peerproto.SignRequest{
 		Payment: p.open.ID, Index: p.evaluation.Index, Signers: signers, Verified: p.verified,
 	})
 }
@@ -83,7 +84,7 @@ func (c *Coordinator) addRound(p *payment, next *round) {
 }
 
 // sendRound gives a prepared round the next ID, completes its requests from common, and sends them.
-func (c *Coordinator) sendRound(next *round, common wire.SignRequest) {
+func (c *Coordinator) sendRound(next *round, common peerproto.SignRequest) {
 	c.service.Counters.Rounds.Add(1)
 	c.lastID++
 	for i, node := range next.signers {
@@ -127,7 +128,7 @@ func (c *Coordinator) dropRound(p *payment, index int) {
 	p.rounds = slices.Delete(p.rounds, index, index+1)
 	for rank, node := range dropped.signers {
 		if request := &dropped.requests[rank]; dropped.replies[rank] == nil && p.getScheme().IsInteractive() {
-			c.service.config.Network.Send(node, c.config.Shard, &wire.CancelRequest{Payment: request.Payment, Index: request.Index, Round: request.Round})
+			c.service.config.Network.Send(node, c.config.Shard, &peerproto.CancelRequest{Payment: request.Payment, Index: request.Index, Round: request.Round})
 		}
 	}
 }
@@ -141,7 +142,7 @@ func (c *Coordinator) stopSigning(p *payment) {
 
 // HandleSignReply takes a signer's answer. A disagreement aborts the payment: no other signers are
 // asked. An abstention ends only the round.
-func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *wire.SignReply) {
+func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *peerproto.SignReply) {
 	if p := c.payments.get(reply.Payment); p != nil {
 		c.handleRoundReply(p, from, reply)
 	} else if reply.Payment == 0 {
@@ -149,7 +150,7 @@ func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *wire.SignReply
 	}
 }
 
-func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *wire.SignReply) {
+func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *peerproto.SignReply) {
 	if p.phase != phaseSigning {
 		return
 	}
@@ -163,14 +164,14 @@ func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *w
 	//guard:reject I1 sim.TestRoundTakesOnlyTheFirstReplyOfEachSigner
 	case rank < 0 || answered.replies[rank] != nil:
 	//guard:reject I7 sim.TestUnusableReplyIsNotSealed
-	case reply.Verdict == wire.VerdictAbstain:
+	case reply.Verdict == peerproto.VerdictAbstain:
 		c.handleAbstention(p, index, from.Operator())
 	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
 	case reply.Digest != p.evaluation.Digest:
 		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from.Operator(), reply.Digest, p.evaluation.Digest))
 	//guard:reject I1 sim.TestSignedObjectionRefusesPayment
-	case reply.Verdict == wire.VerdictObject:
-		abort := wire.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from.Operator(), Message: reply.Objection, Signature: *reply.Signature}
+	case reply.Verdict == peerproto.VerdictObject:
+		abort := logformat.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from.Operator(), Message: reply.Objection, Signature: *reply.Signature}
 		//guard:require I1 sim.TestObjectionWithInvalidSignatureIsAnAbstention
 		if abort.IsAuthentic(c.service.config.Manifest) {
 			c.proposeAbort(p, abort)

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
@@ -14,7 +14,7 @@ type protocol interface {
 	// the signers that have no precomputed material now.
 	prepare(round *round) (unready cluster.OperatorSet)
 	// combineNonces returns the seal's R for three approving replies, or nil if they do not match.
-	combineNonces(replies *[cluster.Threshold]*wire.SignReply) []byte
+	combineNonces(replies *[cluster.Threshold]*peerproto.SignReply) []byte
 	// isShareInvalid reports whether the unmasked share of the round's signer at rank is provably wrong.
 	isShareInvalid(round *round, rank int, share group.Scalar, keys *ledger.KeyBatch) bool
 }

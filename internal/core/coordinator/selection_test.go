@@ -7,8 +7,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 type fixedClock struct{}
@@ -24,13 +24,13 @@ func TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown(t *testing.T) {
 	var view peers.View
 	for i, applied := range []uint64{evaluationIndex, evaluationIndex, evaluationIndex - 1} {
 		r.signers[i] = cluster.NewNodeID(cluster.Operator(i+1), 1)
-		view.Peers = append(view.Peers, peers.Peer{ID: r.signers[i], IsResponsive: true, Status: &wire.NodeStatus{Shards: []wire.ShardStatus{{Applied: applied}}}})
+		view.Peers = append(view.Peers, peers.Peer{ID: r.signers[i], IsResponsive: true, Status: &peerproto.NodeStatus{Shards: []peerproto.ShardStatus{{Applied: applied}}}})
 	}
 	table := peers.NewTable(r.signers[0], 1, fixedClock{}, nil)
 	*table.GetView() = view
 	c := &Coordinator{ranking: ranking{isCurrent: true}, service: &Service{config: ServiceConfig{
 		Self: r.signers[0], Peers: table,
-		FindAwaitedSigners: func(cluster.Shard, *wire.SignRequest) cluster.OperatorSet { return 0 },
+		FindAwaitedSigners: func(cluster.Shard, *peerproto.SignRequest) cluster.OperatorSet { return 0 },
 	}}}
 	if blamed, _ := c.blameSigners(p, r); blamed != cluster.NewOperatorSet(3) {
 		t.Errorf("the blamed signers are %05b, expected only operator 3", blamed)

@@ -7,9 +7,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/latency"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -27,7 +27,7 @@ type ServiceConfig struct {
 	Bans     *peers.Bans
 	Alarms   *alarm.List
 	// FindAwaitedSigners returns the operators for which this node's signer waits in an interactive round, if known.
-	FindAwaitedSigners func(cluster.Shard, *wire.SignRequest) cluster.OperatorSet
+	FindAwaitedSigners func(cluster.Shard, *peerproto.SignRequest) cluster.OperatorSet
 	// Notify is called when a queue stops being empty.
 	Notify func()
 }

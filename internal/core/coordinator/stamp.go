@@ -7,8 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // drainTimeout bounds how long unsealed payments delay a step of the stamps by more than peers.MaxClockJitter.
@@ -53,9 +53,9 @@ func (c *Coordinator) getStamp() int64 { return c.stampClock.offset + c.now.Mill
 
 // selectPrecheckTime limits clusterTime to the stamp for a policy edit. Its answer may have the age of a freeze in
 // log time, which must not include a step that the stamps have not made.
-func (c *Coordinator) selectPrecheckTime(request *wire.Request, clusterTime int64) int64 {
+func (c *Coordinator) selectPrecheckTime(request *logformat.Request, clusterTime int64) int64 {
 	//guard:reject I5 sim.TestStepOfTheClocksDoesNotAgeAFreeze only=PutWalletPolicy
-	if request.Kind == wire.PutBusiness || request.Kind == wire.PutWalletPolicy {
+	if request.Kind == logformat.PutBusiness || request.Kind == logformat.PutWalletPolicy {
 		return min(clusterTime, c.getStamp())
 	}
 	return clusterTime
@@ -79,7 +79,7 @@ func (c *Coordinator) isConfirmedByClient(now, steady int64) bool {
 }
 
 // hasRole reports whether the key of request has a role in its business or wallet at now, or is a platform key.
-func (c *Coordinator) hasRole(request *wire.Request, now int64) bool {
+func (c *Coordinator) hasRole(request *logformat.Request, now int64) bool {
 	return c.config.Ledger.CheckAnyRole(request.Key, request.Business, request.Wallet, now) == nil ||
 		c.config.Ledger.CheckAnyRole(request.Key, "", "", now) == nil
 }

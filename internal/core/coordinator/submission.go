@@ -8,7 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
@@ -26,7 +26,7 @@ const (
 // SubmittedRequest is a client's command on its way through a coordinator.
 type SubmittedRequest struct {
 	// Request has had its signature verified.
-	Request *wire.Request
+	Request *logformat.Request
 	// Done is called exactly once, from any goroutine, and must not block.
 	Done func(ledger.Outcome, error)
 	// StageStartedAt is the monotonic time at which the request arrived, and later that of its current Stage.
@@ -59,7 +59,7 @@ func (s *SubmittedRequest) finish(outcome ledger.Outcome, err error) {
 }
 
 func (s *SubmittedRequest) mayStartRound() bool {
-	return s.Request.Kind == wire.PutPayment && s.rejection == nil
+	return s.Request.Kind == logformat.PutPayment && s.rejection == nil
 }
 
 // intake holds the submissions of one term.
@@ -182,10 +182,10 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 	}
 	c.intake.proposed.insert(submission)
 	if submission.rejection != nil {
-		c.proposer.add(wire.AppendRejection(c.proposer.commands, request, submission.rejection.Code))
+		c.proposer.add(logformat.AppendRejection(c.proposer.commands, request, submission.rejection.Code))
 		return
 	}
-	if request.Kind == wire.PutPayment {
+	if request.Kind == logformat.PutPayment {
 		c.gates.countUnsealed(request, 1)
 		c.early.candidates = append(c.early.candidates, submission)
 	}

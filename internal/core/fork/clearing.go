@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // clearing is the state of clearing log indexes, which is rule 2 of the package comment.
@@ -58,7 +58,7 @@ func (r *Releaser) advanceClearing() {
 // listUnanswered returns the operators that may be on another log at the sentCertificate's index, and have not answered it.
 func (r *Releaser) listUnanswered(pending sentCertificate) (operators cluster.OperatorSet) {
 	for operator := range cluster.AllOperators.Without(r.config.Self).All() {
-		agreed := r.byOperator[operator-1].getAgreedHead(r.epoch)
+		agreed := r.byOperator[operator-1].getAgreedHead(r.recoveryID)
 		if (agreed == nil || agreed.Index < pending.index) && r.answers[operator-1] < pending.firstQuery {
 			operators = operators.With(operator)
 		}
@@ -69,7 +69,7 @@ func (r *Releaser) listUnanswered(pending sentCertificate) (operators cluster.Op
 // listAgreedHeads returns each other operator's latest head on the log, highest first.
 func (r *Releaser) listAgreedHeads() (heads []*trackedHead) {
 	for i := range r.byOperator {
-		if agreed := r.byOperator[i].getAgreedHead(r.epoch); agreed != nil {
+		if agreed := r.byOperator[i].getAgreedHead(r.recoveryID); agreed != nil {
 			heads = append(heads, agreed)
 		}
 	}
@@ -83,7 +83,7 @@ func (r *Releaser) renewCertificate() {
 	if r.own.Index <= certifiedIndex {
 		return
 	}
-	renewed := append(make(wire.Certificate, 0, cluster.Threshold), r.own.SignedHead)
+	renewed := append(make(peerproto.Certificate, 0, cluster.Threshold), r.own.SignedHead)
 	for _, agreed := range r.listAgreedHeads() {
 		//guard:require I10 only=verifyHead TestClearingNeedsThreeVerifiedHeadsOnTheLog
 		if agreed.Index > certifiedIndex && r.verifyHead(agreed) {

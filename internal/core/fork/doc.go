@@ -18,8 +18,8 @@
 //  3. Dissent. No item of either level is released while the replica holds heads of two operators that
 //     are not on its log. A head that is ahead counts until the replica reaches it, but only against
 //     the items that became due after it arrived. Two operators' heads that differ at applied indexes
-//     block the replica until an offline recovery, which raises the epoch and so voids all heads.
-//     A head also differs if its epoch began at an index at which the replica has applied another entry.
+//     block the replica until an offline recovery, which raises the recovery ID and so voids all heads.
+//     A head also differs if its recovery began at an index at which the replica has applied another entry.
 //  4. Memory. No item is released before a commit index that covers its entry is durable.
 //     The block and the certificate are stored. The peers' heads are not, so after a start
 //     nothing is due until every operator has sent its heads or Timeout has passed. A new voter takes

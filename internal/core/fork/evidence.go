@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // blockingCount is the number of dissenting operators that stop a replica. One could be lying.
@@ -24,7 +24,7 @@ const (
 
 // trackedHead is a signed head, with its relation to this replica's log and whether its signature was verified.
 type trackedHead struct {
-	wire.SignedHead
+	peerproto.SignedHead
 	relation   relation
 	isVerified bool
 }
@@ -40,15 +40,15 @@ type operatorHeads struct {
 
 	certificate []*trackedHead
 	// certified is the lowest head of certificate.
-	certified wire.SignedHead
-	// hasDroppedLog says that the operator has sent a conflicting head of an earlier epoch.
+	certified peerproto.SignedHead
+	// hasDroppedLog says that the operator has sent a conflicting head of an earlier recovery.
 	hasDroppedLog bool
 }
 
 // getAgreedHead returns the operator's latest head that is known to be on the log, or nil.
-func (o *operatorHeads) getAgreedHead(epoch wire.Epoch) *trackedHead {
+func (o *operatorHeads) getAgreedHead(recoveryID peerproto.RecoveryID) *trackedHead {
 	//guard:reject I10 only=relation TestClearingNeedsThreeVerifiedHeadsOnTheLog
-	if o.compared == nil || o.compared.relation != relationOnLog || o.compared.GetEpoch() != epoch {
+	if o.compared == nil || o.compared.relation != relationOnLog || o.compared.GetRecoveryID() != recoveryID {
 		return nil
 	}
 	return o.compared
@@ -64,20 +64,20 @@ type evidence struct {
 	dissenters cluster.OperatorSet
 }
 
-func isLater(head, other *wire.SignedHead) bool {
-	return cmp.Or(head.GetEpoch().Compare(other.GetEpoch()), cmp.Compare(head.Index, other.Index)) > 0
+func isLater(head, other *peerproto.SignedHead) bool {
+	return cmp.Or(head.GetRecoveryID().Compare(other.GetRecoveryID()), cmp.Compare(head.Index, other.Index)) > 0
 }
 
-func (r *Releaser) compareHead(head *wire.SignedHead) relation {
+func (r *Releaser) compareHead(head *peerproto.SignedHead) relation {
 	isAhead := func() bool {
 		index, _ := r.config.Log.GetComparableHead()
 		return head.Index > index
 	}
 	switch {
 	//guard:require I10 TestHeadOfAMissedRecoveryIsAConflict
-	case head.GetEpoch().Compare(r.epoch) > 0 && head.Epoch <= r.epochIndex: // The replica has applied another entry at that recovery's index.
+	case head.GetRecoveryID().Compare(r.recoveryID) > 0 && head.RecoveryIndex <= r.recoveryCheckedIndex: // The replica has applied another entry at that recovery's index.
 		return relationConflict
-	case head.GetEpoch().Compare(r.epoch) < 0 && head.Epoch >= r.epoch.Index: // The latest recovery has dropped that one.
+	case head.GetRecoveryID().Compare(r.recoveryID) < 0 && head.RecoveryIndex >= r.recoveryID.Index: // The latest recovery has dropped that one.
 		return relationConflict
 	case isAhead():
 		return relationAhead
@@ -103,25 +103,25 @@ func (r *Releaser) verifyHead(h *trackedHead) bool {
 	return h.isVerified
 }
 
-// acceptHead returns nil for a head of an earlier epoch or with an invalid signature. A head that is on the log
+// acceptHead returns nil for a head of an earlier recovery or with an invalid signature. A head that is on the log
 // cannot delay or block a release, so its signature is verified only if a certificate needs it.
-func (r *Releaser) acceptHead(head wire.SignedHead) *trackedHead {
+func (r *Releaser) acceptHead(head peerproto.SignedHead) *trackedHead {
 	if index := slices.IndexFunc(r.unmatched, func(h *trackedHead) bool { return h.SignedHead == head }); index >= 0 {
 		return r.unmatched[index]
 	}
 	h := &trackedHead{SignedHead: head}
 	//guard:reject I10 TestBlockLastsUntilARecovery TestOnlyVerifiedHeadsOfTwoOperatorsBlock
-	if head.GetEpoch().Compare(r.epoch) < 0 || r.updateRelation(h) != relationOnLog && !r.verifyHead(h) {
+	if head.GetRecoveryID().Compare(r.recoveryID) < 0 || r.updateRelation(h) != relationOnLog && !r.verifyHead(h) {
 		return nil
 	}
 	return h
 }
 
 // recordHeads keeps the head and the certificate that operator has sent.
-func (r *Releaser) recordHeads(operator cluster.Operator, message *wire.Heads) {
+func (r *Releaser) recordHeads(operator cluster.Operator, message *peerproto.Heads) {
 	o := &r.byOperator[operator-1]
 	// Such a head blocks nothing. It raises an alarm, because a sender that has missed two recoveries cannot see the conflict.
-	if head := &message.Head; head.GetEpoch().Compare(r.epoch) < 0 && !o.hasDroppedLog &&
+	if head := &message.Head; head.GetRecoveryID().Compare(r.recoveryID) < 0 && !o.hasDroppedLog &&
 		r.compareHead(head) == relationConflict && r.verifyHead(&trackedHead{SignedHead: *head}) {
 		o.hasDroppedLog = true
 		r.raiseConflict(head)
@@ -195,10 +195,10 @@ func (r *Releaser) reportConflicts() {
 	}
 }
 
-func (r *Releaser) raiseConflict(head *wire.SignedHead) {
+func (r *Releaser) raiseConflict(head *peerproto.SignedHead) {
 	r.config.Alarms.Raise(alarm.HeadConflict, r.config.Scope.Shard, fmt.Sprintf(
-		"operator %d signed a head that is not on this replica's log: epoch %d, epoch time %d, index %d, hash %x, signature %x",
-		head.Operator, head.Epoch, head.EpochTime, head.Index, head.Hash, head.Signature))
+		"operator %d signed a head that is not on this replica's log: recovery index %d, recovery time %d, index %d, hash %x, signature %x",
+		head.Operator, head.RecoveryIndex, head.RecoveryTime, head.Index, head.Hash, head.Signature))
 }
 
 // hasTwoDissenters reports whether heads holds heads of two operators that are still not on the log.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // unreadableLog fails at its first read of a stored hash, as a ledger does after a disk error.
@@ -41,17 +41,17 @@ func TestFailedReadIsNoConflict(t *testing.T) {
 
 func TestHeadOfAMissedRecoveryIsAConflict(t *testing.T) {
 	for _, test := range []struct {
-		ownEpoch, peerEpoch          uint64
-		isEpochUnknown, expectsBlock bool
+		ownRecoveryIndex, peerRecoveryIndex uint64
+		isRecoveryUnknown, expectsBlock     bool
 	}{{0, 3, false, true}, {0, 4, false, false}, {3, 3, false, false}, {0, 3, true, false}} {
 		c := newTestCluster(t)
 		n := c.nodes[1]
-		n.log, n.status.Epoch, n.status.IsEpochUnknown = "abc", test.ownEpoch, test.isEpochUnknown
+		n.log, n.status.RecoveryIndex, n.status.IsRecoveryUnknown = "abc", test.ownRecoveryIndex, test.isRecoveryUnknown
 		n.advance()
 		for _, operator := range []cluster.Operator{2, 3} {
-			head := wire.SignedHead{Operator: operator, Epoch: test.peerEpoch, Index: 100}
+			head := peerproto.SignedHead{Operator: operator, RecoveryIndex: test.peerRecoveryIndex, Index: 100}
 			head.Signature = [64]byte(ed25519.Sign(deriveIdentity(operator), head.AppendStatement(nil, c.scope.Cluster, 0)))
-			n.HandleHeads(cluster.NewNodeID(operator, 1), &wire.Heads{Head: head})
+			n.HandleHeads(cluster.NewNodeID(operator, 1), &peerproto.Heads{Head: head})
 		}
 		if n.IsBlocked() != test.expectsBlock {
 			t.Errorf("%+v: IsBlocked = %t", test, n.IsBlocked())
@@ -59,10 +59,10 @@ func TestHeadOfAMissedRecoveryIsAConflict(t *testing.T) {
 	}
 }
 
-func TestConflictOfAnEarlierEpochOnlyRaisesAnAlarm(t *testing.T) {
+func TestConflictOfAnEarlierRecoveryOnlyRaisesAnAlarm(t *testing.T) {
 	c := newTestCluster(t)
 	n := c.nodes[1]
-	n.log, n.status.Epoch = "abcd", 4
+	n.log, n.status.RecoveryIndex = "abcd", 4
 	n.advance()
 	n.receiveHead(2, "ab")
 	c.require(len(n.config.Alarms.GetAll()) == 0, "a lagging replica raised an alarm")

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // exchange is the state of sending and answering heads.
@@ -42,7 +42,7 @@ type query struct {
 
 // restartExchange begins the wait for every operator's heads.
 func (r *Releaser) restartExchange() {
-	r.own.Operator, r.own.Epoch, r.own.EpochTime = r.config.Self, r.epoch.Index, r.epoch.Time
+	r.own.Operator, r.own.RecoveryIndex, r.own.RecoveryTime = r.config.Self, r.recoveryID.Index, r.recoveryID.Time
 	r.hasStarted, r.heard, r.startDeadline = false, cluster.NewOperatorSet(r.config.Self), r.tickCount+TimeoutTicks+1
 	r.isAnnouncementDue, r.queried = true, cluster.AllOperators
 }
@@ -53,7 +53,7 @@ func (r *Releaser) HandleConnect(operator cluster.Operator) {
 }
 
 // HandleHeads takes a message from an authenticated peer.
-func (r *Releaser) HandleHeads(from cluster.NodeID, message *wire.Heads) {
+func (r *Releaser) HandleHeads(from cluster.NodeID, message *peerproto.Heads) {
 	operator := from.Operator()
 	//guard:reject I10 TestClearingNeedsThreeVerifiedHeadsOnTheLog
 	if message.Head.Operator != operator {
@@ -112,8 +112,8 @@ func (r *Releaser) signHead() {
 	r.isBroadcastDue, r.isAnnouncementDue = r.isBroadcastDue || r.isAnnouncementDue, false
 }
 
-func (r *Releaser) newMessage() *wire.Heads {
-	return &wire.Heads{Head: r.own.SignedHead, Certificate: r.certificate, NeedsHeads: r.needsCertificate()}
+func (r *Releaser) newMessage() *peerproto.Heads {
+	return &peerproto.Heads{Head: r.own.SignedHead, Certificate: r.certificate, NeedsHeads: r.needsCertificate()}
 }
 
 func (r *Releaser) sendHeads() {

@@ -77,9 +77,9 @@ type Releaser struct {
 	state
 	// replayIndex is the index that the replica may have applied before the start.
 	replayIndex uint64
-	// epochIndex is an applied index up to which the log has no recovery after that of epoch.
-	epochIndex uint64
-	tickCount  uint64
+	// recoveryCheckedIndex is an applied index up to which the log has no recovery after that of recoveryID.
+	recoveryCheckedIndex uint64
+	tickCount            uint64
 
 	evidence
 	clearing

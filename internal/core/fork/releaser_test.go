@@ -9,8 +9,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // testCluster delivers messages only when a test says so. Operator i's first node is nodes[i].
@@ -26,7 +26,7 @@ type testCluster struct {
 
 type testMessage struct {
 	from, to *testNode
-	*wire.Heads
+	*peerproto.Heads
 }
 
 // testNode is a Releaser with its whole environment. Each letter of log is an applied entry.
@@ -101,11 +101,11 @@ func (n *testNode) ListPeerNodes() (ids []cluster.NodeID) {
 	return ids
 }
 
-func (n *testNode) Send(to cluster.NodeID, _ cluster.Shard, message wire.Message) {
+func (n *testNode) Send(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
 	c := n.cluster
 	recipient := c.all[slices.IndexFunc(c.all, func(other *testNode) bool { return other.id == to })]
 	if c.isLost == nil || !c.isLost(n, recipient) {
-		c.inFlight = append(c.inFlight, testMessage{n, recipient, message.(*wire.Heads)})
+		c.inFlight = append(c.inFlight, testMessage{n, recipient, message.(*peerproto.Heads)})
 	}
 }
 
@@ -150,15 +150,15 @@ func (c *testCluster) setLogs(logs ...string) {
 	}
 }
 
-func (c *testCluster) signHead(operator cluster.Operator, log string) wire.SignedHead {
-	head := wire.SignedHead{Operator: operator, Index: uint64(len(log)), Hash: sha256.Sum256([]byte(log))}
+func (c *testCluster) signHead(operator cluster.Operator, log string) peerproto.SignedHead {
+	head := peerproto.SignedHead{Operator: operator, Index: uint64(len(log)), Hash: sha256.Sum256([]byte(log))}
 	head.Signature = [64]byte(ed25519.Sign(deriveIdentity(operator), head.AppendStatement(nil, c.scope.Cluster, 0)))
 	return head
 }
 
 // receiveHead gives n the head of log from operator.
-func (n *testNode) receiveHead(operator cluster.Operator, log string, certificate ...wire.SignedHead) {
-	n.HandleHeads(cluster.NewNodeID(operator, 1), &wire.Heads{Head: n.cluster.signHead(operator, log), Certificate: certificate})
+func (n *testNode) receiveHead(operator cluster.Operator, log string, certificate ...peerproto.SignedHead) {
+	n.HandleHeads(cluster.NewNodeID(operator, 1), &peerproto.Heads{Head: n.cluster.signHead(operator, log), Certificate: certificate})
 }
 
 // addApplied and addCleared add an item, and return whether it has been released.
@@ -186,11 +186,11 @@ func TestClearingNeedsThreeVerifiedHeadsOnTheLog(t *testing.T) {
 	n := c.nodes[1]
 	forged := c.signHead(4, "ax")
 	forged.Signature[0]++
-	n.HandleHeads(c.nodes[4].id, &wire.Heads{Head: forged})
+	n.HandleHeads(c.nodes[4].id, &peerproto.Heads{Head: forged})
 	isReleased := n.addCleared()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(!*isReleased, "two heads, a forged one and one of another log cleared the index")
-	n.HandleHeads(c.nodes[5].id, &wire.Heads{Head: c.signHead(2, "ax")})
+	n.HandleHeads(c.nodes[5].id, &peerproto.Heads{Head: c.signHead(2, "ax")})
 	c.deliverMessages()
 	c.require(!*isReleased, "one operator's head counted for another that relayed it")
 	c.nodes[3].log = "ax"
@@ -210,7 +210,7 @@ func TestClearingWaitsForTheOtherTwo(t *testing.T) {
 		isReleased, tickCount := n.addCleared(), 0
 		for c.deliverMessages(); !*isReleased && tickCount <= expectedTicks; tickCount++ {
 			// Neither an answer to a query of an earlier start nor an unasked head counts.
-			n.HandleHeads(c.nodes[5].id, &wire.Heads{Head: c.signHead(5, "a"), Answer: 1 << 60})
+			n.HandleHeads(c.nodes[5].id, &peerproto.Heads{Head: c.signHead(5, "a"), Answer: 1 << 60})
 			c.runTicks(1)
 		}
 		if tickCount != expectedTicks {
@@ -307,11 +307,11 @@ func TestBlockLastsUntilARecovery(t *testing.T) {
 	isReleased := n.addApplied()
 	c.runTicks(2 * TimeoutTicks)
 	c.require(!*isReleased && !*n.addApplied(), "a restart lifted the block")
-	n.status.Epoch = 1
+	n.status.RecoveryIndex = 1
 	c.runTicks(2 * TimeoutTicks)
 	n.receiveHead(2, "y")
 	n.receiveHead(3, "y")
-	c.require(*n.addApplied(), "a block or a head outlasted its epoch")
+	c.require(*n.addApplied(), "a block or a head outlasted its recovery")
 }
 
 // The periodic write of a certificate would store the block too.
@@ -347,7 +347,7 @@ func TestReplicaIsSilentDuringItsReplay(t *testing.T) {
 	n.log = "ax"
 	n.restart()
 	n.log = "a"
-	n.HandleHeads(c.nodes[2].id, &wire.Heads{Head: c.signHead(2, "a"), Query: 1})
+	n.HandleHeads(c.nodes[2].id, &peerproto.Heads{Head: c.signHead(2, "a"), Query: 1})
 	n.advance()
 	c.require(len(c.inFlight) == 0, "the replica sent a head below one that it had applied")
 }

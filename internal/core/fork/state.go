@@ -4,23 +4,24 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
 	stateVersion = 1
-	// stateVersionWithEpochTime replaces it in a state whose epoch has a time, which follows it.
-	stateVersionWithEpochTime = 2
+	// stateVersionWithRecoveryTime replaces it in a state whose recovery has a time, which follows it.
+	stateVersionWithRecoveryTime = 2
 )
 
 // state is what a Releaser stores.
 type state struct {
-	epoch     wire.Epoch
-	role      role
-	isBlocked bool
+	recoveryID peerproto.RecoveryID
+	role       role
+	isBlocked  bool
 	// own is the operator's latest signed head.
 	own         trackedHead
-	certificate wire.Certificate
+	certificate peerproto.Certificate
 }
 
 // SaveCertificate passes the latest certificate to the store without waiting for the next periodic write.
@@ -32,11 +33,11 @@ func (r *Releaser) SaveCertificate() {
 
 func (r *Releaser) saveState() {
 	data := []byte{stateVersion}
-	if r.epoch.Time != 0 {
-		data = binary.AppendUvarint([]byte{stateVersionWithEpochTime}, r.epoch.Time)
+	if r.recoveryID.Time != 0 {
+		data = binary.AppendUvarint([]byte{stateVersionWithRecoveryTime}, r.recoveryID.Time)
 	}
-	data = binary.AppendUvarint(append(data, byte(r.role)), r.epoch.Index)
-	r.config.Store.SaveHostState(r.certificate.Append(r.own.Append(wire.AppendBool(data, r.isBlocked))))
+	data = binary.AppendUvarint(append(data, byte(r.role)), r.recoveryID.Index)
+	r.config.Store.SaveHostState(r.certificate.Append(r.own.Append(codec.AppendBool(data, r.isBlocked))))
 	r.hasUnsavedCertificate = false
 }
 
@@ -45,12 +46,12 @@ func decodeState(data []byte) (stored state, err error) {
 	if len(data) == 0 {
 		return state{}, nil
 	}
-	d := wire.NewDecoder(data)
-	if d.ReadVersion(stateVersionWithEpochTime) == stateVersionWithEpochTime {
-		stored.epoch.Time = d.ReadUvarint()
+	d := codec.NewDecoder(data)
+	if d.ReadVersion(stateVersionWithRecoveryTime) == stateVersionWithRecoveryTime {
+		stored.recoveryID.Time = d.ReadUvarint()
 	}
-	stored.role, stored.epoch.Index, stored.isBlocked = role(d.ReadUint8()), d.ReadUvarint(), d.ReadBool()
-	stored.own.SignedHead, stored.certificate = d.ReadSignedHead(), d.ReadCertificate()
+	stored.role, stored.recoveryID.Index, stored.isBlocked = role(d.ReadUint8()), d.ReadUvarint(), d.ReadBool()
+	stored.own.SignedHead, stored.certificate = peerproto.ReadSignedHead(&d), peerproto.ReadCertificate(&d)
 	if stored.role > roleRetired {
 		d.Fail("unknown role")
 	}

@@ -2,8 +2,8 @@ package fork
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // role says whether a replica acts for its operator. At most one of an operator's replicas does, or else
@@ -48,17 +48,17 @@ func (r *Releaser) setRole(next role) {
 	r.saveState()
 }
 
-// followReplica takes the changes of the replica's epoch and membership.
+// followReplica takes the changes of the replica's recovery ID and membership.
 func (r *Releaser) followReplica(status *replica.Status) {
-	if epoch := (wire.Epoch{Time: status.EpochTime, Index: status.Epoch}); epoch != r.epoch {
-		r.state, r.evidence, r.clearing = state{epoch: epoch, role: r.role}, evidence{}, clearing{}
+	if recoveryID := (peerproto.RecoveryID{Time: status.RecoveryTime, Index: status.RecoveryIndex}); recoveryID != r.recoveryID {
+		r.state, r.evidence, r.clearing = state{recoveryID: recoveryID, role: r.role}, evidence{}, clearing{}
 		r.notDue, r.due = nil, nil
 		clear(r.itemCounts[:])
 		r.restartExchange()
 		r.saveState()
 	}
-	if r.epochIndex = 0; !status.IsEpochUnknown {
-		r.epochIndex = status.Applied
+	if r.recoveryCheckedIndex = 0; !status.IsRecoveryUnknown {
+		r.recoveryCheckedIndex = status.Applied
 	}
 	switch {
 	case r.role == roleAdmitted && status.IsReplaced:
@@ -109,15 +109,15 @@ func (r *Releaser) sendHandover() {
 	}
 	for _, node := range r.config.Host.ListPeerNodes() {
 		if node.Operator() == r.config.Self {
-			r.config.Network.Send(node, r.config.Scope.Shard, &wire.Heads{Head: r.own.SignedHead, Certificate: r.certificate, IsBlocked: r.isBlocked})
+			r.config.Network.Send(node, r.config.Scope.Shard, &peerproto.Heads{Head: r.own.SignedHead, Certificate: r.certificate, IsBlocked: r.isBlocked})
 		}
 	}
 }
 
 // handleHandover takes the heads of the operator's previous replica. That one may have held heads of
 // other operators which this one lacks, so the wait after a start begins again.
-func (r *Releaser) handleHandover(message *wire.Heads) {
-	if r.role != roleJoining || message.Head.GetEpoch() != r.epoch {
+func (r *Releaser) handleHandover(message *peerproto.Heads) {
+	if r.role != roleJoining || message.Head.GetRecoveryID() != r.recoveryID {
 		return
 	}
 	r.own, r.certificate = trackedHead{SignedHead: message.Head}, message.Certificate

@@ -5,16 +5,17 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
 // Append appends the stored form of k, which has neither its ID nor the Data of its dealings.
 func (k *State) Append(data []byte) []byte {
-	data = append(wire.AppendBytes(binary.AppendUvarint(data, k.Epoch), k.Business), byte(k.Chain), byte(k.Confirmed))
+	data = append(codec.AppendBytes(binary.AppendUvarint(data, k.DealingAttempt), k.Business), byte(k.Chain), byte(k.Confirmed))
 	data = binary.AppendUvarint(append(data, k.Batch.Context[:]...), uint64(len(k.Wallets)))
 	for _, id := range k.Wallets {
-		data = wire.AppendBytes(data, id)
+		data = codec.AppendBytes(data, id)
 	}
 	data = binary.AppendUvarint(data, uint64(len(k.Dealings)))
 	for _, dealing := range k.Dealings {
@@ -22,7 +23,7 @@ func (k *State) Append(data []byte) []byte {
 	}
 	data = binary.AppendUvarint(data, uint64(len(k.PublicKeys)))
 	for i, publicKey := range k.PublicKeys {
-		data = append(wire.AppendBytes(data, publicKey), k.tree[0][i][:]...)
+		data = append(codec.AppendBytes(data, publicKey), k.tree[0][i][:]...)
 	}
 	for operator := range k.Confirmed.All() {
 		data = append(data, k.confirmations[operator-1][:]...)
@@ -30,18 +31,18 @@ func (k *State) Append(data []byte) []byte {
 	for _, repair := range k.repairs {
 		data = append(binary.AppendUvarint(data, repair.Attempt), byte(repair.Helpers))
 		for _, contribution := range repair.Contributions {
-			data = wire.AppendBytes(data, contribution)
+			data = codec.AppendBytes(data, contribution)
 		}
 	}
-	if k.CreationVersion >= wire.EntryVersion2 || k.Accepted|k.Excluded != 0 {
+	if k.CreationVersion >= logformat.EntryVersion2 || k.Accepted|k.Excluded != 0 {
 		data = append(data, byte(k.CreationVersion), byte(k.Accepted), byte(k.TimedOut), byte(k.Excluded))
 	}
 	return data
 }
 
 // Read inverts Append. Of k.Batch, it sets only the context.
-func (k *State) Read(d *wire.Decoder) {
-	k.Epoch, k.Business = d.ReadUvarint(), d.ReadString()
+func (k *State) Read(d *codec.Decoder) {
+	k.DealingAttempt, k.Business = d.ReadUvarint(), d.ReadString()
 	k.Chain, k.Confirmed = api.Chain(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
 	d.ReadFixed(k.Batch.Context[:])
 	for range d.ReadCount(1) {
@@ -67,8 +68,8 @@ func (k *State) Read(d *wire.Decoder) {
 			repair.Contributions[rank] = d.ReadBytes()
 		}
 	}
-	if k.CreationVersion = wire.EntryVersion1; d.Len() > 0 {
-		k.CreationVersion, k.Accepted = wire.EntryVersion(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
+	if k.CreationVersion = logformat.EntryVersion1; d.Len() > 0 {
+		k.CreationVersion, k.Accepted = logformat.EntryVersion(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
 		k.TimedOut, k.Excluded = cluster.OperatorSet(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -24,40 +24,40 @@ type Environment struct {
 	Shard     cluster.Shard
 	Chain     chain.Chain
 	// Version selects the rules.
-	Version wire.EntryVersion
+	Version logformat.EntryVersion
 	// LoadDealings returns the batch's Dealings with their Data.
 	LoadDealings func() []dkg.Dealing
 }
 
 // SignMessage returns operator's message for this batch. By kind, data is:
 //
-//   - wire.KeyDealing: the result of dkg.Deal;
-//   - wire.KeyComplaint: one byte, the dealer, and then the result of dkg.Complain;
-//   - wire.KeyAcceptance, wire.KeyTimeout and wire.KeyConfirmation: nil;
-//   - wire.KeyRepairRequest: the result of EncodeRepairRequest;
-//   - wire.KeyRepair: one byte, the target, and then the result of dkg.ContributeRepair.
+//   - logformat.KeyDealing: the result of dkg.Deal;
+//   - logformat.KeyComplaint: one byte, the dealer, and then the result of dkg.Complain;
+//   - logformat.KeyAcceptance, logformat.KeyTimeout and logformat.KeyConfirmation: nil;
+//   - logformat.KeyRepairRequest: the result of EncodeRepairRequest;
+//   - logformat.KeyRepair: one byte, the target, and then the result of dkg.ContributeRepair.
 //
-// A message is bound to the epoch, and a repair message to the target's attempt, as k has them.
+// A message is bound to the dealing attempt, and a repair message to the target's attempt, as k has them.
 func (k *State) SignMessage(
 	clusterID cluster.ID, shard cluster.Shard, identity ed25519.PrivateKey,
-	operator cluster.Operator, kind wire.KeyMessageKind, data []byte,
-) wire.KeyMessage {
-	message := wire.KeyMessage{Kind: kind, Batch: k.ID, Operator: operator, Data: data}
+	operator cluster.Operator, kind logformat.KeyMessageKind, data []byte,
+) logformat.KeyMessage {
+	message := logformat.KeyMessage{Kind: kind, Batch: k.ID, Operator: operator, Data: data}
 	message.Signature = [64]byte(ed25519.Sign(identity, k.makeStatement(clusterID, shard, &message)))
 	return message
 }
 
-func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message *wire.KeyMessage) []byte {
+func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message *logformat.KeyMessage) []byte {
 	var repair *Repair
 	content := message.Data
 	switch {
-	case message.Kind == wire.KeyConfirmation:
+	case message.Kind == logformat.KeyConfirmation:
 		return api.AppendWalletsStatement(nil, api.Hash(clusterID), k.Root)
-	case message.Kind == wire.KeyAcceptance || message.Kind == wire.KeyTimeout:
+	case message.Kind == logformat.KeyAcceptance || message.Kind == logformat.KeyTimeout:
 		content = k.Root[:]
-	case message.Kind == wire.KeyRepairRequest:
+	case message.Kind == logformat.KeyRepairRequest:
 		repair = k.GetRepair(message.Operator)
-	case message.Kind == wire.KeyRepair && len(message.Data) > 0:
+	case message.Kind == logformat.KeyRepair && len(message.Data) > 0:
 		repair = k.GetRepair(cluster.Operator(message.Data[0]))
 	}
 	var attempt uint64
@@ -71,7 +71,7 @@ func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message
 
 // Apply returns the state after message, or nil if message is invalid or has no effect. It does not
 // keep the data of a dealing, which the caller stores.
-func (k *State) Apply(e *Environment, message *wire.KeyMessage) *State {
+func (k *State) Apply(e *Environment, message *logformat.KeyMessage) *State {
 	sender, data := message.Operator, message.Data
 	//guard:reject I2 only=VerifyStatement ledger.TestUnexpectedKeyMessagesHaveNoEffect
 	if !sender.IsValid() || !k.expectsMessage(message, e.Version) ||
@@ -80,26 +80,26 @@ func (k *State) Apply(e *Environment, message *wire.KeyMessage) *State {
 	}
 	next := new(*k)
 	switch message.Kind {
-	case wire.KeyDealing:
+	case logformat.KeyDealing:
 		if !next.addDealing(e, dkg.Dealing{Dealer: sender, Data: data}) {
 			return nil
 		}
-	case wire.KeyComplaint:
+	case logformat.KeyComplaint:
 		dealer := cluster.Operator(data[0])
-		//guard:reject I2 ledger.TestComplaintStartsAnEpochWithoutTheDealer
+		//guard:reject I2 ledger.TestComplaintStartsADealingAttemptWithoutTheDealer
 		if dkg.VerifyComplaint(k.Batch, e.LoadDealings()[k.FindDealing(dealer)], sender, data[1:]) != nil {
 			return nil
 		}
-		return k.startEpochWithout(dealer)
-	case wire.KeyAcceptance:
+		return k.startDealingAttemptWithout(dealer)
+	case logformat.KeyAcceptance:
 		next.Accepted = k.Accepted.With(sender)
-	case wire.KeyTimeout:
+	case logformat.KeyTimeout:
 		next.TimedOut = k.TimedOut.With(sender)
-	case wire.KeyConfirmation:
+	case logformat.KeyConfirmation:
 		next.Confirmed, next.confirmations[sender-1] = k.Confirmed.With(sender), message.Signature
-	case wire.KeyRepairRequest:
+	case logformat.KeyRepairRequest:
 		next.repairs[sender-1] = Repair{Attempt: k.repairs[sender-1].Attempt + 1, Helpers: cluster.OperatorSet(data[0])}
-	case wire.KeyRepair:
+	case logformat.KeyRepair:
 		repair := next.GetRepair(cluster.Operator(data[0]))
 		repair.Contributions[repair.Helpers.Rank(sender)] = bytes.Clone(data[1:])
 	}
@@ -107,31 +107,31 @@ func (k *State) Apply(e *Environment, message *wire.KeyMessage) *State {
 }
 
 // expectsMessage makes the checks that need no cryptography, so that repeats cost nothing.
-func (k *State) expectsMessage(message *wire.KeyMessage, version wire.EntryVersion) bool {
+func (k *State) expectsMessage(message *logformat.KeyMessage, version logformat.EntryVersion) bool {
 	sender, data, hasKeys := message.Operator, message.Data, k.PublicKeys != nil
 	//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect ledger.TestNewKeyMessagesNeedEntryVersion2
-	awaitsVerdicts := version >= wire.EntryVersion2 && hasKeys && !k.IsFinal()
+	awaitsVerdicts := version >= logformat.EntryVersion2 && hasKeys && !k.IsFinal()
 	switch message.Kind {
-	case wire.KeyDealing:
+	case logformat.KeyDealing:
 		dealingVersion := byte(dkg.DealingVersion1)
-		if version >= wire.EntryVersion2 {
+		if version >= logformat.EntryVersion2 {
 			dealingVersion = dkg.DealingVersion2
 		}
 		return k.AwaitsDealing(sender) && len(data) > 0 && data[0] == dealingVersion
-	case wire.KeyComplaint:
+	case logformat.KeyComplaint:
 		return awaitsVerdicts && !k.Accepted.Contains(sender) && len(data) > 0 && k.FindDealing(cluster.Operator(data[0])) >= 0
-	case wire.KeyAcceptance:
+	case logformat.KeyAcceptance:
 		//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect
 		return awaitsVerdicts && !k.Accepted.Contains(sender) && len(data) == 0
-	case wire.KeyTimeout:
+	case logformat.KeyTimeout:
 		//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect
 		return awaitsVerdicts && k.Accepted.Contains(sender) && !k.TimedOut.Contains(sender) && len(data) == 0
-	case wire.KeyConfirmation:
+	case logformat.KeyConfirmation:
 		//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect
 		return hasKeys && !k.Confirmed.Contains(sender) && len(data) == 0
-	case wire.KeyRepairRequest:
+	case logformat.KeyRepairRequest:
 		return len(data) > 0 && k.expectsRepairRequest(sender, data, version)
-	case wire.KeyRepair:
+	case logformat.KeyRepair:
 		//guard:reject I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect
 		if len(data) < 2 || len(data) > maxContributionSize {
 			return false
@@ -143,9 +143,9 @@ func (k *State) expectsMessage(message *wire.KeyMessage, version wire.EntryVersi
 	return false
 }
 
-func (k *State) expectsRepairRequest(target cluster.Operator, data []byte, version wire.EntryVersion) bool {
+func (k *State) expectsRepairRequest(target cluster.Operator, data []byte, version logformat.EntryVersion) bool {
 	helpers, expected := cluster.OperatorSet(data[0]), data[:1]
-	if version >= wire.EntryVersion2 {
+	if version >= logformat.EntryVersion2 {
 		expected = k.EncodeRepairRequest(target, helpers)
 	}
 	//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect
@@ -179,11 +179,11 @@ func (k *State) addDealing(e *Environment, dealing dkg.Dealing) bool {
 	return true
 }
 
-// startEpochWithout discards the dealings and their keys. The new context invalidates all earlier messages.
-func (k *State) startEpochWithout(dealer cluster.Operator) *State {
+// startDealingAttemptWithout discards the dealings and their keys. The new context invalidates all earlier messages.
+func (k *State) startDealingAttemptWithout(dealer cluster.Operator) *State {
 	next := &State{
 		ID: k.ID, Batch: k.Batch, Business: k.Business, Chain: k.Chain, Wallets: k.Wallets, CreationVersion: k.CreationVersion,
-		Epoch: k.Epoch + 1, Excluded: k.Excluded.With(dealer),
+		DealingAttempt: k.DealingAttempt + 1, Excluded: k.Excluded.With(dealer),
 	}
 	next.Batch.Context = sha256.Sum256(slices.Concat([]byte("cuvane-key-epoch-v1\n"), k.Batch.Context[:], []byte{byte(dealer)}))
 	return next

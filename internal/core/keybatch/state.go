@@ -3,7 +3,7 @@
 //
 //  1. Dealings. The first three valid ones determine the keys.
 //  2. Verdicts. Each operator decrypts its shares, and sends an acceptance or a complaint. A valid
-//     complaint discards the keys, and a new epoch starts at step 1 without that dealer. An operator
+//     complaint discards the keys, and a new dealing attempt starts at step 1 without that dealer. An operator
 //     that has accepted sends a timeout when it has stopped waiting for the missing verdicts. The keys
 //     are final after five acceptances or three timeouts, so two operators cannot end the wait.
 //  3. Confirmations. Each operator that has its shares signs the addresses. The wallets can be used
@@ -20,7 +20,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
@@ -28,20 +28,20 @@ import (
 // State is the key generation of up to dkg.MaxKeys wallets of one business and chain. It is
 // immutable; a change makes a new value.
 type State struct {
-	ID       wire.KeyBatchID
+	ID       logformat.KeyBatchID
 	Batch    dkg.Batch
 	Business string
 	Chain    api.Chain
 	// Wallets holds the ID of the wallet that has each key.
 	Wallets []string
 	// CreationVersion is the entry version under which the batch was created.
-	CreationVersion wire.EntryVersion
-	// Epoch counts the valid complaints, and Excluded holds the dealers that they were about. An excluded
-	// operator still receives shares. Each epoch has its own Batch.Context.
-	Epoch    uint64
-	Excluded cluster.OperatorSet
+	CreationVersion logformat.EntryVersion
+	// DealingAttempt counts the valid complaints, and Excluded holds the dealers that they were about. An excluded
+	// operator still receives shares. Each dealing attempt has its own Batch.Context.
+	DealingAttempt uint64
+	Excluded       cluster.OperatorSet
 
-	// Dealings are the first three valid ones of this epoch, in log order.
+	// Dealings are the first three valid ones of this dealing attempt, in log order.
 	Dealings []dkg.Dealing
 	// PublicKeys and Root, that of the Merkle tree over the addresses, are set with the third dealing.
 	PublicKeys [][]byte
@@ -64,7 +64,7 @@ func (k *State) FindDealing(dealer cluster.Operator) int {
 
 // AwaitsDealing reports whether the batch would take a valid dealing from dealer.
 func (k *State) AwaitsDealing(dealer cluster.Operator) bool {
-	//guard:require I2 ledger.TestWalletsNeedThreeValidDealingsAndConfirmations ledger.TestComplaintStartsAnEpochWithoutTheDealer
+	//guard:require I2 ledger.TestWalletsNeedThreeValidDealingsAndConfirmations ledger.TestComplaintStartsADealingAttemptWithoutTheDealer
 	return k.PublicKeys == nil && !k.Excluded.Contains(dealer) && k.FindDealing(dealer) < 0
 }
 

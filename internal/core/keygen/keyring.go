@@ -14,8 +14,8 @@ const maxCachedBatches = 1 << 16
 
 // sharingID identifies one sharing of one batch of keys. The root binds the wallets and their addresses.
 type sharingID struct {
-	root  [32]byte
-	epoch uint64
+	root           [32]byte
+	dealingAttempt uint64
 }
 
 // Keyring decrypts this operator's key shares from the ledger's key batches and caches them. Shares
@@ -34,7 +34,7 @@ func NewKeyring(operator cluster.Operator, decryptionKey [32]byte) *Keyring {
 
 // GetCachedShares returns the shares of batch, or nil. batch need not hold its dealings.
 func (k *Keyring) GetCachedShares(batch *keybatch.State) []group.Scalar {
-	shares, _ := k.cache.Peek(sharingID{batch.Root, batch.Epoch}) // Get would also rewrite four cold list nodes.
+	shares, _ := k.cache.Peek(sharingID{batch.Root, batch.DealingAttempt}) // Get would also rewrite four cold list nodes.
 	return shares
 }
 
@@ -56,7 +56,7 @@ func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.cache.Add(sharingID{batch.Root, batch.Epoch}, shares)
+	k.cache.Add(sharingID{batch.Root, batch.DealingAttempt}, shares)
 	return shares, nil
 }
 

@@ -13,8 +13,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -36,10 +37,10 @@ const (
 
 // Ledger is the part of a ledger.Ledger that a Participant reads.
 type Ledger interface {
-	GetKeyBatch(wire.KeyBatchID) (*keybatch.State, error)
-	FindKeySummary(wire.KeyBatchID) *keybatch.State
-	ListUnconfirmedBatches(operator cluster.Operator, after wire.KeyBatchID, limit int) ([]wire.KeyBatchID, error)
-	ListRepairBatches(after wire.KeyBatchID, limit int) ([]wire.KeyBatchID, error)
+	GetKeyBatch(logformat.KeyBatchID) (*keybatch.State, error)
+	FindKeySummary(logformat.KeyBatchID) *keybatch.State
+	ListUnconfirmedBatches(operator cluster.Operator, after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error)
+	ListRepairBatches(after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error)
 }
 
 // Config holds all that a Participant uses.
@@ -70,14 +71,14 @@ type Config struct {
 
 // task computes the messages of one step of one key batch, and sends them until the step changes.
 type task struct {
-	batchID wire.KeyBatchID
+	batchID logformat.KeyBatchID
 	step    step
 	// missingVerdicts holds the operators that have not accepted their shares.
 	missingVerdicts cluster.OperatorSet
 	verdictWait
 	// isStarted says that the messages are being computed or have been.
 	isStarted bool
-	messages  []wire.KeyMessage
+	messages  []logformat.KeyMessage
 	// sendAt is when to send the messages. sentTo is the leader that got them last.
 	sendAt    time.Duration
 	sentTo    cluster.NodeID
@@ -87,7 +88,7 @@ type task struct {
 // getRank puts last the batches that three other operators have confirmed. An operator that was absent has
 // many of those, and each new creation waits for its verdict.
 func (t *task) getRank() int {
-	if t.step.kind == 0 || t.step.kind == wire.KeyConfirmation && t.step.helpers != 0 {
+	if t.step.kind == 0 || t.step.kind == logformat.KeyConfirmation && t.step.helpers != 0 {
 		return 1
 	}
 	return 0
@@ -98,15 +99,15 @@ func (t *task) getRank() int {
 // operator that was down verifies its shares when it catches up. It runs on the shard's event loop.
 type Participant struct {
 	config Config
-	tasks  map[wire.KeyBatchID]*task
+	tasks  map[logformat.KeyBatchID]*task
 	// ordered holds the tasks by rank, then oldest first. One that is not in tasks any more is obsolete.
 	ordered     []*task
 	nextProcess time.Duration
 	// reviewID is the batch that reviewOldBatches reads at nextReview, or zero when it has finished.
-	reviewID   wire.KeyBatchID
+	reviewID   logformat.KeyBatchID
 	nextReview time.Duration
 	// preloadID is the next batch for preloadShares, or zero when it has finished.
-	preloadID    wire.KeyBatchID
+	preloadID    logformat.KeyBatchID
 	isPreloading bool
 	// nextForward is the earliest time at which another batch's dealings may be forwarded.
 	nextForward time.Duration
@@ -116,12 +117,12 @@ type Participant struct {
 
 // NewParticipant returns a Participant that has a task for each unfinished batch in config.Ledger.
 func NewParticipant(config Config) (*Participant, error) {
-	p := &Participant{config: config, tasks: make(map[wire.KeyBatchID]*task), reviewID: 1, preloadID: 1}
-	listUnconfirmed := func(after wire.KeyBatchID, limit int) ([]wire.KeyBatchID, error) {
+	p := &Participant{config: config, tasks: make(map[logformat.KeyBatchID]*task), reviewID: 1, preloadID: 1}
+	listUnconfirmed := func(after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error) {
 		return config.Ledger.ListUnconfirmedBatches(config.Self, after, limit)
 	}
-	for _, list := range []func(wire.KeyBatchID, int) ([]wire.KeyBatchID, error){listUnconfirmed, config.Ledger.ListRepairBatches} {
-		for after := wire.KeyBatchID(0); ; {
+	for _, list := range []func(logformat.KeyBatchID, int) ([]logformat.KeyBatchID, error){listUnconfirmed, config.Ledger.ListRepairBatches} {
+		for after := logformat.KeyBatchID(0); ; {
 			ids, err := list(after, batchPageSize)
 			if err != nil {
 				return nil, err
@@ -161,7 +162,7 @@ func (p *Participant) HandleKeyBatch(batch *keybatch.State) {
 func (p *Participant) reviewOldBatches() {
 	for range maxReviewedBatches {
 		batch := p.config.Ledger.FindKeySummary(p.reviewID)
-		if batch == nil || batch.CreationVersion >= wire.EntryVersion2 {
+		if batch == nil || batch.CreationVersion >= logformat.EntryVersion2 {
 			p.reviewID = 0
 			return
 		}
@@ -191,7 +192,7 @@ func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
 	activeCount, responsive := 0, p.config.GetResponsiveOperators()
 	for _, t := range p.ordered {
 		// A task that has stalled no longer holds up later ones.
-		if t.isStarted && (t.messages == nil || t.step.kind == wire.KeyDealing && t.sendCount == 1) {
+		if t.isStarted && (t.messages == nil || t.step.kind == logformat.KeyDealing && t.sendCount == 1) {
 			activeCount++
 		}
 	}
@@ -210,7 +211,7 @@ func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
 			t.sendCount++
 			t.sendAt, t.sentTo = now+resendTimeout*time.Duration(min(t.sendCount, 4)), leader
 			for _, message := range t.messages {
-				p.config.Network.Send(leader, p.config.Shard, &wire.KeyProposal{KeyMessage: message})
+				p.config.Network.Send(leader, p.config.Shard, &peerproto.KeyProposal{KeyMessage: message})
 			}
 		}
 	}
@@ -224,7 +225,7 @@ func (p *Participant) startTask(now time.Duration, t *task) error {
 	}
 	// A task from NewParticipant has no step yet. It may turn out to have nothing to do, or to have to wait.
 	next := findStep(batch, p.config.Self)
-	if next == (step{}) || next != t.step && next.kind == wire.KeyTimeout {
+	if next == (step{}) || next != t.step && next.kind == logformat.KeyTimeout {
 		p.HandleKeyBatch(batch)
 		return nil
 	}

@@ -12,7 +12,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
@@ -40,10 +41,10 @@ type fixture struct {
 func newFixture() *fixture {
 	manifest := new(cluster.Manifest)
 	f := &fixture{batch: &keybatch.State{
-		ID: 1, Batch: dkg.Batch{Group: group.Ed25519, KeyCount: 1}, Wallets: []string{"w"}, CreationVersion: wire.EntryVersion1,
+		ID: 1, Batch: dkg.Batch{Group: group.Ed25519, KeyCount: 1}, Wallets: []string{"w"}, CreationVersion: logformat.EntryVersion1,
 	}}
 	f.environment = keybatch.Environment{
-		Manifest: manifest, Chain: solana.New(), Version: wire.EntryVersion2, LoadDealings: func() []dkg.Dealing { return f.dealings },
+		Manifest: manifest, Chain: solana.New(), Version: logformat.EntryVersion2, LoadDealings: func() []dkg.Dealing { return f.dealings },
 	}
 	for operator := range cluster.AllOperators.All() {
 		manifest.Operators[operator-1].IdentityKey = [32]byte(ed25519.NewKeyFromSeed(getSecret(operator))[32:])
@@ -53,22 +54,22 @@ func newFixture() *fixture {
 	random := rand.NewChaCha8([32]byte{})
 	for dealer := range cluster.NewOperatorSet(1, 2, 3).All() {
 		data := must(dkgtest.DealBadShares(random, f.batch.Batch, dealer, cluster.NewOperatorSet(5)))
-		f.applyMessage(dealer, wire.KeyDealing, data...)
+		f.applyMessage(dealer, logformat.KeyDealing, data...)
 		f.dealings = append(f.dealings, dkg.Dealing{Dealer: dealer, Data: data})
 	}
-	f.environment.Version = wire.EntryVersion1
+	f.environment.Version = logformat.EntryVersion1
 	for operator := range cluster.AllOperators.All() {
-		f.applyMessage(operator, wire.KeyConfirmation)
+		f.applyMessage(operator, logformat.KeyConfirmation)
 	}
 	return f
 }
 
-func (f *fixture) applyMessage(sender cluster.Operator, kind wire.KeyMessageKind, data ...byte) {
-	f.Send(0, 0, &wire.KeyProposal{KeyMessage: f.batch.SignMessage(cluster.ID{}, 0, ed25519.NewKeyFromSeed(getSecret(sender)), sender, kind, data)})
+func (f *fixture) applyMessage(sender cluster.Operator, kind logformat.KeyMessageKind, data ...byte) {
+	f.Send(0, 0, &peerproto.KeyProposal{KeyMessage: f.batch.SignMessage(cluster.ID{}, 0, ed25519.NewKeyFromSeed(getSecret(sender)), sender, kind, data)})
 }
 
-func (f *fixture) Send(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
-	if next := f.batch.Apply(&f.environment, &message.(*wire.KeyProposal).KeyMessage); next != nil {
+func (f *fixture) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+	if next := f.batch.Apply(&f.environment, &message.(*peerproto.KeyProposal).KeyMessage); next != nil {
 		f.batch = next
 		for _, participant := range f.participants {
 			participant.HandleKeyBatch(next)
@@ -76,30 +77,30 @@ func (f *fixture) Send(_ cluster.NodeID, _ cluster.Shard, message wire.Message) 
 	}
 }
 
-func (f *fixture) GetKeyBatch(wire.KeyBatchID) (*keybatch.State, error) {
+func (f *fixture) GetKeyBatch(logformat.KeyBatchID) (*keybatch.State, error) {
 	complete := *f.batch
 	complete.Dealings = f.dealings
 	return &complete, nil
 }
 
-func (f *fixture) FindKeySummary(id wire.KeyBatchID) *keybatch.State {
-	return map[wire.KeyBatchID]*keybatch.State{1: f.batch}[id]
+func (f *fixture) FindKeySummary(id logformat.KeyBatchID) *keybatch.State {
+	return map[logformat.KeyBatchID]*keybatch.State{1: f.batch}[id]
 }
 
-func (*fixture) ListUnconfirmedBatches(cluster.Operator, wire.KeyBatchID, int) ([]wire.KeyBatchID, error) {
+func (*fixture) ListUnconfirmedBatches(cluster.Operator, logformat.KeyBatchID, int) ([]logformat.KeyBatchID, error) {
 	return nil, nil
 }
 
-func (f *fixture) ListRepairBatches(after wire.KeyBatchID, _ int) ([]wire.KeyBatchID, error) {
+func (f *fixture) ListRepairBatches(after logformat.KeyBatchID, _ int) ([]logformat.KeyBatchID, error) {
 	if after == 0 && f.batch.HasIncompleteRepair() {
-		return []wire.KeyBatchID{1}, nil
+		return []logformat.KeyBatchID{1}, nil
 	}
 	return nil, nil
 }
 
 // runUpgradedOperators starts all participants under entry version 2, and runs them for duration.
 func (f *fixture) runUpgradedOperators(duration time.Duration) {
-	f.environment.Version = wire.EntryVersion2
+	f.environment.Version = logformat.EntryVersion2
 	background := work.NewTaskQueue(cluster.OperatorCount, func() {})
 	for operator := range cluster.AllOperators.All() {
 		f.participants = append(f.participants, must(NewParticipant(Config{
@@ -122,9 +123,9 @@ func TestShareThatEntryVersion1LostIsRepairedAfterAnUpgrade(t *testing.T) {
 	helpers := cluster.NewOperatorSet(1, 2, 3)
 	for name, wrongContributors := range map[string]cluster.OperatorSet{"incomplete repair": 0, "wrong repair": helpers} {
 		f := newFixture()
-		f.applyMessage(5, wire.KeyRepairRequest, byte(helpers))
+		f.applyMessage(5, logformat.KeyRepairRequest, byte(helpers))
 		for helper := range wrongContributors.All() {
-			f.applyMessage(helper, wire.KeyRepair, 5, 0)
+			f.applyMessage(helper, logformat.KeyRepair, 5, 0)
 		}
 		keyring := NewKeyring(5, [32]byte(getSecret(5)))
 		if _, err := keyring.LoadShares(must(f.GetKeyBatch(1))); err == nil || !f.batch.Confirmed.Contains(5) {
@@ -158,7 +159,7 @@ func TestNewBatchDoesNotWaitForOldConfirmations(t *testing.T) {
 func TestSharesAreCachedBeforeTheFirstPayment(t *testing.T) {
 	f := newFixture()
 	// Nothing else may need the shares: batches of version 1 are reviewed, and unconfirmed ones verified.
-	f.batch.CreationVersion, f.batch.Confirmed = wire.EntryVersion2, cluster.AllOperators
+	f.batch.CreationVersion, f.batch.Confirmed = logformat.EntryVersion2, cluster.AllOperators
 	f.runUpgradedOperators(4 * processInterval)
 	for _, participant := range f.participants {
 		config := &participant.config

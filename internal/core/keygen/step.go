@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -15,7 +15,7 @@ import (
 // value means that the operator has nothing to do.
 type step struct {
 	// kind is the message that key generation needs from this operator, or zero.
-	kind wire.KeyMessageKind
+	kind logformat.KeyMessageKind
 	// helpers holds the operators that can repair this operator's shares, if there are enough of them.
 	// It stays empty for an operator that confirmed the shares that it was dealt.
 	helpers             cluster.OperatorSet
@@ -28,21 +28,21 @@ type step struct {
 func findStep(batch *keybatch.State, self cluster.Operator) (next step) {
 	if batch.PublicKeys == nil {
 		if batch.AwaitsDealing(self) {
-			next.kind = wire.KeyDealing
+			next.kind = logformat.KeyDealing
 		}
 		return next
 	}
 	//guard:reject I2 sim.TestLeaderCannotSkipTheVerdictsUnnoticed
 	if !batch.IsFinal() {
 		if !batch.Accepted.Contains(self) {
-			next.kind = wire.KeyAcceptance
+			next.kind = logformat.KeyAcceptance
 		} else if !batch.TimedOut.Contains(self) {
-			next.kind = wire.KeyTimeout
+			next.kind = logformat.KeyTimeout
 		}
 		return next
 	}
 	if !batch.Confirmed.Contains(self) {
-		next.kind = wire.KeyConfirmation
+		next.kind = logformat.KeyConfirmation
 	}
 	// An operator checks its own repair even after it has confirmed, because under entry version 1 a
 	// late request could replace the repair that the confirmation was based on.
@@ -61,8 +61,8 @@ func findStep(batch *keybatch.State, self cluster.Operator) (next step) {
 }
 
 // computeMessages runs on a background worker.
-func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []wire.KeyMessage) {
-	add := func(kind wire.KeyMessageKind, data []byte, err error) {
+func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []logformat.KeyMessage) {
+	add := func(kind logformat.KeyMessageKind, data []byte, err error) {
 		if err != nil {
 			c.raiseAlarm(batch, err)
 			return
@@ -70,9 +70,9 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []w
 		messages = append(messages, batch.SignMessage(c.ClusterID, c.Shard, c.Identity, c.Self, kind, data))
 	}
 	c.PrepareSigning(batch.Batch.Group)
-	if next.kind == wire.KeyDealing {
+	if next.kind == logformat.KeyDealing {
 		dealing, err := dkg.Deal(c.Random, batch.Batch, c.Self)
-		add(wire.KeyDealing, dealing, err)
+		add(logformat.KeyDealing, dealing, err)
 		return messages
 	}
 
@@ -86,9 +86,9 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []w
 		c.raiseAlarm(batch, err)
 		if fault, isDealerError := errors.AsType[*dkg.DealerError](err); isDealerError && !batch.IsFinal() {
 			complaint, err := c.encodeComplaint(batch.Batch, batch.Dealings[batch.FindDealing(fault.Dealer)])
-			add(wire.KeyComplaint, complaint, err)
+			add(logformat.KeyComplaint, complaint, err)
 		} else if next.helpers != 0 {
-			add(wire.KeyRepairRequest, batch.EncodeRepairRequest(c.Self, chooseHelpers(next.helpers, next.ownAttempt)), nil)
+			add(logformat.KeyRepairRequest, batch.EncodeRepairRequest(c.Self, chooseHelpers(next.helpers, next.ownAttempt)), nil)
 		}
 	case next.kind != 0:
 		add(next.kind, nil, nil)
@@ -96,14 +96,14 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []w
 		for target := range cluster.AllOperators.All() {
 			if next.repairAttempts[target-1] != 0 {
 				contribution, err := dkg.ContributeRepair(describeRepair(batch, target), c.Self, c.Keyring.decryptionKey, shares)
-				add(wire.KeyRepair, append([]byte{byte(target)}, contribution...), err)
+				add(logformat.KeyRepair, append([]byte{byte(target)}, contribution...), err)
 			}
 		}
 	}
 	return messages
 }
 
-// encodeComplaint returns the data of a wire.KeyComplaint about a dealing that has passed dkg.VerifyDealing.
+// encodeComplaint returns the data of a logformat.KeyComplaint about a dealing that has passed dkg.VerifyDealing.
 func (c *Config) encodeComplaint(batch dkg.Batch, dealing dkg.Dealing) ([]byte, error) {
 	proof, err := dkg.Complain(batch, dealing, c.Self, c.Keyring.decryptionKey)
 	return append([]byte{byte(dealing.Dealer)}, proof...), err

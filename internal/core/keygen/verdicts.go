@@ -6,12 +6,13 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
 // A verdict can be missing because the leader withholds the dealings from an operator, or drops its
-// complaint. So before an operator sends a wire.KeyTimeout, it forwards the dealings to the responsive
+// complaint. So before an operator sends a logformat.KeyTimeout, it forwards the dealings to the responsive
 // operators without a verdict. If one answers with a valid complaint, it proposes that instead. Keys
 // that an honest operator has not accepted are final only after an honest operator's timeout.
 const (
@@ -26,7 +27,7 @@ const (
 	maxForwardedDealings = cluster.Threshold * int(complaintTimeout/forwardInterval)
 )
 
-// verdictWait is the state of a wire.KeyTimeout that has not been sent.
+// verdictWait is the state of a logformat.KeyTimeout that has not been sent.
 type verdictWait struct {
 	forwardAt, deadline time.Duration
 	forwardedTo         cluster.OperatorSet
@@ -34,11 +35,11 @@ type verdictWait struct {
 	complainant cluster.Operator
 }
 
-// awaitVerdicts forwards the dealings when that is due, and reports whether t is a wire.KeyTimeout that
+// awaitVerdicts forwards the dealings when that is due, and reports whether t is a logformat.KeyTimeout that
 // must not be sent yet.
 func (p *Participant) awaitVerdicts(now time.Duration, t *task, responsive cluster.OperatorSet) (isWaiting bool, err error) {
 	awaited := t.missingVerdicts & responsive
-	if t.step.kind != wire.KeyTimeout || awaited == 0 {
+	if t.step.kind != logformat.KeyTimeout || awaited == 0 {
 		return false, nil
 	}
 	if t.forwardAt == 0 {
@@ -58,7 +59,7 @@ func (p *Participant) awaitVerdicts(now time.Duration, t *task, responsive clust
 	return true, p.forwardDealings(t.batchID, recipients)
 }
 
-func (p *Participant) forwardDealings(id wire.KeyBatchID, recipients cluster.OperatorSet) error {
+func (p *Participant) forwardDealings(id logformat.KeyBatchID, recipients cluster.OperatorSet) error {
 	batch, err := p.config.Ledger.GetKeyBatch(id)
 	if err != nil {
 		return err
@@ -69,7 +70,7 @@ func (p *Participant) forwardDealings(id wire.KeyBatchID, recipients cluster.Ope
 		}
 		for _, dealing := range batch.Dealings {
 			//guard:effect I2 sim.TestDishonestLeaderCannotHideBadDealing
-			p.config.Network.Send(node, p.config.Shard, &wire.ForwardedDealing{
+			p.config.Network.Send(node, p.config.Shard, &peerproto.ForwardedDealing{
 				Batch: id, Context: batch.Batch.Context, Group: batch.Batch.Group, KeyCount: uint8(batch.Batch.KeyCount),
 				Dealer: dealing.Dealer, Data: dealing.Data,
 			})
@@ -81,7 +82,7 @@ func (p *Participant) forwardDealings(id wire.KeyBatchID, recipients cluster.Ope
 // HandleForwardedDealing answers with a complaint if the dealing gives this operator wrong shares. It
 // does not use the ledger, so a replica that lags or is halted answers too. Nothing in message needs to
 // be authentic, because a complaint reveals only what the author of that very dealing knows.
-func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *wire.ForwardedDealing) {
+func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerproto.ForwardedDealing) {
 	c, queuedCount := &p.config, &p.forwardedCounts[from.Operator()-1]
 	checkDealing := func() {
 		if complaint := c.makeComplaint(message); complaint != nil {
@@ -96,7 +97,7 @@ func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *wire.
 }
 
 // makeComplaint returns nil if the dealing is invalid, or its shares are correct.
-func (c *Config) makeComplaint(message *wire.ForwardedDealing) *wire.DealingComplaint {
+func (c *Config) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.DealingComplaint {
 	batch := keybatch.State{ID: message.Batch, Batch: dkg.NewBatch(c.Manifest, message.Group, message.Context, int(message.KeyCount))}
 	//guard:reject I2 TestAlteredDealingGetsNoComplaint
 	if dkg.VerifyDealing(batch.Batch, message.Dealer, message.Data) != nil {
@@ -106,14 +107,14 @@ func (c *Config) makeComplaint(message *wire.ForwardedDealing) *wire.DealingComp
 	if err != nil {
 		return nil
 	}
-	signed := batch.SignMessage(c.ClusterID, c.Shard, c.Identity, c.Self, wire.KeyComplaint, data)
-	return &wire.DealingComplaint{KeyProposal: wire.KeyProposal{KeyMessage: signed}}
+	signed := batch.SignMessage(c.ClusterID, c.Shard, c.Identity, c.Self, logformat.KeyComplaint, data)
+	return &peerproto.DealingComplaint{KeyProposal: peerproto.KeyProposal{KeyMessage: signed}}
 }
 
 // HandleComplaint takes the answer to a forwarded dealing. It returns only an error of the disk.
-func (p *Participant) HandleComplaint(complaint wire.KeyMessage) error {
+func (p *Participant) HandleComplaint(complaint logformat.KeyMessage) error {
 	c, t := &p.config, p.tasks[complaint.Batch]
-	if complaint.Kind != wire.KeyComplaint || t == nil || t.step.kind != wire.KeyTimeout || t.complainant != 0 {
+	if complaint.Kind != logformat.KeyComplaint || t == nil || t.step.kind != logformat.KeyTimeout || t.complainant != 0 {
 		return nil
 	}
 	batch, err := c.Ledger.GetKeyBatch(t.batchID)
@@ -121,7 +122,7 @@ func (p *Participant) HandleComplaint(complaint wire.KeyMessage) error {
 		return err
 	}
 	environment := &keybatch.Environment{
-		Manifest: c.Manifest, ClusterID: c.ClusterID, Shard: c.Shard, Version: wire.EntryVersion2,
+		Manifest: c.Manifest, ClusterID: c.ClusterID, Shard: c.Shard, Version: logformat.EntryVersion2,
 		LoadDealings: func() []dkg.Dealing { return batch.Dealings },
 	}
 	if batch.Apply(environment, &complaint) == nil {
@@ -130,7 +131,7 @@ func (p *Participant) HandleComplaint(complaint wire.KeyMessage) error {
 	c.raiseAlarm(batch, fmt.Errorf("operator %d dealt wrong shares to operator %d, and the log lacks the complaint", complaint.Data[0], complaint.Operator))
 	p.addTask(&task{
 		batchID: t.batchID, step: t.step, verdictWait: verdictWait{complainant: complaint.Operator},
-		isStarted: true, messages: []wire.KeyMessage{complaint},
+		isStarted: true, messages: []logformat.KeyMessage{complaint},
 	})
 	return nil
 }

@@ -5,19 +5,20 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
 // newVerdictFixture returns a batch that operators 1 to 3 have accepted, and its first dealing.
-func newVerdictFixture() (*fixture, *wire.ForwardedDealing) {
+func newVerdictFixture() (*fixture, *peerproto.ForwardedDealing) {
 	f := newFixture()
 	f.batch.Confirmed = 0
 	f.runUpgradedOperators(0)
 	for operator := range cluster.NewOperatorSet(1, 2, 3).All() {
-		f.applyMessage(operator, wire.KeyAcceptance)
+		f.applyMessage(operator, logformat.KeyAcceptance)
 	}
-	return f, &wire.ForwardedDealing{Batch: 1, Group: f.batch.Batch.Group, KeyCount: 1, Dealer: 1, Data: slices.Clone(f.dealings[0].Data)}
+	return f, &peerproto.ForwardedDealing{Batch: 1, Group: f.batch.Batch.Group, KeyCount: 1, Dealer: 1, Data: slices.Clone(f.dealings[0].Data)}
 }
 
 // Such a complaint would reveal the correct shares of the original dealing.
@@ -45,19 +46,19 @@ func TestComplaintReplacesTimeoutOnlyWhileItIsValid(t *testing.T) {
 		}
 	}
 	complaint := f.participants[4].config.makeComplaint(forwarded).KeyMessage
-	copied := f.batch.SignMessage(cluster.ID{}, 0, f.participants[3].config.Identity, 4, wire.KeyComplaint, complaint.Data)
+	copied := f.batch.SignMessage(cluster.ID{}, 0, f.participants[3].config.Identity, 4, logformat.KeyComplaint, complaint.Data)
 	must(0, f.participants[1].HandleComplaint(copied))
 	expectComplainant("a false complaint", 0)
 	must(0, f.participants[1].HandleComplaint(complaint))
-	f.applyMessage(4, wire.KeyAcceptance)
+	f.applyMessage(4, logformat.KeyAcceptance)
 	expectComplainant("a valid complaint", 5)
-	f.applyMessage(1, wire.KeyTimeout)
+	f.applyMessage(1, logformat.KeyTimeout)
 	expectComplainant("another operator's timeout", 5)
 
 	f, _ = newVerdictFixture()
 	must(0, f.participants[1].HandleComplaint(complaint))
 	expectComplainant("a valid complaint", 5)
-	f.applyMessage(5, wire.KeyAcceptance)
+	f.applyMessage(5, logformat.KeyAcceptance)
 	expectComplainant("the complainant's acceptance", 0)
 }
 
@@ -72,7 +73,7 @@ func TestFloodOfForwardedDealingsDoesNotDelayAnotherOperator(t *testing.T) {
 	for range shardCount {
 		participant := must(NewParticipant(config))
 		for range maxForwardedDealings + 1 {
-			participant.HandleForwardedDealing(cluster.NewNodeID(1, 1), new(wire.ForwardedDealing))
+			participant.HandleForwardedDealing(cluster.NewNodeID(1, 1), new(peerproto.ForwardedDealing))
 		}
 	}
 	must(NewParticipant(config)).HandleForwardedDealing(cluster.NewNodeID(3, 1), forwarded)
@@ -91,4 +92,4 @@ func TestFloodOfForwardedDealingsDoesNotDelayAnotherOperator(t *testing.T) {
 // replyCounter is a network that counts the messages that it is given.
 type replyCounter struct{ count int }
 
-func (c *replyCounter) Send(cluster.NodeID, cluster.Shard, wire.Message) { c.count++ }
+func (c *replyCounter) Send(cluster.NodeID, cluster.Shard, peerproto.Message) { c.count++ }

@@ -2,7 +2,8 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // applyChange executes an admin request whose signature is valid. requestKey is its hash.
@@ -10,7 +11,7 @@ import (
 // A signed request stays valid for minutes, and anyone who saw it can send it again. So the ledger
 // remembers each one that could later have another effect than it had: a freeze that may be lifted, and a
 // vote. Entry version 1, which has no rejections, also remembers an edit whose version was too early.
-func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer {
+func (l *Ledger) applyChange(request *logformat.Request, requestKey indexKey) answer {
 	l.recordPossession(request)
 	check := l.checkChange(request)
 	_, isReplay := l.get(requestKey[:])
@@ -31,7 +32,7 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 	}
 	// These requests name no policy version, so one that changes nothing now could take effect if it were
 	// replayed later.
-	isRepeatable := isFreeze(request) || request.Kind == wire.PutWithdrawal || request.Kind == wire.RotateAgent
+	isRepeatable := isFreeze(request) || request.Kind == logformat.PutWithdrawal || request.Kind == logformat.RotateAgent
 	a := answer{problem: check.problem, business: b}
 	switch {
 	case b == nil && check.problem == nil:
@@ -50,47 +51,47 @@ func (l *Ledger) applyChange(request *wire.Request, requestKey indexKey) answer 
 	default:
 		l.applyFreeze(b, request)
 	}
-	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && l.version < wire.EntryVersion2 {
+	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && l.version < logformat.EntryVersion2 {
 		l.set(requestKey[:], nil)
 	}
 	return a
 }
 
-func newReplayConflict(request *wire.Request) *api.Problem {
+func newReplayConflict(request *logformat.Request) *api.Problem {
 	return api.NewProblem(api.ProblemVersionConflict,
 		"the request with %s %d was executed before, and the policy has changed since; sign it again to repeat it",
 		api.HeaderTimestamp, request.Timestamp)
 }
 
-func newChange(request *wire.Request) *ChangeRecord {
+func newChange(request *logformat.Request) *ChangeRecord {
 	switch request.Kind {
-	case wire.PutBusiness:
+	case logformat.PutBusiness:
 		return newBusinessChange(request.Business, request.BusinessPolicy)
-	case wire.PutWalletPolicy:
+	case logformat.PutWalletPolicy:
 		return newWalletChange(request.Business, request.Wallet, request.WalletPolicy)
-	case wire.PutWithdrawal:
+	case logformat.PutWithdrawal:
 		return newWithdrawalChange(request.Business, request.Wallet, request.RequestID, request.Withdrawal)
-	case wire.CloseWallet:
+	case logformat.CloseWallet:
 		return newChangeRecord(api.ChangeCloseWallet, request.Business, request.Wallet, nil)
-	case wire.RotateAgent:
+	case logformat.RotateAgent:
 		return newRotationChange(request.Business, request.Rotation)
 	default:
 		return newCreationChange(request.Business, request.Wallets)
 	}
 }
 
-func (l *Ledger) createBusiness(request *wire.Request) *business {
+func (l *Ledger) createBusiness(request *logformat.Request) *business {
 	l.businessCount++
 	b := newBusiness(request.Business, l.businessCount)
 	b.eventHead = StartEventChain(l.clusterID, b.id)
-	l.set(l.makeBusinessKey(prefixBusinessID, b.number), wire.AppendBytes(nil, b.id))
+	l.set(l.makeBusinessKey(prefixBusinessID, b.number), codec.AppendBytes(nil, b.id))
 	c := newChange(request)
-	c.Required, c.Calls = 1, []wire.SignedCall{request.GetSignedCall()}
+	c.Required, c.Calls = 1, []logformat.SignedCall{request.GetSignedCall()}
 	l.commitChange(b, c)
 	return b
 }
 
-func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
+func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
 	if !l.acceptRecoveryNonce(freeze, freeze.AppendStatement(nil, l.clusterID, l.shard)) {
 		return
 	}
@@ -102,7 +103,7 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 			l.commitChange(b, c)
 		}
 	}
-	if l.version >= wire.EntryVersion3 {
+	if l.version >= logformat.EntryVersion3 {
 		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.endReservationsAfterLoss()
 		l.markUnfinishedWallets()
@@ -110,18 +111,18 @@ func (l *Ledger) applyFreezeAll(freeze wire.FreezeAll) {
 }
 
 // describeChangeInEffect returns the answer to an admin request that has taken effect.
-func (l *Ledger) describeChangeInEffect(b *business, request *wire.Request) Outcome {
+func (l *Ledger) describeChangeInEffect(b *business, request *logformat.Request) Outcome {
 	switch request.Kind {
-	case wire.PutBusiness, wire.FreezeBusiness:
-		if request.Kind == wire.FreezeBusiness && !b.policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
+	case logformat.PutBusiness, logformat.FreezeBusiness:
+		if request.Kind == logformat.FreezeBusiness && !b.policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
 			return Outcome{BusinessPolicy: &api.BusinessPolicy{Version: b.policy.Version, Frozen: true}}
 		}
 		return Outcome{BusinessPolicy: b.policy.BusinessPolicy}
-	case wire.PutWithdrawal:
+	case logformat.PutWithdrawal:
 		return Outcome{Withdrawal: request.Withdrawal}
-	case wire.RotateAgent:
+	case logformat.RotateAgent:
 		return Outcome{Rotation: request.Rotation}
-	case wire.CreateWallets:
+	case logformat.CreateWallets:
 		return l.describeCreation(b, request)
 	default:
 		return Outcome{WalletPolicy: &l.loadWallet(b, request.Wallet).policy.WalletPolicy}

@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestPlatformOnlyCreatesBusinesses(t *testing.T) {
@@ -145,7 +145,7 @@ func TestOneAdminCannotFillTheProposals(t *testing.T) {
 func TestReplaysHaveNoEffect(t *testing.T) {
 	f := newFixture(t)
 	freeze, redundantFreeze := f.sign(admin1, "POST", "/wallets/w/freeze", nil), f.sign(admin2, "POST", "/wallets/w/freeze", nil)
-	for _, request := range []*wire.Request{freeze, freeze, redundantFreeze} {
+	for _, request := range []*logformat.Request{freeze, freeze, redundantFreeze} {
 		frozen := f.submit(request).WalletPolicy
 		expectEqual(t, "version and frozen", fmt.Sprint(frozen.Version, frozen.Frozen), "2 true")
 	}
@@ -154,7 +154,7 @@ func TestReplaysHaveNoEffect(t *testing.T) {
 	earlyRequest := f.sign(admin1, "PUT", "/wallets/w/policy", early)
 	f.expect(f.submit(earlyRequest), "version_conflict")
 	f.expect(f.submit(f.signUnfreeze(admin1, "/wallets/w/freeze")), "ok")
-	for _, request := range []*wire.Request{freeze, redundantFreeze, earlyRequest} {
+	for _, request := range []*logformat.Request{freeze, redundantFreeze, earlyRequest} {
 		f.expect(f.submit(request), "version_conflict")
 	}
 	f.expect(f.reserve("a", 1), "signing")
@@ -175,9 +175,9 @@ func TestFreezeTakesOneAdminAndLiftingTheQuorum(t *testing.T) {
 }
 
 func (f *fixture) signFreezeAll(signer, operator cluster.Operator, nonce uint64) []byte {
-	freeze := wire.FreezeAll{Operator: operator, Nonce: nonce}
+	freeze := logformat.FreezeAll{Operator: operator, Nonce: nonce}
 	freeze.Signature = [64]byte(ed25519.Sign(newOperator(signer).private, freeze.AppendStatement(nil, f.clusterID, 0)))
-	return wire.AppendFreezeAll(nil, freeze)
+	return logformat.AppendFreezeAll(nil, freeze)
 }
 
 func TestFreezeAll(t *testing.T) {

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The tags of the verdicts that the head's hash covers.
@@ -39,45 +39,45 @@ func (l *Ledger) applyCommands(entry []byte) {
 }
 
 // applyWindow executes at most PrefetchWindow commands, and verifies their records together.
-func (l *Ledger) applyWindow(window []wire.Command) {
+func (l *Ledger) applyWindow(window []logformat.Command) {
 	signatures := l.windowSignatures[:len(window)]
 	defer clear(signatures)
 	for i, command := range window {
-		record, isRecord := command.(*wire.Record)
+		record, isRecord := command.(*logformat.Record)
 		if !isRecord {
 			l.applyCommand(command)
 			continue
 		}
-		if l.version >= wire.EntryVersion3 && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
+		if l.version >= logformat.EntryVersion3 && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
 			l.verifyRecords(window[i:], signatures[i:])
 		}
 		l.applyRecord(record, signatures[i].isValid)
 	}
 }
 
-func (l *Ledger) applyCommand(command wire.Command) {
+func (l *Ledger) applyCommand(command logformat.Command) {
 	switch command := command.(type) {
-	case *wire.CompactPayment:
+	case *logformat.CompactPayment:
 		l.applyCompactPayment(command)
-	case *wire.Seal:
+	case *logformat.Seal:
 		l.applySeal(command)
-	case *wire.Failure:
+	case *logformat.Failure:
 		l.applyFailure(command)
-	case *wire.SignedCall:
+	case *logformat.SignedCall:
 		l.applySignedCall(command)
-	case *wire.Abort:
+	case *logformat.Abort:
 		l.applyAbort(command)
-	case *wire.KeyMessage:
+	case *logformat.KeyMessage:
 		l.applyKeyMessage(*command)
-	case *wire.Rejection:
+	case *logformat.Rejection:
 		l.applyRejection(command)
-	case *wire.FreezeAll:
+	case *logformat.FreezeAll:
 		l.applyFreezeAll(*command)
-	case *wire.Renumbering:
-		l.acceptRecoveryNonce(wire.FreezeAll(*command), command.AppendStatement(nil, l.clusterID, l.shard))
-	case *wire.Divergence:
+	case *logformat.Renumbering:
+		l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.clusterID, l.shard))
+	case *logformat.Divergence:
 		l.applyDivergence(command)
-	case *wire.Checkpoint:
+	case *logformat.Checkpoint:
 		if l.err == nil {
 			l.observer.HandleCheckpoint(*command)
 		}

@@ -2,19 +2,19 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // resolveDecision returns the payment of an approver's decision or of a cancellation, or a problem.
-func (l *Ledger) resolveDecision(request *wire.Request) answer {
+func (l *Ledger) resolveDecision(request *logformat.Request) answer {
 	allowed := roleApprover
-	if request.Kind == wire.CancelPayment {
+	if request.Kind == logformat.CancelPayment {
 		allowed = roleAdmin | roleAgent
 	}
 	p, problem := l.authorizePayment(request.Key, allowed, request.Business, request.Wallet, request.RequestID, l.getRequestTime(request))
 	switch {
-	case problem != nil || request.Kind == wire.CancelPayment:
+	case problem != nil || request.Kind == logformat.CancelPayment:
 	//guard:reject I1 TestNoSenderOfAPaymentCanApproveIt
 	case request.Key == p.record.Agent || request.Key == p.record.Submitter:
 		problem = api.NewProblem(api.ProblemForbidden,
@@ -23,23 +23,23 @@ func (l *Ledger) resolveDecision(request *wire.Request) answer {
 	case request.Intent != p.record.Intent:
 		problem = newIntentConflict(p)
 	//guard:reject I1 TestVersion2LogsGiveTheirStates
-	case p.Phase.isAwaiting() && l.version < wire.EntryVersion3:
+	case p.Phase.isAwaiting() && l.version < logformat.EntryVersion3:
 		problem = p.checkDecisionOrder(request)
 	}
 	return answer{problem: problem, payment: p}
 }
 
-func (l *Ledger) applyDecision(request *wire.Request) answer {
+func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	a := l.resolveDecision(request)
 	if a.problem != nil {
 		return a
 	}
 	p, r := a.payment, &a.payment.record
 	l.expireIfOverdue(p)
-	isOrdered := l.version >= wire.EntryVersion3 && request.Kind == wire.DecidePayment
+	isOrdered := l.version >= logformat.EntryVersion3 && request.Kind == logformat.DecidePayment
 	//guard:reject I3 TestApprovals only=isAwaiting
 	if !p.Phase.isAwaiting() {
-		if l.version >= wire.EntryVersion3 && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
+		if l.version >= logformat.EntryVersion3 && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
 			l.recordLateDecision(p, request)
 		}
 		return a
@@ -66,10 +66,10 @@ func (l *Ledger) applyDecision(request *wire.Request) answer {
 	}
 	if request.Decision != api.DecisionApprove {
 		refusal := &policy.Refusal{Code: api.ReasonApprovalRejected, Detail: request.Key.String()}
-		if request.Kind == wire.CancelPayment {
+		if request.Kind == logformat.CancelPayment {
 			refusal.Code = api.ReasonCanceled
 		}
-		r.Veto = []wire.SignedCall{request.GetSignedCall()}
+		r.Veto = []logformat.SignedCall{request.GetSignedCall()}
 		l.detachPayment(p)
 		l.refusePayment(p, refusal)
 		return a

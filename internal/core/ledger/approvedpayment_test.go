@@ -8,13 +8,13 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestResumingAWaitingPaymentUsesNoQuota(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 300)
-	var rejected *wire.Request
+	var rejected *logformat.Request
 	for i := range MaxRejectionsPerKey + 1 {
 		rejected = f.signPayment(agent1, "a", fmt.Sprint(i), 300)
 		f.expect(f.submitAsLeader(rejected), "request_id_conflict")

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -57,16 +57,16 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 		var commands []byte
 		for _, p := range f.ListOpenPayments() {
 			if p.Phase == PhaseSealed {
-				commands = wire.AppendRecord(commands, newRecord(*p.Seal))
+				commands = logformat.AppendRecord(commands, newRecord(*p.Seal))
 			} else {
-				commands = wire.AppendSeal(commands, newSeal(p))
+				commands = logformat.AppendSeal(commands, newSeal(p))
 			}
 		}
 		for end := min(number+paymentsPerEntry, paymentCount); number < end; number++ {
 			walletID, requestID := ids[zipf.Uint64()], fmt.Sprintf("order-%010d", number)
 			body := f.newPayment(walletID, requestID, f.random.IntN(8), 1+api.Amount(f.random.IntN(1_010_000)))
 			target := businessPath + "/wallets/" + walletID + "/payments/" + requestID
-			commands = f.AppendRequest(commands, must(wire.ParseRequest("PUT", target, agent1.key, f.now, [64]byte{}, must(api.Encode(body)))))
+			commands = f.AppendRequest(commands, must(logformat.ParseRequest("PUT", target, agent1.key, f.now, [64]byte{}, must(api.Encode(body)))))
 		}
 		f.now += 10
 		if f.apply(commands); len(f.entries)%entriesPerFlush == 0 {

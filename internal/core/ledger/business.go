@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 type business struct {
@@ -62,7 +62,7 @@ func (s *store) loadBusiness(id string) *business {
 	}
 	b := newBusiness(id, 0)
 	var policySize int
-	readPolicy := func(d *wire.Decoder) { policySize, b.policy = d.Len(), policy.NewBusiness(policy.ReadBusiness(d)) }
+	readPolicy := func(d *codec.Decoder) { policySize, b.policy = d.Len(), policy.NewBusiness(policy.ReadBusiness(d)) }
 	if !s.decode(s.makeBusinessIDKey(id), b.readCounters) ||
 		!s.decodeRequired(s.makeBusinessKey(prefixBusinessPolicy, b.number), readPolicy) ||
 		!s.decodeRequired(s.makeBusinessKey(prefixAdminState, b.number), b.readAdminState) {
@@ -75,7 +75,7 @@ func (s *store) loadBusiness(id string) *business {
 // loadBusinessByNumber returns nil only after an error.
 func (s *store) loadBusinessByNumber(number uint32) *business {
 	var id string
-	s.decodeRequired(s.makeBusinessKey(prefixBusinessID, number), func(d *wire.Decoder) { id = d.ReadString() })
+	s.decodeRequired(s.makeBusinessKey(prefixBusinessID, number), func(d *codec.Decoder) { id = d.ReadString() })
 	b := s.loadBusiness(id)
 	if b == nil {
 		s.fail(errMissingKey)
@@ -88,7 +88,7 @@ func (b *business) appendCounters(data []byte) []byte {
 	return b.signed.Append(append(data, b.eventHead[:]...))
 }
 
-func (b *business) readCounters(d *wire.Decoder) {
+func (b *business) readCounters(d *codec.Decoder) {
 	b.number, b.eventCount = uint32(d.ReadUvarint()), d.ReadUvarint()
 	b.lastChange, b.lastUnsigned = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(b.eventHead[:])
@@ -96,14 +96,14 @@ func (b *business) readCounters(d *wire.Decoder) {
 }
 
 func (s *store) saveAdminState(b *business) {
-	data := appendUvarints(wire.AppendKeys(nil, b.senders), b.lastChangeByKind[:version1KindCount]...)
+	data := appendUvarints(codec.AppendKeys(nil, b.senders), b.lastChangeByKind[:version1KindCount]...)
 	data = appendUvarints(data, uint64(len(b.walletsByApproverCount)))
 	for _, approverCount := range slices.Sorted(maps.Keys(b.walletsByApproverCount)) {
 		data = appendUvarints(data, uint64(approverCount), uint64(b.walletsByApproverCount[approverCount]))
 	}
 	data = appendUvarints(data, uint64(len(b.walletsByList)))
 	for _, name := range slices.Sorted(maps.Keys(b.walletsByList)) {
-		data = appendUvarints(wire.AppendBytes(data, name), uint64(b.walletsByList[name]))
+		data = appendUvarints(codec.AppendBytes(data, name), uint64(b.walletsByList[name]))
 	}
 	data = appendUvarints(data, uint64(len(b.proposals)))
 	var frozenIndexes []uint64
@@ -113,9 +113,9 @@ func (s *store) saveAdminState(b *business) {
 		}
 	}
 	if laterKinds := b.lastChangeByKind[version1KindCount:]; slices.Max(laterKinds) > 0 || len(frozenIndexes) > 0 {
-		data = appendUvarints(wire.AppendKeys(data, b.provenAdmins), laterKinds...)
+		data = appendUvarints(codec.AppendKeys(data, b.provenAdmins), laterKinds...)
 	} else if len(b.provenAdmins) > 0 {
-		data = wire.AppendKeys(data, b.provenAdmins)
+		data = codec.AppendKeys(data, b.provenAdmins)
 	}
 	if len(frozenIndexes) > 0 {
 		data = appendUvarints(appendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
@@ -123,7 +123,7 @@ func (s *store) saveAdminState(b *business) {
 	s.set(s.makeBusinessKey(prefixAdminState, b.number), data)
 }
 
-func (a *adminState) readAdminState(d *wire.Decoder) {
+func (a *adminState) readAdminState(d *codec.Decoder) {
 	a.senders = d.ReadKeys()
 	for i := range version1KindCount {
 		a.lastChangeByKind[i] = d.ReadUvarint()

@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // ChangeRecord is the stored form of an admin change, pending or in effect.
@@ -19,9 +20,9 @@ type ChangeRecord struct {
 	// Required is the number of calls that the change needed.
 	Required int
 	// Calls are the signed requests of the admins, or of the platform for version 1 of a business.
-	Calls []wire.SignedCall
+	Calls []logformat.SignedCall
 	// FreezeAll is set, and Calls is empty, if an operator froze the business after a recovery.
-	FreezeAll *wire.FreezeAll
+	FreezeAll *logformat.FreezeAll
 	// Cause is set, and Calls is empty, in a wallet policy that follows from the change with that ID.
 	Cause api.Hash
 	// RevokedAgent, if set beside Cause, is stored instead of the content. See DeriveContent.
@@ -53,7 +54,7 @@ func newChangeRecord(kind api.ChangeKind, businessID, walletID string, content [
 }
 
 func computeChangeID(kind api.ChangeKind, businessID, walletID string, contentHashes []byte) api.Hash {
-	data := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte("cuvane-change-v1\n"), kind), businessID), walletID)
+	data := codec.AppendBytes(codec.AppendBytes(codec.AppendBytes([]byte("cuvane-change-v1\n"), kind), businessID), walletID)
 	return sha256.Sum256(append(data, contentHashes...))
 }
 
@@ -81,11 +82,11 @@ func newCreationChange(businessID string, wallets []api.NewWallet) *ChangeRecord
 	for i := range wallets {
 		w := &created[i]
 		w.NewWallet = &wallets[i]
-		content = append(wire.AppendBytes(content, w.ID), byte(w.Chain))
+		content = append(codec.AppendBytes(content, w.ID), byte(w.Chain))
 		start := len(content)
 		content, w.hash = policy.AppendAndHashWallet(content, &w.Policy)
 		w.content = content[start:]
-		hashes = append(append(wire.AppendBytes(hashes, w.ID), byte(w.Chain)), w.hash[:]...)
+		hashes = append(append(codec.AppendBytes(hashes, w.ID), byte(w.Chain)), w.hash[:]...)
 	}
 	return &ChangeRecord{
 		ID: computeChangeID(api.ChangeCreateWallets, businessID, "", hashes), Kind: api.ChangeCreateWallets,
@@ -98,7 +99,7 @@ func (c *ChangeRecord) Describe(logTime int64) (*api.Change, error) {
 	change := &api.Change{
 		ID: c.ID, Kind: c.Kind, Wallet: c.Wallet, SentBy: listCallers(c.Calls), Required: c.Required, Cause: c.Cause, Time: convertTime(logTime),
 	}
-	d := wire.NewDecoder(c.content)
+	d := codec.NewDecoder(c.content)
 	switch c.Kind {
 	case api.ChangeBusinessPolicy:
 		change.BusinessPolicy = policy.ReadBusiness(&d)
@@ -134,8 +135,8 @@ func (c *ChangeRecord) append(data []byte) []byte {
 	if c.RevokedAgent != nil {
 		content = nil
 	}
-	data = appendUvarints(wire.AppendBytes(wire.AppendBytes(data, c.Wallet), content), uint64(c.Required))
-	data = wire.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)
+	data = appendUvarints(codec.AppendBytes(codec.AppendBytes(data, c.Wallet), content), uint64(c.Required))
+	data = codec.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)
 	if c.FreezeAll != nil {
 		data = c.FreezeAll.Append(data)
 	}
@@ -148,7 +149,7 @@ func (c *ChangeRecord) append(data []byte) []byte {
 	return data
 }
 
-func (c *ChangeRecord) read(d *wire.Decoder) {
+func (c *ChangeRecord) read(d *codec.Decoder) {
 	d.ReadFixed(c.ID[:])
 	kindNumber := int(d.ReadUint8())
 	if kindNumber >= len(changeKinds) {
@@ -158,7 +159,7 @@ func (c *ChangeRecord) read(d *wire.Decoder) {
 	c.Kind, c.Wallet, c.content = changeKinds[kindNumber], d.ReadString(), d.ReadBytes()
 	c.Required, c.Calls = int(d.ReadUvarint()), readCalls(d)
 	if d.ReadBool() {
-		c.FreezeAll = new(d.ReadFreezeAll())
+		c.FreezeAll = new(logformat.ReadFreezeAll(d))
 	}
 	if d.Len() > 0 {
 		d.ReadFixed(c.Cause[:])
@@ -204,7 +205,7 @@ func (l *Ledger) storeChange(b *business, c *ChangeRecord) {
 	switch c.Kind {
 	case api.ChangeBusinessPolicy:
 		change := l.describeChange(c, l.head.Time)
-		if l.version >= wire.EntryVersion2 {
+		if l.version >= logformat.EntryVersion2 {
 			b.provenAdmins = b.selectProven(change.BusinessPolicy.Admins, change.SentBy)
 		}
 		l.updateDataLoss(b, c, change.BusinessPolicy)

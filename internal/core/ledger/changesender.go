@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // CheckChangeSender returns the problem that every admin change by caller would get, whatever its body.
@@ -23,7 +23,7 @@ func (l *Ledger) authorizeChangeSender(caller api.Key, businessID string) *api.P
 }
 
 // rejectUnparsed answers a request whose body was not parsed because CheckChangeSender failed.
-func (l *Ledger) rejectUnparsed(request *wire.Request) *api.Problem {
+func (l *Ledger) rejectUnparsed(request *logformat.Request) *api.Problem {
 	if problem := l.authorizeChangeSender(request.Key, request.Business); problem != nil {
 		return problem
 	}

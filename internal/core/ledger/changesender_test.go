@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestUnparsedRequestIsOnlyRejected(t *testing.T) {
 	f := newFixture(t)
 	for expected, caller := range map[string]actor{"forbidden": agent1, "unavailable": admin1} {
-		request := must(wire.NewUnparsedRequest(api.Hash(f.clusterID), "PUT", businessPath, caller.key, f.now, [64]byte{}, nil))
+		request := must(logformat.NewUnparsedRequest(api.Hash(f.clusterID), "PUT", businessPath, caller.key, f.now, [64]byte{}, nil))
 		outcome, done, err := f.Precheck(request, f.now)
 		f.check(err)
 		f.expect(outcome, expected)
@@ -22,12 +22,12 @@ func TestUnparsedRequestIsOnlyRejected(t *testing.T) {
 
 func TestOversizedCreationInTheLog(t *testing.T) {
 	f := newFixture(t)
-	call := wire.SignedCall{
-		Kind: wire.CreateWallets, Target: businessPath + "/wallets", Key: admin1.key, Timestamp: f.now,
+	call := logformat.SignedCall{
+		Kind: logformat.CreateWallets, Target: businessPath + "/wallets", Key: admin1.key, Timestamp: f.now,
 		Body: must(api.Encode(newCreation(newBenchmarkPolicy(api.MaxItemsPerCreation/10), listIDs("x", 10)...))),
 	}
 	call.Signature = [64]byte(ed25519.Sign(admin1.private, api.AppendSigningText(nil, api.Hash(f.clusterID), "POST", call.Target, call.Timestamp, call.Body)))
-	request := must(call.ParseAt(wire.EntryVersion1))
+	request := must(call.ParseAt(logformat.EntryVersion1))
 	f.expect(Outcome{Problem: f.checkChange(request).problem}, "invalid_request") // the verdict under version 1
 	f.apply(f.AppendRequest(nil, request))
 	f.expect(f.outcomes[request.Signature], "no outcome")

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A changeCheck is the result of checking an admin request against the current state.
@@ -21,34 +21,34 @@ type changeCheck struct {
 
 // checkChange checks the caller's role and the content of an admin request against the current state,
 // which it does not change.
-func (l *Ledger) checkChange(request *wire.Request) changeCheck {
+func (l *Ledger) checkChange(request *logformat.Request) changeCheck {
 	check := l.checkChangeByKind(request)
-	if check.problem == nil && !check.isInEffect && l.version >= wire.EntryVersion2 {
+	if check.problem == nil && !check.isInEffect && l.version >= logformat.EntryVersion2 {
 		check.problem = newInvalidRequest(l.checkNewKeys(check.business, request))
 	}
 	return check
 }
 
-func (l *Ledger) checkChangeByKind(request *wire.Request) changeCheck {
+func (l *Ledger) checkChangeByKind(request *logformat.Request) changeCheck {
 	switch request.Kind {
-	case wire.PutBusiness:
+	case logformat.PutBusiness:
 		return l.checkBusinessPolicy(request)
-	case wire.PutWalletPolicy:
+	case logformat.PutWalletPolicy:
 		return l.checkWalletPolicy(request)
-	case wire.CreateWallets:
+	case logformat.CreateWallets:
 		return l.checkCreation(request)
-	case wire.FreezeWallet:
+	case logformat.FreezeWallet:
 		b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
 		return changeCheck{problem, b, problem == nil && w.policy.Frozen}
-	case wire.PutWithdrawal:
+	case logformat.PutWithdrawal:
 		return l.checkWithdrawal(request)
-	case wire.CloseWallet:
+	case logformat.CloseWallet:
 		return l.checkClosure(request)
-	case wire.RotateAgent:
+	case logformat.RotateAgent:
 		return l.checkRotation(request)
 	default:
 		//guard:require I1 TestPlatformOnlyFreezes TestVersion1KnowsNoWithdrawalRotationOrPlatformFreeze only=l.
-		if b := l.loadBusiness(request.Business); b != nil && l.version >= wire.EntryVersion2 && l.isPlatformKey(request.Key) {
+		if b := l.loadBusiness(request.Business); b != nil && l.version >= logformat.EntryVersion2 && l.isPlatformKey(request.Key) {
 			return changeCheck{business: b, isInEffect: b.policy.Frozen}
 		}
 		b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
@@ -72,7 +72,7 @@ func checkVersion(version, currentVersion uint64) *api.Problem {
 		version, currentVersion+1)
 }
 
-func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
+func (l *Ledger) checkBusinessPolicy(request *logformat.Request) changeCheck {
 	b, document, caller := l.loadBusiness(request.Business), request.BusinessPolicy, request.Key
 	invalid := newInvalidRequest(policy.ValidateBusiness(document))
 	isAdmin, isPlatform := b.hasRole(caller, roleAdmin), l.isPlatformKey(caller)
@@ -100,7 +100,7 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	if problem := checkVersion(document.Version, b.policy.Version); problem != nil {
 		return changeCheck{problem: problem, business: b}
 	}
-	// Pending refusals are not charged yet, and have no payload keys. They exist only from wire.EntryVersion3 on.
+	// Pending refusals are not charged yet, and have no payload keys. They exist only from logformat.EntryVersion3 on.
 	//guard:reject I4 TestRefusalsAreSupersededInBoundedSteps
 	if problem := l.checkNoPendingRefusals(b); problem != nil && !document.Frozen {
 		return changeCheck{problem: problem, business: b}
@@ -108,7 +108,7 @@ func (l *Ledger) checkBusinessPolicy(request *wire.Request) changeCheck {
 	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version, b.policy.Frozen)), business: b}
 }
 
-func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
+func (l *Ledger) checkWalletPolicy(request *logformat.Request) changeCheck {
 	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
 	document := request.WalletPolicy
 	if problem == nil {
@@ -133,10 +133,10 @@ func (l *Ledger) checkWalletPolicy(request *wire.Request) changeCheck {
 
 // checkPolicySchema returns a problem if request removes a key of w's policy that its client cannot know. Such
 // a client drops the key when it reads the policy, and sends the rest back.
-func (l *Ledger) checkPolicySchema(w *wallet, request *wire.Request) *api.Problem {
+func (l *Ledger) checkPolicySchema(w *wallet, request *logformat.Request) *api.Problem {
 	key, schema := policy.FindRemovedKey(&w.policy.WalletPolicy, request.WalletPolicy)
 	//guard:reject I4 TestEarlierClientCannotRemoveAFeeCap
-	if l.version >= wire.EntryVersion3 && request.GetPolicySchema() < schema {
+	if l.version >= logformat.EntryVersion3 && request.GetPolicySchema() < schema {
 		return api.NewProblem(api.ProblemInvalidRequest,
 			"this edit would remove %s, which the client may not know: upgrade the client, or remove the key on purpose with the query %s=%d",
 			key, api.PolicySchemaParameter, schema)
@@ -144,14 +144,14 @@ func (l *Ledger) checkPolicySchema(w *wallet, request *wire.Request) *api.Proble
 	return nil
 }
 
-func (l *Ledger) precheckChange(request *wire.Request) (answer, bool) {
+func (l *Ledger) precheckChange(request *logformat.Request) (answer, bool) {
 	if request.IsUnparsed() {
 		return answer{problem: l.rejectUnparsed(request)}, true
 	}
 	check := l.checkChange(request)
 	a := answer{problem: check.problem, business: check.business}
 	isDone := check.problem != nil && check.problem.Code != api.ProblemVersionConflict
-	if request.Kind == wire.CreateWallets {
+	if request.Kind == logformat.CreateWallets {
 		isDone = check.problem != nil || check.isInEffect
 	}
 	if _, isLarge := measureRequest(request); isLarge && check.isInEffect && !isDone {

@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func (l *Ledger) checkClosure(request *wire.Request) changeCheck {
+func (l *Ledger) checkClosure(request *logformat.Request) changeCheck {
 	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
 	return changeCheck{problem, b, problem == nil && w.isClosed}
 }

@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -23,7 +24,7 @@ func countPolicyItems(document *api.WalletPolicy) int {
 	return len(document.Payees) + len(document.Agents) + len(document.AgentExpiry)
 }
 
-func (l *Ledger) checkCreation(request *wire.Request) changeCheck {
+func (l *Ledger) checkCreation(request *logformat.Request) changeCheck {
 	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
 	if problem != nil {
 		return changeCheck{problem: problem}
@@ -68,7 +69,7 @@ func (l *Ledger) checkNewWallet(b *business, w *api.NewWallet) (exists bool, pro
 	return false, nil
 }
 
-// GetWalletCount returns the number of wallets that were created under wire.EntryVersion2 or later.
+// GetWalletCount returns the number of wallets that were created under logformat.EntryVersion2 or later.
 func (l *Ledger) GetWalletCount() uint64 { return l.walletCount }
 
 // createWallets stores those of wallets that do not exist yet, and starts their key batches. The
@@ -81,7 +82,7 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 		if _, exists := l.loadWalletRecord(key); exists {
 			continue
 		}
-		if l.version >= wire.EntryVersion2 {
+		if l.version >= logformat.EntryVersion2 {
 			l.walletCount++
 		}
 		batch := fillingBatches[w.Chain]
@@ -90,10 +91,10 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 			batch = &KeyBatch{ID: l.lastKeyBatch, Business: b.id, Chain: w.Chain, CreationVersion: l.version}
 			batches, fillingBatches[w.Chain] = append(batches, batch), batch
 		}
-		stored := wire.NewDecoder(w.content) // The cached policy must equal what a restart would load.
+		stored := codec.NewDecoder(w.content) // The cached policy must equal what a restart would load.
 		created := &wallet{walletKey: key, policy: policy.NewWallet(policy.ReadWallet(&stored)), walletRecord: walletRecord{
 			chainID: w.Chain, chain: l.chains[w.Chain], key: KeyRef{batch.ID, len(batch.Wallets)},
-			firstPolicyHash: w.hash, lastChange: b.eventCount, hasNoPayloadKeys: l.version >= wire.EntryVersion2,
+			firstPolicyHash: w.hash, lastChange: b.eventCount, hasNoPayloadKeys: l.version >= logformat.EntryVersion2,
 		}}
 		l.saveWalletRecord(key, created.walletRecord)
 		l.setShared(l.makeWalletKey(prefixWalletPolicy, key), w.content)
@@ -104,7 +105,7 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 	for _, batch := range batches {
 		// The event chain covers the signed requests that created the business and these wallets.
 		context := append(l.appendShardLabel(nil, "cuvane-key-batch-v1\n"), b.eventHead[:]...)
-		batch.Batch = l.makeDKGBatch(batch, sha256.Sum256(appendUvarints(context, uint64(batch.ID), batch.Epoch)))
+		batch.Batch = l.makeDKGBatch(batch, sha256.Sum256(appendUvarints(context, uint64(batch.ID), batch.DealingAttempt)))
 		l.markUnconfirmed(batch.ID)
 		l.saveKeyBatch(batch)
 	}
@@ -112,20 +113,20 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 
 // AwaitsKeys reports whether Outcome.AwaitsKeys still holds for a request that had that outcome. Unlike
 // Precheck, it does not check the wallets' policies again.
-func (l *Ledger) AwaitsKeys(request *wire.Request) bool {
+func (l *Ledger) AwaitsKeys(request *logformat.Request) bool {
 	return l.hasCreatedWallet(request, func(record walletRecord) bool { return !record.isReady() })
 }
 
 // AwaitsConfirmations reports whether an operator has accepted its share of a wallet that request
 // created, but has not signed the address yet.
-func (l *Ledger) AwaitsConfirmations(request *wire.Request) bool {
+func (l *Ledger) AwaitsConfirmations(request *logformat.Request) bool {
 	return l.hasCreatedWallet(request, func(record walletRecord) bool {
 		batch := l.FindKeySummary(record.key.Batch)
 		return batch != nil && batch.AwaitsConfirmations()
 	})
 }
 
-func (s *store) hasCreatedWallet(request *wire.Request, matches func(walletRecord) bool) bool {
+func (s *store) hasCreatedWallet(request *logformat.Request, matches func(walletRecord) bool) bool {
 	b := s.loadBusiness(request.Business)
 	if b == nil {
 		return false
@@ -140,7 +141,7 @@ func (s *store) hasCreatedWallet(request *wire.Request, matches func(walletRecor
 }
 
 // DescribeCreation returns the current outcome of a request that had an Outcome with AwaitsKeys.
-func (l *Ledger) DescribeCreation(request *wire.Request) (outcome Outcome, err error) {
+func (l *Ledger) DescribeCreation(request *logformat.Request) (outcome Outcome, err error) {
 	l.TrimCaches()
 	if b := l.loadBusiness(request.Business); b != nil {
 		outcome = l.describeCreation(b, request)
@@ -150,7 +151,7 @@ func (l *Ledger) DescribeCreation(request *wire.Request) (outcome Outcome, err e
 
 // describeCreation bounds the size of its result, because the policies may have grown since the wallets were
 // created. Once they exceed the limit of a creation, the remaining wallets have no policy and no budget.
-func (l *Ledger) describeCreation(b *business, request *wire.Request) Outcome {
+func (l *Ledger) describeCreation(b *business, request *logformat.Request) Outcome {
 	if l.AwaitsKeys(request) {
 		return Outcome{AwaitsKeys: true}
 	}

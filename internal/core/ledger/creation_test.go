@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestAgentIsRemovedFromAWalletInKeyGeneration(t *testing.T) {
@@ -18,8 +18,8 @@ func TestAgentIsRemovedFromAWalletInKeyGeneration(t *testing.T) {
 	expectEqual(t, "agents and address", []any{listed.Policy.Agents, listed.Address}, []any{listKeys(agent1, agent2), api.Address{}})
 
 	f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"new"}}), "ok")
-	f.sendKeyMessages(batch.ID, wire.KeyDealing, 1, 2, 3)
-	f.sendKeyMessages(batch.ID, wire.KeyConfirmation, 1, 2, 3)
+	f.sendKeyMessages(batch.ID, logformat.KeyDealing, 1, 2, 3)
+	f.sendKeyMessages(batch.ID, logformat.KeyConfirmation, 1, 2, 3)
 	expectEqual(t, "agents", f.getWallet("new").Policy.Agents, listKeys(agent2))
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // These limits bound a payment's record, and the number of events that repeat it, from entry version 3 on.
@@ -22,7 +22,7 @@ const (
 )
 
 // measureCalls returns about the stored size of calls, and the part of it that their distinct bodies take.
-func measureCalls(calls []wire.SignedCall) (size, bodySize int) {
+func measureCalls(calls []logformat.SignedCall) (size, bodySize int) {
 	isCounted := map[string]bool{}
 	for _, call := range calls {
 		if size += len(call.Key) + len(call.Signature) + len(call.Target); !isCounted[string(call.Body)] {
@@ -36,7 +36,7 @@ func measureCalls(calls []wire.SignedCall) (size, bodySize int) {
 func (l *Ledger) updateDecisionSize(p *Payment) {
 	r, total := &p.record, 0
 	if p.Phase.isReserved() && len(r.Approvals)+len(r.Retractions) > 0 {
-		for _, calls := range [...][]wire.SignedCall{r.Approvals, r.Retractions, r.RetractedApprovals} {
+		for _, calls := range [...][]logformat.SignedCall{r.Approvals, r.Retractions, r.RetractedApprovals} {
 			size, _ := measureCalls(calls)
 			total += size
 		}
@@ -56,7 +56,7 @@ func (l *Ledger) hasDecisionQuota(b *business) bool {
 }
 
 // checkApprovalLimits returns a problem if p has no room for request, an approval by a further key.
-func (l *Ledger) checkApprovalLimits(p *Payment, request *wire.Request) *api.Problem {
+func (l *Ledger) checkApprovalLimits(p *Payment, request *logformat.Request) *api.Problem {
 	_, bodySize := measureCalls(append(slices.Clip(p.record.Approvals), request.GetSignedCall()))
 	switch {
 	//guard:reject I7 TestDecisionsOfAShardAreBounded
@@ -76,8 +76,8 @@ func (l *Ledger) checkApprovalLimits(p *Payment, request *wire.Request) *api.Pro
 }
 
 // addApproval lets equal bodies share their memory, as they share their stored bytes.
-func (r *PaymentRecord) addApproval(call wire.SignedCall) {
-	if index := slices.IndexFunc(r.Approvals, func(c wire.SignedCall) bool { return bytes.Equal(c.Body, call.Body) }); index >= 0 {
+func (r *PaymentRecord) addApproval(call logformat.SignedCall) {
+	if index := slices.IndexFunc(r.Approvals, func(c logformat.SignedCall) bool { return bytes.Equal(c.Body, call.Body) }); index >= 0 {
 		call.Body = r.Approvals[index].Body
 	}
 	r.Approvals = append(r.Approvals, call)
@@ -97,6 +97,6 @@ func (r *PaymentRecord) trimRetractions(latestApprover api.Key) {
 			delete(sizes, call.Key)
 		}
 	}
-	isDropped := func(call wire.SignedCall) bool { return sizes[call.Key] == 0 }
+	isDropped := func(call logformat.SignedCall) bool { return sizes[call.Key] == 0 }
 	r.Retractions, r.RetractedApprovals = slices.DeleteFunc(r.Retractions, isDropped), slices.DeleteFunc(r.RetractedApprovals, isDropped)
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // Calls arrive in any order and any number of times, so an approver's decisions on a payment are ordered by
@@ -35,16 +36,16 @@ type decisionTimes struct {
 	evictedTimestamp int64
 }
 
-func getDecisionFingerprint(request *wire.Request) uint64 {
+func getDecisionFingerprint(request *logformat.Request) uint64 {
 	return uint64(binary.BigEndian.Uint32(request.Signature[:]))
 }
 
-func (t *decisionTimes) mayHaveAccepted(request *wire.Request) bool {
+func (t *decisionTimes) mayHaveAccepted(request *logformat.Request) bool {
 	return request.Timestamp <= t.evictedTimestamp || slices.Contains(t.fingerprints, getDecisionFingerprint(request))
 }
 
 // addFingerprint must follow add for the same decision.
-func (t *decisionTimes) addFingerprint(request *wire.Request) {
+func (t *decisionTimes) addFingerprint(request *logformat.Request) {
 	switch {
 	case t.mayHaveAccepted(request):
 	case len(t.fingerprints) < maxDecisionFingerprints:
@@ -100,7 +101,7 @@ func (p *Payment) addDecisionTime(approver api.Key, decision api.Decision, times
 
 // orderDecision records the time of a decision on a reserved payment, or returns a problem if the decision
 // would undo a later one.
-func (l *Ledger) orderDecision(p *Payment, request *wire.Request) *api.Problem {
+func (l *Ledger) orderDecision(p *Payment, request *logformat.Request) *api.Problem {
 	now, hasApproved := l.head.Time, hasCaller(p.record.Approvals, request.Key)
 	p.decisions = slices.DeleteFunc(p.decisions, func(t decisionTimes) bool { return t.getExpiry() <= now })
 	l.markPaymentDirty(p)
@@ -124,10 +125,10 @@ func (l *Ledger) orderDecision(p *Payment, request *wire.Request) *api.Problem {
 
 // recordLateDecision takes a decision or a cancellation that finds p signing. It changes no verdict, but p may
 // not be sealed: a retraction must then void a late approval too, and p must not survive a late stop.
-func (l *Ledger) recordLateDecision(p *Payment, request *wire.Request) {
+func (l *Ledger) recordLateDecision(p *Payment, request *logformat.Request) {
 	times := p.findDecisionTimes(request.Key)
 	switch {
-	case request.Kind == wire.DecidePayment && times != nil && times.isVoid(request.Decision, request.Timestamp, l.head.Time):
+	case request.Kind == logformat.DecidePayment && times != nil && times.isVoid(request.Decision, request.Timestamp, l.head.Time):
 	case request.Decision != api.DecisionApprove:
 		//guard:effect I1 TestStopDuringSigningPreventsAReturnToApproved
 		p.hasLateStop = true
@@ -141,7 +142,7 @@ func (l *Ledger) recordLateDecision(p *Payment, request *wire.Request) {
 func (l *Ledger) deriveDecisionTimes() {
 	for _, entry := range l.deadlines {
 		p, r := entry.payment, &entry.payment.record
-		addCalls := func(calls []wire.SignedCall, decision api.Decision) {
+		addCalls := func(calls []logformat.SignedCall, decision api.Decision) {
 			for _, call := range calls {
 				if call.Timestamp >= l.head.Time-api.MaxClockSkew.Milliseconds() {
 					p.addDecisionTime(call.Key, decision, call.Timestamp, l.head.Time)
@@ -173,7 +174,7 @@ func (o *callOrder) hasCallOrder() bool {
 }
 
 func (o *callOrder) appendCallOrder(data []byte) []byte {
-	data = appendUvarints(wire.AppendBool(data, o.hasLateStop), uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
+	data = appendUvarints(codec.AppendBool(data, o.hasLateStop), uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
 	for _, t := range o.decisions {
 		data = appendUvarints(append(data, t.approver[:]...),
 			uint64(t.latestTimestamp), uint64(t.retractionTimestamp), uint64(t.voidTimestamp), uint64(t.signedAt))
@@ -182,7 +183,7 @@ func (o *callOrder) appendCallOrder(data []byte) []byte {
 	return data
 }
 
-func (o *callOrder) readCallOrder(d *wire.Decoder) {
+func (o *callOrder) readCallOrder(d *codec.Decoder) {
 	o.hasLateStop, o.conflictTimestamp, o.approvalCount = d.ReadBool(), int64(d.ReadUvarint()), d.ReadUvarint()
 	o.decisions = make([]decisionTimes, d.ReadCount(len(api.Key{})))
 	for i := range o.decisions {

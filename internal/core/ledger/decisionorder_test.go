@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // signDecisionWithOffset signs a decision on payment "a" with a clock that is ahead by offset.
-func (f *fixture) signDecisionWithOffset(decision api.Decision, offset time.Duration) *wire.Request {
+func (f *fixture) signDecisionWithOffset(decision api.Decision, offset time.Duration) *logformat.Request {
 	defer func(timestamp int64) { f.timestamp = timestamp }(f.timestamp)
 	f.timestamp = f.now + offset.Milliseconds()
 	return f.signDecision(approver1, decision)
@@ -41,7 +41,7 @@ func TestDecisionsOfOneClockTakeEffectInTheirOrder(t *testing.T) {
 	for seed := range uint64(60) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		f.reserve("a", 300)
-		var calls []*wire.Request
+		var calls []*logformat.Request
 		for range 6 {
 			f.now += 10 + random.Int64N(2000)
 			calls = append(calls, f.signDecisionWithOffset(decisions[random.IntN(len(decisions))], time.Duration(seed%2)*time.Minute))
@@ -62,7 +62,7 @@ func TestRetractionOfEntryVersion2StaysInForce(t *testing.T) {
 	f.submit(approval)
 	f.decide(approver1, "a", api.DecisionRetract)
 	for _, entry := range f.entries {
-		upgraded.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
+		upgraded.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
 	}
 	upgraded.apply(nil)
 	upgraded.expect(upgraded.submit(approval), "version_conflict")
@@ -160,7 +160,7 @@ func TestDisplacedDecisionOfEntryVersion2CountsAsExecuted(t *testing.T) {
 		f.decide(approver1, "a", decision)
 	}
 	for _, entry := range f.entries {
-		upgraded.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
+		upgraded.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
 	}
 	upgraded.apply(nil)
 	expectEqual(t, "HasExecuted", must(upgraded.HasExecuted(approval)), true)

@@ -5,8 +5,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A recovery commits all entries of its source, although the lost log may have replaced the last ones and signed
@@ -34,7 +35,7 @@ type supersessionProgress struct{ businessCount, lastBusiness uint32 }
 // A dataLoss holds the LossTime of the recovery whose freezes have sequenceOffset.
 type dataLoss struct{ startTime, sequenceOffset uint64 }
 
-func (l *Ledger) applyDivergence(divergence *wire.Divergence) {
+func (l *Ledger) applyDivergence(divergence *logformat.Divergence) {
 	statement, signerCount := divergence.AppendStatement(nil, l.clusterID, l.shard), 0
 	for operator := range cluster.AllOperators.All() {
 		if l.manifest.VerifyStatement(operator, statement, divergence.Signatures[operator-1]) {
@@ -84,7 +85,7 @@ func (l *Ledger) scheduleSupersession(b *business, startTime uint64) {
 }
 
 func (s *store) loadPendingRefusals(business uint32) (pending pendingRefusals, found bool) {
-	found = s.decode(s.makeBusinessKey(prefixPendingRefusals, business), func(d *wire.Decoder) {
+	found = s.decode(s.makeBusinessKey(prefixPendingRefusals, business), func(d *codec.Decoder) {
 		pending = pendingRefusals{d.ReadUvarint(), d.ReadUvarint()}
 	})
 	return pending, found
@@ -214,12 +215,12 @@ func (s *store) checkNoPendingRefusals(b *business) *api.Problem {
 // findSupersedingEvent returns the sequence of the event that supersedes the one at sequence, or zero. event may be nil.
 func (s *store) findSupersedingEvent(b *business, sequence uint64, event *Event) (successor uint64) {
 	if event.isRefusal() {
-		s.decode(s.makeSerialKey(prefixSuperseded, b.number, sequence), func(d *wire.Decoder) { successor = d.ReadUvarint() })
+		s.decode(s.makeSerialKey(prefixSuperseded, b.number, sequence), func(d *codec.Decoder) { successor = d.ReadUvarint() })
 	}
 	return successor
 }
 
-// isSuperseded reads no key in a shard that has applied no wire.Divergence.
+// isSuperseded reads no key in a shard that has applied no logformat.Divergence.
 func (r *Lister) isSuperseded(b *business, sequence uint64, event *Event) bool {
 	return len(r.losses) > 0 && (r.findSupersedingEvent(b, sequence, event) != 0 || r.isPendingRefusal(b, sequence, event))
 }

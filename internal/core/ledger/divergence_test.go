@@ -13,21 +13,21 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func (f *fixture) applyRecovery(divergence wire.Divergence, signers ...cluster.Operator) {
+func (f *fixture) applyRecovery(divergence logformat.Divergence, signers ...cluster.Operator) {
 	for _, signer := range signers {
 		divergence.Signatures[signer-1] = [64]byte(ed25519.Sign(newOperator(signer).private, divergence.AppendStatement(nil, f.clusterID, 0)))
 	}
 	f.now += time.Minute.Milliseconds()
 	freeze := f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now)))
-	f.applyEntry(wire.EncodeEntry(0, wire.AppendDivergence(freeze, &divergence)))
+	f.applyEntry(logformat.EncodeEntry(0, logformat.AppendDivergence(freeze, &divergence)))
 }
 
 // recoverWithUncommitted applies a recovery whose source had not committed the entries from startTime on.
 func (f *fixture) recoverWithUncommitted(startTime int64) {
-	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
+	f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
 }
 
 func (f *fixture) expectCursorConflict(cursor uint64) {
@@ -83,8 +83,8 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 func TestDivergenceNeedsThreeSignaturesAndItsIndex(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("refused", 1_000_000)
-	f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
-	f.applyRecovery(wire.Divergence{Index: f.head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
+	f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
+	f.applyRecovery(logformat.Divergence{Index: f.head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
 	f.expect(f.getPayment("refused"), "per_payment_limit_exceeded")
 }
 
@@ -99,7 +99,7 @@ func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
 			expectEqual(t, "later events", len(later), len(events)-position-1)
 		}
 		earlier = append(earlier, events...)
-		f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
+		f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
 		for _, event := range earlier {
 			f.expectCursorConflict(event.Sequence)
 			f.expectCursorConflict(event.Sequence + 100)
@@ -112,7 +112,7 @@ func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
 func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
 	f := newFixture(t)
 	for _, lossTime := range []uint64{2000, 1000, 3000} {
-		f.applyRecovery(wire.Divergence{Index: f.head.Index + 1, LossTime: lossTime}, 3, 4, 5)
+		f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: lossTime}, 3, 4, 5)
 	}
 	var lossTimes []int64
 	events, _ := f.readEventsAfter(0)
@@ -256,11 +256,11 @@ func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {
 	for _, isRecovered := range []bool{false, true} {
 		f := newFixture(t)
 		seal := newSeal(f.expect(f.reserve("order", 1), "signing").Open)
-		f.apply(wire.AppendSeal(nil, seal))
+		f.apply(logformat.AppendSeal(nil, seal))
 		if isRecovered {
 			f.recoverWithUncommitted(f.now + 1)
 		}
-		f.apply(wire.AppendRecord(nil, newRecord(seal)))
+		f.apply(logformat.AppendRecord(nil, newRecord(seal)))
 		events, _ := f.readEventsAfter(0)
 		last := events[len(events)-1]
 		expectEqual(t, "status", last.Payment.Status, api.StatusSigned)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // TestDuplicateIsFoundWhateverItsMemo sends payments whose memos are their own request IDs or those of
@@ -33,7 +33,7 @@ func TestDuplicateIsFoundWhateverItsMemo(t *testing.T) {
 			holders[memo] = f.expect(outcome, "signing").Open
 			switch expectEqual(t, "dry run", dryRun.Allowed, true); f.random.IntN(4) {
 			case 0:
-				f.apply(wire.AppendSeal(nil, newSeal(outcome.Open)))
+				f.apply(logformat.AppendSeal(nil, newSeal(outcome.Open)))
 			case 1:
 				f.expect(f.finish(outcome), "signed")
 			case 2:

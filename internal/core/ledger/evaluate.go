@@ -5,8 +5,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // SigningTimeout is the number of milliseconds from an evaluation in which a payment must be sealed.
@@ -70,7 +70,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		return verdict{refusal: refusal}
 	}
 	usage := w.getUsage(b, now)
-	if b.policy.DailyCap == nil && l.version >= wire.EntryVersion3 {
+	if b.policy.DailyCap == nil && l.version >= logformat.EntryVersion3 {
 		usage.BusinessTotal = b.reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
 	}
 	if w.spending.NeedsPayeeTotal(w.policy, &c.intent.Payee, now) {
@@ -93,7 +93,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 
 func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 	w, limits := c.wallet, c.wallet.policy.GetChainLimits(now)
-	limits.AllowsUnexecutable = l.version < wire.EntryVersion2
+	limits.AllowsUnexecutable = l.version < logformat.EntryVersion2
 	return l.checkTransfer(c, w.makeTransfer(c.intent), limits)
 }
 
@@ -111,7 +111,7 @@ func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chai
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.record.RequestID}}
 	}
 	v := verdict{payload: accepted.Payload, payloadKey: key}
-	if l.version >= wire.EntryVersion2 {
+	if l.version >= logformat.EntryVersion2 {
 		v.transactionTerms = transactionTerms{accepted.Fee, accepted.ValidUntil, key == indexKey{}}
 	}
 	return v
@@ -123,7 +123,7 @@ func (l *Ledger) hasRefusalQuota(w *wallet, now int64) bool {
 
 func (l *Ledger) hasAwaitingQuota(b *business, w *wallet) bool {
 	hasRoomInShard := l.awaitingCount < MaxAwaitingPerShard
-	if l.version >= wire.EntryVersion2 {
+	if l.version >= logformat.EntryVersion2 {
 		hasRoomInShard = hasFairShare(b.awaitingCount, l.awaitingCount, MaxAwaitingPerShard)
 	}
 	//guard:require I7 TestQuotasGive429AndLeaveNoRecord TestBusinessAndShardBoundPendingPayments
@@ -154,7 +154,7 @@ func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api
 }
 
 // reevaluatePayment evaluates a detached payment again, for request.
-func (l *Ledger) reevaluatePayment(p *Payment, request *wire.Request) {
+func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 	//guard:reject I5 TestFreezeCancelsAnUnsealedWithdrawal
 	if p.record.Withdrawal != nil { // Its authorization held only under the earlier policies.
 		l.applyVerdict(p, request, &verdict{refusal: &policy.Refusal{Code: api.ReasonCanceled}})
@@ -170,7 +170,7 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *wire.Request) {
 // applyVerdict puts the result of an evaluation into effect for a detached payment. It refuses the
 // payment, or reserves its amount and moves it to PhaseSigning or, if it lacks approvals, to
 // PhasePendingApproval.
-func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
+func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict) {
 	r, now := &p.record, l.head.Time
 	r.PolicyVersion, r.EvaluationIndex, r.EvaluatedAt = getPolicyVersion(p.business, p.wallet), l.head.Index, now
 	//guard:reject I3 TestLostRequestIDsEndWithAnUnknownOutcome only=mayHaveLost
@@ -208,7 +208,7 @@ func (l *Ledger) applyVerdict(p *Payment, request *wire.Request, v *verdict) {
 // rest meet required.
 func (p *Payment) recountApprovals(required int) bool {
 	r := &p.record
-	r.Approvals = slices.DeleteFunc(r.Approvals, func(call wire.SignedCall) bool {
+	r.Approvals = slices.DeleteFunc(r.Approvals, func(call logformat.SignedCall) bool {
 		//guard:reject I1 TestApprovals
 		return !p.business.policy.IsApprover(call.Key)
 	})

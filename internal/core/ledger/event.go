@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // Event is one item of a business's append-only history. Exactly one of Payment, Change and Pending is set.
@@ -53,13 +53,13 @@ func (e *Event) append(data []byte) []byte {
 		return e.Payment.append(append(data, eventKindPayment), e.Time)
 	}
 	if c := e.Pending; c != nil {
-		data = wire.AppendBytes(wire.AppendBytes(append(append(data, eventKindPending), c.ID[:]...), c.Kind), c.Wallet)
-		return appendUvarints(wire.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli()))
+		data = codec.AppendBytes(codec.AppendBytes(append(append(data, eventKindPending), c.ID[:]...), c.Kind), c.Wallet)
+		return appendUvarints(codec.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli()))
 	}
 	return e.Change.append(append(data, eventKindChange))
 }
 
-func (e *Event) read(d *wire.Decoder) {
+func (e *Event) read(d *codec.Decoder) {
 	if d.ReadVersion(eventVersionWithOffset) == eventVersionWithOffset {
 		if e.SequenceOffset = d.ReadUvarint(); e.SequenceOffset == 0 {
 			d.Fail("event has sequence offset 0")
@@ -89,7 +89,7 @@ func (e *Event) Encode() []byte { return e.append(nil) }
 
 // DecodeEvent decodes a stored event, without need for a ledger. The result aliases data.
 func DecodeEvent(data []byte) (*Event, error) {
-	d, event := wire.NewDecoder(data), new(Event)
+	d, event := codec.NewDecoder(data), new(Event)
 	event.read(&d)
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("ledger: decode event: %w", err)
@@ -153,7 +153,7 @@ func (b *business) getFlushedEventCount() uint64 {
 // loadEvent returns an event that must exist and its stored size. It returns nil only after an error.
 func (s *store) loadEvent(b *business, sequence uint64) (event *Event, size int) {
 	event = new(Event)
-	read := func(d *wire.Decoder) {
+	read := func(d *codec.Decoder) {
 		size = d.Len()
 		event.read(d)
 	}

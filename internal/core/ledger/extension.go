@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // serialKeySize is the length of the keys that makeSerialKey returns.
@@ -78,7 +78,7 @@ func (c *ExtensionCheck) AddRecord(key, value []byte) error {
 		}
 	case key[0] == prefixOpenPayment:
 		var open openPaymentRecord
-		decoder := wire.NewDecoder(value)
+		decoder := codec.NewDecoder(value)
 		if open.read(&decoder); decoder.Finish() == nil {
 			delete(c.missingSeals, hashSeal(number, open.PaymentRecord))
 		}

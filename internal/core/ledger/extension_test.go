@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func isExtension(other, own *Ledger) bool {
@@ -39,7 +39,7 @@ func TestLaterStateExtendsEveryEarlierOne(t *testing.T) {
 
 func TestForkIsNoExtension(t *testing.T) {
 	seal := func(f *fixture, amount api.Amount) {
-		f.apply(wire.AppendSeal(nil, newSeal(f.reserve("a", amount).Open)))
+		f.apply(logformat.AppendSeal(nil, newSeal(f.reserve("a", amount).Open)))
 	}
 	createBusiness := func(f *fixture, id string) { f.expect(f.call(platform, "PUT", id, newBusinessPolicy()), "ok") }
 	type fork struct{ own, other func(*fixture) }
@@ -63,9 +63,9 @@ func TestForkIsNoExtension(t *testing.T) {
 			// The fixtures' logs differ from the start, so only a ledger of version 1, which has no head to compare, is extended.
 			expectExtensionOfVersion1 := func(expected bool) {
 				own.check(own.Flush())
-				own.version = wire.EntryVersion1
+				own.version = logformat.EntryVersion1
 				expectExtension(t, other.Ledger, own.Ledger, expected)
-				own.version = wire.CurrentEntryVersion
+				own.version = logformat.CurrentEntryVersion
 			}
 			expectExtensionOfVersion1(true)
 			forks.own(own)
@@ -80,7 +80,7 @@ func TestForkIsNoExtension(t *testing.T) {
 func FuzzExtensionCheck(f *testing.F) {
 	own := newFixture(f)
 	own.finish(own.reserve("signed", 1))
-	own.apply(wire.AppendSeal(nil, newSeal(own.reserve("sealed", 1).Open)))
+	own.apply(logformat.AppendSeal(nil, newSeal(own.reserve("sealed", 1).Open)))
 	own.check(own.Flush())
 	own.check(own.state.Scan(nil, nil, false, func(key, value []byte) bool {
 		f.Add(string(key), string(value))

@@ -19,7 +19,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -103,10 +103,10 @@ type recorder struct {
 	checkpoints int
 }
 
-func (r *recorder) AwaitsRequest(*[64]byte) bool     { return r.outcomes != nil }
-func (r *recorder) HandleEvent(string)               {}
-func (r *recorder) HandleKeyRemoval(Topic)           {}
-func (r *recorder) HandleCheckpoint(wire.Checkpoint) { r.checkpoints++ }
+func (r *recorder) AwaitsRequest(*[64]byte) bool          { return r.outcomes != nil }
+func (r *recorder) HandleEvent(string)                    {}
+func (r *recorder) HandleKeyRemoval(Topic)                {}
+func (r *recorder) HandleCheckpoint(logformat.Checkpoint) { r.checkpoints++ }
 
 func (r *recorder) HandleOutcome(signature *[64]byte, outcome Outcome) {
 	if outcome.Open != nil {
@@ -178,7 +178,7 @@ func dumpState(l *Ledger) (lines []string) {
 	return must(lines, err)
 }
 
-func (f *fixture) apply(commands []byte) { f.applyEntry(wire.EncodeEntry(f.now, commands)) }
+func (f *fixture) apply(commands []byte) { f.applyEntry(logformat.EncodeEntry(f.now, commands)) }
 
 func (f *fixture) applyEntry(entry []byte) {
 	f.t.Helper()
@@ -215,7 +215,7 @@ func (f *fixture) advance(duration time.Duration) {
 }
 
 // sign returns a request with a later timestamp than all before. path follows businessPath.
-func (f *fixture) sign(caller actor, method, path string, document any) *wire.Request {
+func (f *fixture) sign(caller actor, method, path string, document any) *logformat.Request {
 	var body []byte
 	if document != nil {
 		body = must(api.Encode(document))
@@ -223,14 +223,14 @@ func (f *fixture) sign(caller actor, method, path string, document any) *wire.Re
 	return f.signBody(caller, method, path, body)
 }
 
-func (f *fixture) signBody(caller actor, method, path string, body []byte) *wire.Request {
+func (f *fixture) signBody(caller actor, method, path string, body []byte) *logformat.Request {
 	f.timestamp = max(f.timestamp+1, f.now)
 	text := api.AppendSigningText(nil, api.Hash(f.clusterID), method, businessPath+path, f.timestamp, body)
-	return must(wire.ParseRequest(method, businessPath+path, caller.key, f.timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
+	return must(logformat.ParseRequest(method, businessPath+path, caller.key, f.timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
 }
 
 // submit always applies request. If predictOutcome had an answer, it must be the one that Apply gives.
-func (f *fixture) submit(request *wire.Request) Outcome {
+func (f *fixture) submit(request *logformat.Request) Outcome {
 	f.t.Helper()
 	predicted, done, err := f.predictOutcome(request)
 	f.check(err)
@@ -307,20 +307,20 @@ func (f *fixture) createWallets(document api.WalletPolicy, ids ...string) {
 	f.t.Helper()
 	f.expect(f.call(admin1, "POST", "/wallets", newCreation(document, ids...)), "ok")
 	for _, batch := range f.batches {
-		f.sendKeyMessages(batch.ID, wire.KeyDealing, 1, 2, 3)
-		f.sendKeyMessages(batch.ID, wire.KeyConfirmation, 1, 2, 3)
+		f.sendKeyMessages(batch.ID, logformat.KeyDealing, 1, 2, 3)
+		f.sendKeyMessages(batch.ID, logformat.KeyConfirmation, 1, 2, 3)
 	}
 }
 
-func (f *fixture) signKeyMessage(id wire.KeyBatchID, operator cluster.Operator, kind wire.KeyMessageKind, data []byte) []byte {
+func (f *fixture) signKeyMessage(id logformat.KeyBatchID, operator cluster.Operator, kind logformat.KeyMessageKind, data []byte) []byte {
 	batch := must(f.GetKeyBatch(id))
-	if kind == wire.KeyDealing && data == nil {
+	if kind == logformat.KeyDealing && data == nil {
 		data = must(dkg.Deal(rand.NewChaCha8([32]byte{byte(id), byte(id >> 8), byte(operator)}), batch.Batch, operator))
 	}
-	return wire.AppendKeyMessage(nil, batch.SignMessage(f.clusterID, 0, newOperator(operator).private, operator, kind, data))
+	return logformat.AppendKeyMessage(nil, batch.SignMessage(f.clusterID, 0, newOperator(operator).private, operator, kind, data))
 }
 
-func (f *fixture) sendKeyMessages(id wire.KeyBatchID, kind wire.KeyMessageKind, operators ...cluster.Operator) {
+func (f *fixture) sendKeyMessages(id logformat.KeyBatchID, kind logformat.KeyMessageKind, operators ...cluster.Operator) {
 	var commands []byte
 	for _, operator := range operators {
 		commands = append(commands, f.signKeyMessage(id, operator, kind, nil)...)
@@ -380,18 +380,20 @@ func (f *fixture) decide(caller actor, requestID string, decision api.Decision) 
 	return f.call(caller, "POST", "/wallets/w/payments/"+requestID+"/approvals", body)
 }
 
-func newSeal(p *Payment) wire.Seal {
+func newSeal(p *Payment) logformat.Seal {
 	digest := p.Evaluation.Digest
-	return wire.Seal{Payment: p.ID, Digest: digest, Signers: cluster.NewOperatorSet(1, 3, 4), R: digest[:], Masked: digest}
+	return logformat.Seal{Payment: p.ID, Digest: digest, Signers: cluster.NewOperatorSet(1, 3, 4), R: digest[:], Masked: digest}
 }
 
-func newRecord(seal wire.Seal) wire.Record { return wire.NewRecord(&seal, bytes.Repeat(seal.R, 2)) }
+func newRecord(seal logformat.Seal) logformat.Record {
+	return logformat.NewRecord(&seal, bytes.Repeat(seal.R, 2))
+}
 
 // finish seals and records the payment of a signing outcome, and returns what it became.
 func (f *fixture) finish(outcome Outcome) Outcome {
 	f.t.Helper()
 	p := f.expect(outcome, "signing").Open
-	f.apply(wire.AppendRecord(wire.AppendSeal(nil, newSeal(p)), newRecord(newSeal(p))))
+	f.apply(logformat.AppendRecord(logformat.AppendSeal(nil, newSeal(p)), newRecord(newSeal(p))))
 	if p.Phase == PhaseSigning {
 		return Outcome{Payment: p.Describe(), Open: p}
 	}

@@ -5,7 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // A freeze ends the withdrawals that were authorized before it, and the earlier votes to lift it. A new policy
@@ -13,20 +14,20 @@ import (
 // key could void its own removal for ever. A freeze of a frozen target therefore makes a version only after
 // an authorization, which takes the quorum. Otherwise it renews the freeze, which voids only the votes to lift it.
 
-func isFreeze(request *wire.Request) bool {
-	return request.Kind == wire.FreezeBusiness || request.Kind == wire.FreezeWallet
+func isFreeze(request *logformat.Request) bool {
+	return request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet
 }
 
 // isFrozenPolicy reports whether request is an edit whose policy is frozen.
-func isFrozenPolicy(request *wire.Request) bool {
+func isFrozenPolicy(request *logformat.Request) bool {
 	return request.BusinessPolicy != nil && request.BusinessPolicy.Frozen || request.WalletPolicy != nil && request.WalletPolicy.Frozen
 }
 
 // canRenewFreeze reports whether request is a freeze that has an effect on a frozen target. That of a platform
 // key has none, or else the platform could block all withdrawals. b may be nil.
-func (l *Ledger) canRenewFreeze(b *business, request *wire.Request) bool {
+func (l *Ledger) canRenewFreeze(b *business, request *logformat.Request) bool {
 	//guard:require I1 TestPlatformCannotBlockWithdrawals only=hasRole
-	return l.version >= wire.EntryVersion3 && isFreeze(request) && b.hasRole(request.Key, roleAdmin)
+	return l.version >= logformat.EntryVersion3 && isFreeze(request) && b.hasRole(request.Key, roleAdmin)
 }
 
 // newFreezeChange returns the next, frozen version of a wallet's policy, or of b's if walletID is empty.
@@ -42,7 +43,7 @@ func (l *Ledger) newFreezeChange(b *business, walletID string) *ChangeRecord {
 }
 
 // applyFreeze executes an authorized freeze that is not a replay.
-func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
+func (l *Ledger) applyFreeze(b *business, request *logformat.Request) {
 	kind, version, isFrozen := api.ChangeBusinessPolicy, b.policy.Version, b.policy.Frozen
 	policySequence := b.getLastChange(kind)
 	if request.Wallet != "" {
@@ -52,7 +53,7 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 	//guard:reject I5 TestFreezeOfAFrozenTargetEndsWithdrawals TestFreezeTakesOneAdminAndLiftingTheQuorum
 	if !isFrozen || b.getLastChange(api.ChangeWithdrawal) > policySequence {
 		c := l.newFreezeChange(b, request.Wallet)
-		c.Required, c.Calls = 1, []wire.SignedCall{request.GetSignedCall()}
+		c.Required, c.Calls = 1, []logformat.SignedCall{request.GetSignedCall()}
 		l.commitChange(b, c)
 		return
 	}
@@ -70,7 +71,7 @@ func (l *Ledger) applyFreeze(b *business, request *wire.Request) {
 // recordFrozenVersion stores the time of c, a change that has taken effect, if it is a frozen policy. w is c's wallet or nil.
 func (l *Ledger) recordFrozenVersion(b *business, w *wallet, c *ChangeRecord) {
 	isFrozen := c.Kind == api.ChangeBusinessPolicy && b.policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.policy.Frozen
-	if isFrozen && l.version >= wire.EntryVersion3 {
+	if isFrozen && l.version >= logformat.EntryVersion3 {
 		renewal := freezeRenewal{logTime: l.head.Time, id: c.ID, stampLag: l.stampLag}
 		//guard:effect I5 TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze
 		l.set(l.makeFreezeRenewalKey(b, c.Wallet), renewal.append(nil))
@@ -96,7 +97,7 @@ func (r *freezeRenewal) append(data []byte) []byte {
 	return data
 }
 
-func (r *freezeRenewal) read(d *wire.Decoder) {
+func (r *freezeRenewal) read(d *codec.Decoder) {
 	r.version, r.logTime = d.ReadUvarint(), int64(d.ReadUvarint())
 	d.ReadFixed(r.id[:])
 	if d.Len() > 0 {
@@ -112,7 +113,7 @@ func (l *Ledger) makeFreezeRenewalKey(b *business, walletID string) []byte {
 // checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that may have come after it
 // was signed. The edit is provably later if it has the freeze's ID, or a timestamp that no accepted clock showed then.
 // An edit with api.FreezeIDParameter began before it was signed, so neither its timestamp nor its version proves that.
-func (l *Ledger) checkFreezeOrder(b *business, request *wire.Request, currentVersion uint64, isFrozen bool) *api.Problem {
+func (l *Ledger) checkFreezeOrder(b *business, request *logformat.Request, currentVersion uint64, isFrozen bool) *api.Problem {
 	if !isFrozen || isFrozenPolicy(request) {
 		return nil
 	}

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
 
 // signUnfreeze returns a vote to lift the freeze that freezePath makes. It has the ID of the latest renewal, if any.
-func (f *fixture) signUnfreeze(caller actor, freezePath string) *wire.Request {
+func (f *fixture) signUnfreeze(caller actor, freezePath string) *logformat.Request {
 	vote := f.signUnfreezeWithQuery(caller, freezePath, "")
 	if problem := f.checkChange(vote).problem; problem != nil && problem.FreezeID != (api.Hash{}) {
 		return f.signUnfreezeWithQuery(caller, freezePath, "?freeze_id="+problem.FreezeID.String())
@@ -22,7 +22,7 @@ func (f *fixture) signUnfreeze(caller actor, freezePath string) *wire.Request {
 	return vote
 }
 
-func (f *fixture) signUnfreezeWithQuery(caller actor, freezePath, query string) *wire.Request {
+func (f *fixture) signUnfreezeWithQuery(caller actor, freezePath, query string) *logformat.Request {
 	if freezePath == "/freeze" {
 		document := *must(f.GetBusiness(admin1.key, "acme", f.now))
 		document.Version, document.Frozen = document.Version+1, false
@@ -128,7 +128,7 @@ func TestEachCopyOfAnUnfreezeGetsTheFreezeID(t *testing.T) {
 			if !isDone || outcome.Problem.FreezeID == (api.Hash{}) || outcome.Problem.FreezeAgeMilliseconds != age || outcome.IsProvisional != (index == 0) {
 				t.Errorf("copy %d has the outcome %+v, expected a freeze ID and the age %d", index, outcome, age)
 			}
-			f.apply(wire.AppendRejection(nil, vote, api.ProblemVersionConflict))
+			f.apply(logformat.AppendRejection(nil, vote, api.ProblemVersionConflict))
 		}
 	}
 }
@@ -150,7 +150,7 @@ func TestUnfreezeWithoutAFreezeIDWaitsForTheClockSkew(t *testing.T) {
 func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
 	for _, path := range freezePaths {
 		f := newQuorumFixture(t)
-		freezes := []*wire.Request{f.sign(admin3, "POST", path, nil), f.sign(admin3, "POST", path, nil)}
+		freezes := []*logformat.Request{f.sign(admin3, "POST", path, nil), f.sign(admin3, "POST", path, nil)}
 		sendFreezes := func() {
 			for _, freeze := range freezes {
 				f.expect(f.submit(freeze), "ok")
@@ -292,7 +292,7 @@ func TestUnfreezeNeedsNoRoomInTheRejectionTable(t *testing.T) {
 		f.expect(f.call(admin2, "POST", path, nil), "ok")
 		for index := 0; f.rejections.hasRoom(admin1.key, f.loadBusiness("acme").number); index++ {
 			request := f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+api.Hash{1, byte(index), byte(index >> 8)}.String())
-			f.apply(wire.AppendRejection(nil, request, api.ProblemVersionConflict))
+			f.apply(logformat.AppendRejection(nil, request, api.ProblemVersionConflict))
 		}
 		outcome, isDone, err := f.Precheck(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery), f.now+1000)
 		f.check(err)

@@ -16,8 +16,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -28,8 +29,8 @@ const goldenLogFile, goldenStateFile = "testdata/log.hex", "testdata/state.hex"
 // recordGoldenLog uses every command, key prefix and optional field.
 func recordGoldenLog(t *testing.T) {
 	f := newFixture(t)
-	f.apply(f.signKeyMessage(1, 5, wire.KeyRepairRequest, []byte{0b111}))
-	f.apply(wire.AppendCheckpoint(f.signKeyMessage(1, 1, wire.KeyRepair, []byte{5, 1, 2, 3}), wire.Checkpoint{}))
+	f.apply(f.signKeyMessage(1, 5, logformat.KeyRepairRequest, []byte{0b111}))
+	f.apply(logformat.AppendCheckpoint(f.signKeyMessage(1, 1, logformat.KeyRepair, []byte{5, 1, 2, 3}), logformat.Checkpoint{}))
 	f.editBusiness(func(p *api.BusinessPolicy) {
 		p.DailyCap, p.PayeeLists = new(api.Dollar), map[string][]api.Address{"base": {{Chain: api.ChainBase}}, "vendors": {}}
 		for i := range 33 {
@@ -54,8 +55,8 @@ func recordGoldenLog(t *testing.T) {
 	f.reserve("over-limit", 501)
 	f.put(agent1, "invalid", api.PaymentRequest{Intent: f.newPayment("w", "", 0, 1).Intent, Transaction: []byte{1}})
 	aborted, failed, sealed := newSeal(f.reserve("aborted", 1).Open), newSeal(f.reserve("failed", 1).Open), newSeal(f.reserve("sealed", 1).Open)
-	f.apply(wire.AppendAbort(nil, signAbort(aborted, 2, "denied")))
-	f.apply(wire.AppendFailure(wire.AppendSeal(wire.AppendSeal(nil, sealed), failed), newFailure(failed, 1)))
+	f.apply(logformat.AppendAbort(nil, signAbort(aborted, 2, "denied")))
+	f.apply(logformat.AppendFailure(logformat.AppendSeal(logformat.AppendSeal(nil, sealed), failed), newFailure(failed, 1)))
 	f.reserve("signing", 1)
 	f.reserve("pending", 300)
 	f.confirmKeys(admin2)
@@ -130,7 +131,7 @@ func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {
 		}
 		data := must(hex.DecodeString(strings.Fields(line)[2]))
 		head = ExtendEventChain(head, data)
-		var calls []wire.SignedCall
+		var calls []logformat.SignedCall
 		if event := must(DecodeEvent(data)); event.Payment != nil {
 			calls = append(event.Payment.Approvals, event.Payment.Veto...)
 		} else {
@@ -149,15 +150,15 @@ func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {
 
 func TestUnknownVersionsStopTheLedger(t *testing.T) {
 	f := newFixture(t)
-	entry := wire.EncodeEntry(f.now, nil)
+	entry := logformat.EncodeEntry(f.now, nil)
 	entry[0]++
-	expectEqual(t, "Apply rejects a later entry", errors.Is(f.Apply(100, entry), wire.ErrUnknownVersion), true)
+	expectEqual(t, "Apply rejects a later entry", errors.Is(f.Apply(100, entry), codec.ErrUnknownVersion), true)
 	state := memorydisk.New().State()
 	batch := state.NewBatch()
-	batch.Set([]byte{prefixMetadata}, []byte{byte(wire.CurrentEntryVersion) + 1})
+	batch.Set([]byte{prefixMetadata}, []byte{byte(logformat.CurrentEntryVersion) + 1})
 	f.check(batch.Commit())
 	_, err := Open(Config{Manifest: testManifest, State: state})
-	expectEqual(t, "Open rejects a later state", errors.Is(err, wire.ErrUnknownVersion), true)
+	expectEqual(t, "Open rejects a later state", errors.Is(err, codec.ErrUnknownVersion), true)
 }
 
 // FuzzApply checks that no entry panics, fails, or leaves a state that a restart does not restore.
@@ -176,7 +177,7 @@ func FuzzApply(f *testing.F) {
 		state := baseDisk.Clone().State()
 		l := openLedger(state, &recorder{outcomes: make(map[[64]byte]Outcome)}, 1)
 		now := l.GetHead().Time + 1000*int64(delaySeconds)
-		must(0, errors.Join(l.Apply(1000, wire.EncodeEntry(now, commands)), l.Flush()))
+		must(0, errors.Join(l.Apply(1000, logformat.EncodeEntry(now, commands)), l.Flush()))
 		reopened := openLedger(state, &recorder{}, 1)
 		expectEqual(t, "wallet", must(reopened.GetWallet(admin1.key, "acme", "w", now)), must(l.GetWallet(admin1.key, "acme", "w", now)))
 		expectEqual(t, "open payment count", reopened.index.byID.Len(), l.index.byID.Len())

@@ -6,14 +6,14 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestAppliedIndexIsNeverAppliedAgain(t *testing.T) {
 	f := newFixture(t)
 	head := f.GetHead()
 	for _, index := range []uint64{head.Index, 1} {
-		f.check(f.Apply(index, wire.EncodeEntry(f.now+1, nil)))
+		f.check(f.Apply(index, logformat.EncodeEntry(f.now+1, nil)))
 		expectEqual(t, "head", f.GetHead(), head)
 	}
 }
@@ -55,23 +55,23 @@ func TestRequestWithAFutureTimestampIsRejected(t *testing.T) {
 func TestMalformedSealOrRecordHasNoEffect(t *testing.T) {
 	f := newFixture(t)
 	outcome := f.reserve("a", 100)
-	for _, corrupt := range []func(*wire.Seal){
-		func(seal *wire.Seal) { seal.Signers = cluster.NewOperatorSet(1, 2) },
-		func(seal *wire.Seal) { seal.R = nil },
-		func(seal *wire.Seal) { seal.R = make([]byte, maxSealRSize+1) },
-		func(seal *wire.Seal) { seal.Digest[0]++ },
-		func(seal *wire.Seal) { seal.Payment++ },
+	for _, corrupt := range []func(*logformat.Seal){
+		func(seal *logformat.Seal) { seal.Signers = cluster.NewOperatorSet(1, 2) },
+		func(seal *logformat.Seal) { seal.R = nil },
+		func(seal *logformat.Seal) { seal.R = make([]byte, maxSealRSize+1) },
+		func(seal *logformat.Seal) { seal.Digest[0]++ },
+		func(seal *logformat.Seal) { seal.Payment++ },
 	} {
 		seal := newSeal(outcome.Open)
 		corrupt(&seal)
-		f.apply(wire.AppendSeal(nil, seal))
+		f.apply(logformat.AppendSeal(nil, seal))
 		f.expectBudget(0, 100)
 	}
 	seal := newSeal(outcome.Open)
-	f.apply(wire.AppendRecord(nil, newRecord(seal)))
+	f.apply(logformat.AppendRecord(nil, newRecord(seal)))
 	f.expect(f.getPayment("a"), "signing")
-	f.apply(wire.AppendSeal(wire.AppendSeal(nil, seal), seal))
-	f.apply(wire.AppendRecord(nil, wire.Record{Payment: seal.Payment, Signature: make([]byte, maxSignatureSize+1)}))
+	f.apply(logformat.AppendSeal(logformat.AppendSeal(nil, seal), seal))
+	f.apply(logformat.AppendRecord(nil, logformat.Record{Payment: seal.Payment, Signature: make([]byte, maxSignatureSize+1)}))
 	f.expect(f.getPayment("a"), "signing")
 	f.expectBudget(100, 0)
 }
@@ -124,7 +124,7 @@ func TestRemovedAgentsApprovedPaymentIsRefusedInEntryVersion1(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 300)
 	f.decide(approver1, "a", api.DecisionApprove)
-	f.version, f.mirror = wire.EntryVersion1, nil // The wallet's dealings needed version 2.
+	f.version, f.mirror = logformat.EntryVersion1, nil // The wallet's dealings needed version 2.
 	document := newWalletPolicy()
 	document.Version, document.Agents = 2, listKeys(agent2)
 	f.expect(f.submitInVersion1(f.sign(admin1, "PUT", "/wallets/w/policy", document)), "ok")

@@ -3,7 +3,7 @@ package ledger
 import (
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestEveryHeadFromVersion2OnStaysComparable(t *testing.T) {
@@ -11,10 +11,10 @@ func TestEveryHeadFromVersion2OnStaysComparable(t *testing.T) {
 		f := newEmptyFixture(t, 1)
 		var heads []Head
 		for i := range oldEntryCount + 3*hashesPerBlock {
-			entry := wire.EncodeEntry(f.now, nil)
+			entry := logformat.EncodeEntry(f.now, nil)
 			// Later entries of version 1 do not end the recording.
 			if i != oldEntryCount {
-				entry[0] = byte(wire.EntryVersion1)
+				entry[0] = byte(logformat.EntryVersion1)
 			}
 			f.applyEntry(entry)
 			heads = append(heads, f.GetHead())

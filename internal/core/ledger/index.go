@@ -5,9 +5,10 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
@@ -26,9 +27,9 @@ type finalKey struct {
 	sequence uint64
 }
 
-func hashPaymentID(id wire.PaymentID) hashtable.Hash { return hashtable.HashWords(uint64(id), 0) }
+func hashPaymentID(id logformat.PaymentID) hashtable.Hash { return hashtable.HashWords(uint64(id), 0) }
 
-func (x *paymentIndex) getByID(id wire.PaymentID) *Payment {
+func (x *paymentIndex) getByID(id logformat.PaymentID) *Payment {
 	return x.byID.Get(hashPaymentID(id), func(p *Payment) bool { return p.ID == id })
 }
 
@@ -91,7 +92,7 @@ func (l *Ledger) findPayment(b *business, w *wallet, key indexKey) *Payment {
 func (s *store) loadFinalSequence(key indexKey) (sequence uint64) {
 	stored := s.copyIndexKey(key)
 	value, found := s.getFlushed(stored)
-	if !found || !s.decodeValue(stored, value, func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
+	if !found || !s.decodeValue(stored, value, func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
 		return 0
 	}
 	return sequence

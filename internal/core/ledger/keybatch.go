@@ -7,8 +7,9 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -17,7 +18,7 @@ type KeyBatch = keybatch.State
 
 type cachedKeyBatch struct{ *KeyBatch }
 
-func (k cachedKeyBatch) getCacheKey() wire.KeyBatchID { return k.ID }
+func (k cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.ID }
 
 func (cachedKeyBatch) isPinned() bool { return false }
 
@@ -27,7 +28,7 @@ func (e *environment) makeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
 
 // loadKeyBatch returns a batch that must exist, without the Data of its dealings, which is most of
 // its size. It returns nil only after an error.
-func (s *store) loadKeyBatch(id wire.KeyBatchID) *KeyBatch {
+func (s *store) loadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 	if k, found := s.keyBatches.get(id); found {
 		return k.KeyBatch
 	}
@@ -53,13 +54,13 @@ func (s *store) cacheKeyBatch(k *KeyBatch) {
 func (s *store) loadDealings(k *KeyBatch) []dkg.Dealing {
 	dealings := slices.Clone(k.Dealings)
 	for i := range dealings {
-		s.decodeRequired(s.makeDealingKey(k.ID, dealings[i].Dealer), func(d *wire.Decoder) { dealings[i].Data = d.ReadBytes() })
+		s.decodeRequired(s.makeDealingKey(k.ID, dealings[i].Dealer), func(d *codec.Decoder) { dealings[i].Data = d.ReadBytes() })
 	}
 	return dealings
 }
 
 // markUnconfirmed adds a batch to the index of ListUnconfirmedBatches, for all operators.
-func (s *store) markUnconfirmed(id wire.KeyBatchID) {
+func (s *store) markUnconfirmed(id logformat.KeyBatchID) {
 	for operator := range cluster.AllOperators.All() {
 		s.set(s.makeUnconfirmedKey(operator, id), nil)
 	}
@@ -76,7 +77,7 @@ func (l *Ledger) saveKeyBatch(k *KeyBatch) {
 
 // FindKeySummary returns the batch with the given ID, without the Data of its dealings. It returns nil
 // if there is none, or after a disk error.
-func (l *Ledger) FindKeySummary(id wire.KeyBatchID) *KeyBatch {
+func (l *Ledger) FindKeySummary(id logformat.KeyBatchID) *KeyBatch {
 	if id == 0 || id > l.lastKeyBatch {
 		return nil
 	}
@@ -85,7 +86,7 @@ func (l *Ledger) FindKeySummary(id wire.KeyBatchID) *KeyBatch {
 }
 
 // GetKeyBatch returns the batch with the given ID. It reads up to 70 KiB, so callers keep the result.
-func (l *Ledger) GetKeyBatch(id wire.KeyBatchID) (*KeyBatch, error) {
+func (l *Ledger) GetKeyBatch(id logformat.KeyBatchID) (*KeyBatch, error) {
 	summary := l.FindKeySummary(id)
 	if summary == nil {
 		return nil, cmp.Or(l.err, fmt.Errorf("ledger: key batch %d is not in the range 1 to %d", id, l.lastKeyBatch))
@@ -99,16 +100,16 @@ func (l *Ledger) GetKeyBatch(id wire.KeyBatchID) (*KeyBatch, error) {
 
 // ListUnconfirmedBatches returns, in order, up to limit IDs above after of the batches that operator
 // has not confirmed. It may flush.
-func (l *Ledger) ListUnconfirmedBatches(operator cluster.Operator, after wire.KeyBatchID, limit int) ([]wire.KeyBatchID, error) {
+func (l *Ledger) ListUnconfirmedBatches(operator cluster.Operator, after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error) {
 	return l.listBatches([]byte{prefixUnconfirmed, byte(operator)}, after, limit)
 }
 
 // ListRepairBatches is like ListUnconfirmedBatches, for the batches that have an incomplete Repair.
-func (l *Ledger) ListRepairBatches(after wire.KeyBatchID, limit int) ([]wire.KeyBatchID, error) {
+func (l *Ledger) ListRepairBatches(after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error) {
 	return l.listBatches([]byte{prefixRepair}, after, limit)
 }
 
-func (l *Ledger) listBatches(prefix []byte, after wire.KeyBatchID, limit int) (ids []wire.KeyBatchID, err error) {
+func (l *Ledger) listBatches(prefix []byte, after logformat.KeyBatchID, limit int) (ids []logformat.KeyBatchID, err error) {
 	if l.hasBatchWrites {
 		if err := l.Flush(); err != nil {
 			return nil, err
@@ -116,7 +117,7 @@ func (l *Ledger) listBatches(prefix []byte, after wire.KeyBatchID, limit int) (i
 	}
 	l.scan(prefix, binary.BigEndian.AppendUint64(nil, uint64(after)+1), false, func(key, _ []byte) bool {
 		if len(ids) < limit {
-			ids = append(ids, wire.KeyBatchID(readSerial(key)))
+			ids = append(ids, logformat.KeyBatchID(readSerial(key)))
 		}
 		return len(ids) < limit
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -40,22 +40,22 @@ func TestWalletsNeedThreeValidDealingsAndConfirmations(t *testing.T) {
 	f := newFixture(t)
 	creation := f.sign(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), listIDs("x", dkg.MaxKeys+5)...))
 	f.submit(creation)
-	expectEqual(t, "unconfirmed batches", must(f.ListUnconfirmedBatches(1, 0, 10)), []wire.KeyBatchID{2, 3})
-	expectEqual(t, "unconfirmed batches", must(f.ListUnconfirmedBatches(5, 1, 1)), []wire.KeyBatchID{2})
-	forged := f.signKeyMessage(3, 2, wire.KeyDealing, nil)
+	expectEqual(t, "unconfirmed batches", must(f.ListUnconfirmedBatches(1, 0, 10)), []logformat.KeyBatchID{2, 3})
+	expectEqual(t, "unconfirmed batches", must(f.ListUnconfirmedBatches(5, 1, 1)), []logformat.KeyBatchID{2})
+	forged := f.signKeyMessage(3, 2, logformat.KeyDealing, nil)
 	forged[len(forged)-40] ^= 1
-	f.apply(append(f.signKeyMessage(3, 1, wire.KeyDealing, []byte("garbage")), forged...))
-	f.sendKeyMessages(3, wire.KeyConfirmation, 1, 2, 3)
+	f.apply(append(f.signKeyMessage(3, 1, logformat.KeyDealing, []byte("garbage")), forged...))
+	f.sendKeyMessages(3, logformat.KeyConfirmation, 1, 2, 3)
 	expectEqual(t, "changed batches", len(f.batches), 0)
 
-	for id := wire.KeyBatchID(2); id <= 3; id++ {
-		f.sendKeyMessages(id, wire.KeyDealing, 5, 5, 2, 4, 1)
+	for id := logformat.KeyBatchID(2); id <= 3; id++ {
+		f.sendKeyMessages(id, logformat.KeyDealing, 5, 5, 2, 4, 1)
 		expectEqual(t, "accepted dealings", len(f.batches), 3)
 		expectEqual(t, "reported batch", f.batches[2], f.mirror.FindKeySummary(id))
-		f.sendKeyMessages(id, wire.KeyConfirmation, 2, 2, 4)
+		f.sendKeyMessages(id, logformat.KeyConfirmation, 2, 2, 4)
 		expectEqual(t, "AwaitsKeys", f.submit(creation).AwaitsKeys, true)
 		f.expect(f.call(agent1, "PUT", "/wallets/x00064/payments/a", f.newPayment("w", "a", 0, 1)), "unavailable")
-		f.sendKeyMessages(id, wire.KeyConfirmation, 5)
+		f.sendKeyMessages(id, logformat.KeyConfirmation, 5)
 	}
 	wallets := f.submit(creation).Wallets
 	expectEqual(t, "wallet count", len(wallets), dkg.MaxKeys+5)
@@ -81,18 +81,18 @@ func TestRepairRestoresShares(t *testing.T) {
 	contribute := func(helper cluster.Operator) []byte {
 		shares := must(dkg.OpenShares(batch.Batch, batch.Dealings, helper, getDecryptionKey(helper)))
 		contribution := must(dkg.ContributeRepair(repair, helper, getDecryptionKey(helper), shares))
-		return f.signKeyMessage(1, helper, wire.KeyRepair, append([]byte{5}, contribution...))
+		return f.signKeyMessage(1, helper, logformat.KeyRepair, append([]byte{5}, contribution...))
 	}
-	f.apply(f.signKeyMessage(1, 5, wire.KeyRepairRequest, []byte{byte(cluster.NewOperatorSet(1, 2, 4))}))
+	f.apply(f.signKeyMessage(1, 5, logformat.KeyRepairRequest, []byte{byte(cluster.NewOperatorSet(1, 2, 4))}))
 	expectEqual(t, "batches changed by a request to an unconfirmed helper", len(f.batches), 0)
-	firstRequest := f.signKeyMessage(1, 5, wire.KeyRepairRequest, []byte{byte(helpers)})
+	firstRequest := f.signKeyMessage(1, 5, logformat.KeyRepairRequest, []byte{byte(helpers)})
 	f.apply(firstRequest)
 	staleContribution := contribute(1)
-	f.apply(f.signKeyMessage(1, 5, wire.KeyRepairRequest, []byte{byte(helpers)}))
+	f.apply(f.signKeyMessage(1, 5, logformat.KeyRepairRequest, []byte{byte(helpers)}))
 	f.apply(append(firstRequest, staleContribution...))
 	expectEqual(t, "batches changed by replays", len(f.batches), 0)
 	for helper := range helpers.All() {
-		expectEqual(t, "batches under repair", must(f.ListRepairBatches(0, 10)), []wire.KeyBatchID{1})
+		expectEqual(t, "batches under repair", must(f.ListRepairBatches(0, 10)), []logformat.KeyBatchID{1})
 		f.apply(contribute(helper))
 	}
 	expectEqual(t, "batches under repair", must(f.ListRepairBatches(0, 10)), nil)

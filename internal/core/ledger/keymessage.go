@@ -2,14 +2,15 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
 // applyKeyMessage passes a message of key generation to package keybatch, and stores the batch if the
 // message was valid.
-func (l *Ledger) applyKeyMessage(message wire.KeyMessage) {
+func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 	current := l.FindKeySummary(message.Batch)
 	if current == nil {
 		return
@@ -22,24 +23,24 @@ func (l *Ledger) applyKeyMessage(message wire.KeyMessage) {
 		return
 	}
 	switch message.Kind {
-	case wire.KeyDealing:
-		l.setShared(l.makeDealingKey(next.ID, message.Operator), wire.AppendBytes(nil, message.Data))
+	case logformat.KeyDealing:
+		l.setShared(l.makeDealingKey(next.ID, message.Operator), codec.AppendBytes(nil, message.Data))
 		if next.PublicKeys != nil {
 			l.verdicts = append(append(l.verdicts, verdictKeyRoot), next.Root[:]...)
 		}
-	case wire.KeyComplaint:
+	case logformat.KeyComplaint:
 		for _, dealing := range current.Dealings {
 			l.delete(l.makeDealingKey(next.ID, dealing.Dealer))
 		}
 		l.markUnconfirmed(next.ID)
-	case wire.KeyAcceptance, wire.KeyTimeout: // These change only the batch itself.
-	case wire.KeyConfirmation:
+	case logformat.KeyAcceptance, logformat.KeyTimeout: // These change only the batch itself.
+	case logformat.KeyConfirmation:
 		l.delete(l.makeUnconfirmedKey(message.Operator, next.ID))
 		//guard:require I2 TestWalletsNeedThreeValidDealingsAndConfirmations
 		if next.Confirmed.Len() == cluster.Threshold {
 			l.assignAddresses(next)
 		}
-	case wire.KeyRepairRequest, wire.KeyRepair:
+	case logformat.KeyRepairRequest, logformat.KeyRepair:
 		if key := l.makeBatchKey(prefixRepair, next.ID); next.HasIncompleteRepair() {
 			l.set(key, nil)
 		} else {

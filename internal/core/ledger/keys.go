@@ -6,8 +6,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
@@ -84,7 +85,7 @@ type walletKey struct {
 
 func makeWalletIndexKey[T ~string | ~[]byte](prefix byte, w walletKey, value T) indexKey {
 	var buffer [512]byte
-	data := wire.AppendBytes(binary.BigEndian.AppendUint32(buffer[:0], w.business), w.id)
+	data := codec.AppendBytes(binary.BigEndian.AppendUint32(buffer[:0], w.business), w.id)
 	return makeIndexKey(prefix, append(data, value...))
 }
 
@@ -119,15 +120,15 @@ func (s *store) makeAcknowledgementKey(leaf api.Hash) []byte {
 	return append(s.makeKey(prefixAcknowledgement), leaf[:]...)
 }
 
-func (s *store) makeBatchKey(prefix byte, id wire.KeyBatchID) []byte {
+func (s *store) makeBatchKey(prefix byte, id logformat.KeyBatchID) []byte {
 	return binary.BigEndian.AppendUint64(s.makeKey(prefix), uint64(id))
 }
 
-func (s *store) makeDealingKey(id wire.KeyBatchID, dealer cluster.Operator) []byte {
+func (s *store) makeDealingKey(id logformat.KeyBatchID, dealer cluster.Operator) []byte {
 	return append(s.makeBatchKey(prefixDealing, id), byte(dealer))
 }
 
-func (s *store) makeUnconfirmedKey(operator cluster.Operator, id wire.KeyBatchID) []byte {
+func (s *store) makeUnconfirmedKey(operator cluster.Operator, id logformat.KeyBatchID) []byte {
 	return binary.BigEndian.AppendUint64(append(s.makeKey(prefixUnconfirmed), byte(operator)), uint64(id))
 }
 

@@ -20,8 +20,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // maxIdleBufferSize keeps one large admin request from enlarging Ledger.buffer permanently.
@@ -50,13 +51,13 @@ type Head struct {
 type metadata struct {
 	// version is the highest entry version applied. It selects the rules and the stored layout. It never
 	// falls, so a leader cannot evade a rule by appending an entry of an earlier version.
-	version       wire.EntryVersion
+	version       logformat.EntryVersion
 	head          Head
 	businessCount uint32
-	lastPayment   wire.PaymentID
-	lastKeyBatch  wire.KeyBatchID
+	lastPayment   logformat.PaymentID
+	lastKeyBatch  logformat.KeyBatchID
 	freezeNonces  [cluster.OperatorCount]uint64
-	// walletCount counts the wallets that were created under wire.EntryVersion2 or later.
+	// walletCount counts the wallets that were created under logformat.EntryVersion2 or later.
 	walletCount uint64
 	// sequenceOffset is the SequenceOffset of the next event.
 	sequenceOffset uint64
@@ -102,7 +103,7 @@ type Ledger struct {
 	// compactBuffer is separate from buffer, because an Observer may call AppendRequest while Apply uses
 	// buffer.
 	compactBuffer []byte
-	decoder       wire.CommandDecoder
+	decoder       logformat.CommandDecoder
 	prefetcher    prefetcher
 
 	// verifySignatures is store.verifyRecordedSignatures, except in tests whose wallets have no usable keys.
@@ -115,7 +116,7 @@ type Ledger struct {
 func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		store:    newStore(config.State, environment{config.Manifest, config.Manifest.ID(), config.Shard, config.Chains}, config.CacheBudget),
-		metadata: metadata{version: wire.EntryVersion1},
+		metadata: metadata{version: logformat.EntryVersion1},
 		state:    config.State,
 		observer: config.Observer,
 		hasher:   sha256.New(),
@@ -138,7 +139,7 @@ func Open(config Config) (*Ledger, error) {
 
 // Apply executes the log entry at index; entry is nil for one of Raft's own. An index that is not
 // beyond the head is ignored. A malformed or unauthorized command is a no-op, so the only errors
-// are those of the disk and wire.ErrUnknownVersion.
+// are those of the disk and codec.ErrUnknownVersion.
 //
 // Apply verifies the signatures of all commands except payments, which their signers verify.
 func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
@@ -147,21 +148,21 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 	if l.err != nil || index <= l.head.Index {
 		return l.err
 	}
-	if err := wire.CheckVersion(entry); err != nil {
+	if err := logformat.CheckVersion(entry); err != nil {
 		return fmt.Errorf("ledger: apply index %d: %w", index, err)
 	}
 	l.TrimCaches()
 	l.head.Index, l.verdicts, l.isApplying, l.hasForgedRecord = index, l.verdicts[:0], true, false
-	stamp, hasStamp := wire.ReadStamp(entry)
+	stamp, hasStamp := logformat.ReadStamp(entry)
 	l.updateUnstampedCount(hasStamp)
 	if hasStamp {
 		previousVersion, previousTime := l.version, l.head.Time
-		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, wire.ReadEntryVersion(entry))
+		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, logformat.ReadEntryVersion(entry))
 		l.recordStampLag(l.head.Time - stamp)
 		if l.version != previousVersion {
 			l.updateDeadlines(nil)
 		}
-		if l.version >= wire.EntryVersion3 && previousVersion < wire.EntryVersion3 {
+		if l.version >= logformat.EntryVersion3 && previousVersion < logformat.EntryVersion3 {
 			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
 			l.deriveDecisionTimes()
 			l.markUnverifiedEvents()
@@ -171,7 +172,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
 		l.runSupersessionStep(previousTime, stamp)
 		//guard:require I4 TestRestartedRecoveryChargesTheCurrentDay
-		if stamp != 0 || l.version < wire.EntryVersion3 { // See endReservationsAfterLoss.
+		if stamp != 0 || l.version < logformat.EntryVersion3 { // See endReservationsAfterLoss.
 			l.expireOverduePayments()
 		}
 		l.expireRejections()
@@ -205,10 +206,10 @@ func truncate[T any](items []T) []T {
 func (l *Ledger) GetHead() Head { return l.head }
 
 // GetVersion returns the entry version whose rules are in force.
-func (l *Ledger) GetVersion() wire.EntryVersion { return l.version }
+func (l *Ledger) GetVersion() logformat.EntryVersion { return l.version }
 
 // GetOpenPayment returns the payment with the given ID, or nil if it is final or unknown.
-func (l *Ledger) GetOpenPayment(id wire.PaymentID) *Payment {
+func (l *Ledger) GetOpenPayment(id logformat.PaymentID) *Payment {
 	if l.err != nil {
 		return nil
 	}
@@ -262,11 +263,11 @@ func (l *Ledger) appendMetadata(data []byte) []byte {
 	return data
 }
 
-func (l *Ledger) readMetadata(d *wire.Decoder) {
-	l.version = wire.EntryVersion(d.ReadVersion(uint8(wire.CurrentEntryVersion)))
+func (l *Ledger) readMetadata(d *codec.Decoder) {
+	l.version = logformat.EntryVersion(d.ReadVersion(uint8(logformat.CurrentEntryVersion)))
 	d.ReadFixed(l.head.Hash[:])
 	l.head.Index, l.head.Time, l.businessCount = d.ReadUvarint(), int64(d.ReadUvarint()), uint32(d.ReadUvarint())
-	l.lastPayment, l.lastKeyBatch = wire.PaymentID(d.ReadUvarint()), wire.KeyBatchID(d.ReadUvarint())
+	l.lastPayment, l.lastKeyBatch = logformat.PaymentID(d.ReadUvarint()), logformat.KeyBatchID(d.ReadUvarint())
 	for i := range l.freezeNonces {
 		l.freezeNonces[i] = d.ReadUvarint()
 	}
@@ -291,7 +292,7 @@ func ReadAppliedIndex(state disk.Reader) (uint64, error) {
 }
 
 // ReadLastApplied returns a flushed state's index and the last stamp that it has applied. Before
-// wire.EntryVersion3, stamp is the log time, which may be later.
+// logformat.EntryVersion3, stamp is the log time, which may be later.
 func ReadLastApplied(state disk.Reader) (index uint64, stamp int64, err error) {
 	l := &Ledger{store: newStore(state, environment{}, nil)}
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
@@ -300,18 +301,18 @@ func ReadLastApplied(state disk.Reader) (index uint64, stamp int64, err error) {
 }
 
 // ReadUnstampedCount returns how many entries a flushed state has applied since the last stamped one.
-// Before wire.EntryVersion3, it returns 0.
+// Before logformat.EntryVersion3, it returns 0.
 func ReadUnstampedCount(state disk.Reader) (uint64, error) {
 	l := &Ledger{store: newStore(state, environment{}, nil)}
 	l.decode(l.makeKey(prefixUnstampedCount), l.readUnstampedCount)
 	return l.unstampedCount, l.err
 }
 
-func (l *Ledger) readUnstampedCount(d *wire.Decoder) { l.unstampedCount = d.ReadUvarint() }
+func (l *Ledger) readUnstampedCount(d *codec.Decoder) { l.unstampedCount = d.ReadUvarint() }
 
 func (l *Ledger) updateUnstampedCount(hasStamp bool) {
 	switch {
-	case !hasStamp && l.version >= wire.EntryVersion3:
+	case !hasStamp && l.version >= logformat.EntryVersion3:
 		l.unstampedCount++
 		l.set(l.makeKey(prefixUnstampedCount), appendUvarints(nil, l.unstampedCount))
 	case hasStamp && l.unstampedCount > 0:
@@ -320,10 +321,10 @@ func (l *Ledger) updateUnstampedCount(hasStamp bool) {
 	}
 }
 
-func (l *Ledger) readStampLag(d *wire.Decoder) { l.stampLag = int64(d.ReadUvarint()) }
+func (l *Ledger) readStampLag(d *codec.Decoder) { l.stampLag = int64(d.ReadUvarint()) }
 
 func (l *Ledger) recordStampLag(lag int64) {
-	if l.version < wire.EntryVersion3 || lag == l.stampLag {
+	if l.version < logformat.EntryVersion3 || lag == l.stampLag {
 		return
 	}
 	if l.stampLag = lag; lag == 0 {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A page ends early, with a cursor, once it has cost pageBudget. The unit is about a microsecond of
@@ -39,7 +39,7 @@ type Lister struct {
 	// sequenceOffset is the SequenceOffset of the shard's next event.
 	sequenceOffset uint64
 	losses         []dataLoss
-	version        wire.EntryVersion
+	version        logformat.EntryVersion
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
 	budget        int

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestPaymentListPassesALargeChange(t *testing.T) {
@@ -32,15 +32,15 @@ func TestPaymentListPassesALargeChange(t *testing.T) {
 func TestTimeFiltersApplyToDecidedAt(t *testing.T) {
 	f := newFixture(t)
 	delays := []time.Duration{time.Millisecond, time.Second, maxUnindexedDelay * time.Millisecond, time.Hour}
-	var unrecorded []wire.Seal
+	var unrecorded []logformat.Seal
 	for i := 0; i < 30 || len(unrecorded) > 0; i++ {
 		if i < 30 {
 			unrecorded = append(unrecorded, newSeal(f.reserve(fmt.Sprint("p", i), 1).Open))
-			f.apply(wire.AppendSeal(nil, unrecorded[len(unrecorded)-1]))
+			f.apply(logformat.AppendSeal(nil, unrecorded[len(unrecorded)-1]))
 		}
 		if f.advance(delays[f.random.IntN(len(delays))]); f.random.IntN(4) > 0 {
 			index := f.random.IntN(len(unrecorded))
-			f.apply(wire.AppendRecord(nil, newRecord(unrecorded[index])))
+			f.apply(logformat.AppendRecord(nil, newRecord(unrecorded[index])))
 			unrecorded = slices.Delete(unrecorded, index, index+1)
 		}
 	}

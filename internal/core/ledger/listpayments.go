@@ -6,7 +6,8 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The kinds of cursor in a list of payments.
@@ -76,10 +77,10 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 
 // findLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
 func (r *Lister) findLastUnverifiedEvent(b *business) (sequence uint64) {
-	if r.version < wire.EntryVersion3 {
+	if r.version < logformat.EntryVersion3 {
 		return b.eventCount
 	}
-	r.decode(r.makeBusinessKey(prefixLastUnverified, b.number), func(d *wire.Decoder) { sequence = d.ReadUvarint() })
+	r.decode(r.makeBusinessKey(prefixLastUnverified, b.number), func(d *codec.Decoder) { sequence = d.ReadUvarint() })
 	return sequence
 }
 
@@ -172,7 +173,7 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 	q.spend(pointReadCost, 0)
 	key := makeWalletIndexKey(prefixRequestID, walletKey{q.business.number, walletID}, q.filter.RequestID)
 	var sequence uint64
-	if !q.decode(q.copyIndexKey(key), func(d *wire.Decoder) { sequence = d.ReadUvarint() }) {
+	if !q.decode(q.copyIndexKey(key), func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
 		return
 	}
 	event := q.readEvent(q.business, sequence)

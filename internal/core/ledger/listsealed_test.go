@@ -6,24 +6,24 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // All entries but an expiry's have the log time of the common refusal.
 func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
-	var seal wire.Seal
+	var seal logformat.Seal
 	for name, refusePayment := range map[string]func(*fixture){
 		"evaluation":   func(f *fixture) { f.reserve("later", 1_000_000) },
 		"rejection":    func(f *fixture) { f.decide(approver1, "pending", api.DecisionReject) },
 		"cancellation": func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/pending", nil) },
-		"abort":        func(f *fixture) { f.apply(wire.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
+		"abort":        func(f *fixture) { f.apply(logformat.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
 		"second evaluation": func(f *fixture) {
 			f.call(admin1, "POST", "/freeze", nil)
-			f.apply(wire.AppendSeal(nil, seal))
+			f.apply(logformat.AppendSeal(nil, seal))
 		},
 		"expiry":    func(f *fixture) { f.advance(48 * time.Hour) },
-		"open seal": func(f *fixture) { f.apply(wire.AppendSeal(nil, seal)) },
+		"open seal": func(f *fixture) { f.apply(logformat.AppendSeal(nil, seal)) },
 	} {
 		f := newFixture(t)
 		f.reserve("pending", 300)
@@ -41,11 +41,11 @@ func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
 
 // The state does not hold the index of a rejection's entry.
 func TestFirstRefusalTimeExcludesAnEarlierRejection(t *testing.T) {
-	var seal wire.Seal
+	var seal logformat.Seal
 	for name, refusePayment := range map[string]func(*fixture){
 		"rejection":    func(f *fixture) { f.expect(f.decide(approver1, "pending", api.DecisionReject), "approval_rejected") },
 		"cancellation": func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/pending", nil) },
-		"objection":    func(f *fixture) { f.apply(wire.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
+		"objection":    func(f *fixture) { f.apply(logformat.AppendAbort(nil, signAbort(seal, 2, "denied"))) },
 		"expiry":       func(f *fixture) { f.advance(48 * time.Hour) },
 	} {
 		f := newFixture(t)

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // The rules in this file keep a mistyped key from locking the admins out of their business. They apply
@@ -19,15 +19,15 @@ const MaxAgentsPerCreation = 10_000
 
 // checkNewKeys returns an error if request gives a role to a key that is not a point. Keys that have the
 // role already are exempt, so that an old mistake does not block an urgent edit. b may be nil.
-func (l *Ledger) checkNewKeys(b *business, request *wire.Request) error {
+func (l *Ledger) checkNewKeys(b *business, request *logformat.Request) error {
 	checked := policy.KeySet{}
 	switch request.Kind {
-	case wire.PutBusiness:
+	case logformat.PutBusiness:
 		if b != nil {
 			checked.Add(slices.Concat(b.policy.Admins, b.policy.Approvers))
 		}
 		return cmp.Or(checked.AddPoints("admins", request.BusinessPolicy.Admins), checked.AddPoints("approvers", request.BusinessPolicy.Approvers))
-	case wire.PutWalletPolicy:
+	case logformat.PutWalletPolicy:
 		checked.Add(l.loadWallet(b, request.Wallet).policy.Agents)
 		return checked.AddPoints("agents", request.WalletPolicy.Agents)
 	}
@@ -43,9 +43,9 @@ func (l *Ledger) checkNewKeys(b *business, request *wire.Request) error {
 }
 
 // recordPossession notes that the caller of an admin request, whose signature is valid, holds its key.
-func (l *Ledger) recordPossession(request *wire.Request) {
+func (l *Ledger) recordPossession(request *logformat.Request) {
 	b := l.loadBusiness(request.Business)
-	if l.version >= wire.EntryVersion2 && b.hasRole(request.Key, roleAdmin) && !slices.Contains(b.provenAdmins, request.Key) {
+	if l.version >= logformat.EntryVersion2 && b.hasRole(request.Key, roleAdmin) && !slices.Contains(b.provenAdmins, request.Key) {
 		b.provenAdmins = append(b.provenAdmins, request.Key)
 		l.saveAdminState(b)
 	}
@@ -60,7 +60,7 @@ func (b *business) selectProven(admins, signers []api.Key) []api.Key {
 // checkLockout returns a problem if c would leave b without a quorum of admins who have shown that they
 // hold their keys. document is c's business policy, or nil if c is of another kind.
 func (l *Ledger) checkLockout(b *business, document *api.BusinessPolicy, c *ChangeRecord) *api.Problem {
-	if document == nil || l.version < wire.EntryVersion2 {
+	if document == nil || l.version < logformat.EntryVersion2 {
 		return nil
 	}
 	signers := listCallers(c.Calls)

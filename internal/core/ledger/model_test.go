@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // model is a naive statement of the payment rules. It keeps no sums: each rule scans all payments.
@@ -18,7 +18,7 @@ type model struct {
 }
 
 type modelPayment struct {
-	request *wire.Request // the last one evaluated
+	request *logformat.Request // the last one evaluated
 	agent   api.Key
 	// state is a status, "sealed" or a refusal code.
 	state                       string
@@ -165,7 +165,7 @@ func (m *model) evaluate(p *modelPayment) {
 	}
 }
 
-func (m *model) applyPut(r *wire.Request) string {
+func (m *model) applyPut(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
 	switch {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
@@ -183,14 +183,14 @@ func (m *model) applyPut(r *wire.Request) string {
 	return p.summarize()
 }
 
-func (m *model) applyDecision(r *wire.Request) string {
+func (m *model) applyDecision(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
 	switch {
-	case r.Kind == wire.DecidePayment && !slices.Contains(m.business.Approvers, r.Key):
+	case r.Kind == logformat.DecidePayment && !slices.Contains(m.business.Approvers, r.Key):
 		return "forbidden"
 	case !p.isAwaiting():
 		p.hasLateStop = p.hasLateStop || r.Decision != api.DecisionApprove
-	case r.Kind == wire.CancelPayment:
+	case r.Kind == logformat.CancelPayment:
 		p.state = "canceled"
 	case r.Decision == api.DecisionReject:
 		p.state = "approval_rejected"

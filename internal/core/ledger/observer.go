@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // Observer learns what Apply does. Its methods run inside Apply and must not call Apply, Flush or a
@@ -21,8 +21,8 @@ type Observer interface {
 	HandleEvent(business string)
 	// HandleKeyRemoval reports that topic.Key has lost a role.
 	HandleKeyRemoval(topic Topic)
-	// HandleCheckpoint reports a wire.Checkpoint in the entry being applied.
-	HandleCheckpoint(wire.Checkpoint)
+	// HandleCheckpoint reports a logformat.Checkpoint in the entry being applied.
+	HandleCheckpoint(logformat.Checkpoint)
 }
 
 // NoObserver is an Observer that ignores everything.
@@ -47,7 +47,7 @@ func (NoObserver) HandleEvent(string) {}
 func (NoObserver) HandleKeyRemoval(Topic) {}
 
 // HandleCheckpoint implements Observer.
-func (NoObserver) HandleCheckpoint(wire.Checkpoint) {}
+func (NoObserver) HandleCheckpoint(logformat.Checkpoint) {}
 
 // Outcome is the answer to a request. Apart from Verifier and IsProvisional, exactly one field is set.
 // Open may be used only on the Ledger's goroutine. The other fields are immutable, so any goroutine may
@@ -55,7 +55,7 @@ func (NoObserver) HandleCheckpoint(wire.Checkpoint) {}
 type Outcome struct {
 	Problem *api.Problem
 	// IsProvisional is set only by Precheck. It means that the request could still take effect if someone sent
-	// it again later. The leader must therefore put a wire.Rejection of it in the log, and may return Problem
+	// it again later. The leader must therefore put a logformat.Rejection of it in the log, and may return Problem
 	// only after that has been applied.
 	IsProvisional bool
 	// IsLateFreezeConflict means that only Apply found the conflict in Problem, so the request's body was replicated.

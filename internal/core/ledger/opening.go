@@ -6,9 +6,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
@@ -16,7 +16,7 @@ import (
 // because a client may already hold the signature.
 
 // findSealedPayment returns nil unless the payment with the given ID is in PhaseSealed.
-func (l *Ledger) findSealedPayment(id wire.PaymentID) *Payment {
+func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 	p := l.index.getByID(id)
 	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect TestRetryReturnsWhatTheSealDescribed
 	if p == nil || p.Phase != PhaseSealed {
@@ -27,9 +27,9 @@ func (l *Ledger) findSealedPayment(id wire.PaymentID) *Payment {
 
 // verifyRecords verifies, in one batch, the records among commands whose payments are sealed. It stores each
 // result at the same index of signatures.
-func (l *Ledger) verifyRecords(commands []wire.Command, signatures []recordedSignature) {
+func (l *Ledger) verifyRecords(commands []logformat.Command, signatures []recordedSignature) {
 	for i, command := range commands {
-		record, isRecord := command.(*wire.Record)
+		record, isRecord := command.(*logformat.Record)
 		if !isRecord || record.Signature == nil {
 			continue
 		}
@@ -40,7 +40,7 @@ func (l *Ledger) verifyRecords(commands []wire.Command, signatures []recordedSig
 	l.verifySignatures(signatures)
 }
 
-func (p *Payment) getOmittedR(record *wire.Record) []byte {
+func (p *Payment) getOmittedR(record *logformat.Record) []byte {
 	if record.OmitsR {
 		return p.Seal.R
 	}
@@ -48,11 +48,11 @@ func (p *Payment) getOmittedR(record *wire.Record) []byte {
 }
 
 // applyRecord takes the result of verifyRecords in isValid.
-func (l *Ledger) applyRecord(record *wire.Record, isValid bool) {
+func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 	switch p := l.findSealedPayment(record.Payment); {
 	case p == nil || len(record.Signature) > maxSignatureSize:
 	//guard:reject I3 TestRecordNeedsAValidSignature only=isValid
-	case !isValid && l.version >= wire.EntryVersion3:
+	case !isValid && l.version >= logformat.EntryVersion3:
 		l.hasForgedRecord = true
 	case record.Signature == nil:
 		l.failPayment(p, record.Faulty)
@@ -63,7 +63,7 @@ func (l *Ledger) applyRecord(record *wire.Record, isValid bool) {
 	}
 }
 
-func (l *Ledger) applyFailure(failure *wire.Failure) {
+func (l *Ledger) applyFailure(failure *logformat.Failure) {
 	switch p := l.findSealedPayment(failure.Payment); {
 	case p == nil:
 	case l.isSealProvenBad(p, &failure.SignedMaskShares):
@@ -75,7 +75,7 @@ func (l *Ledger) applyFailure(failure *wire.Failure) {
 
 // isSealProvenBad reports whether four signed mask shares agree on a mask under which the seal of p gives no
 // valid signature. With one dishonest operator, three of them determine the true mask.
-func (l *Ledger) isSealProvenBad(p *Payment, proof *wire.SignedMaskShares) bool {
+func (l *Ledger) isSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) bool {
 	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.loadKeyBatch(p.Evaluation.Key.Batch)
 	//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree only=AreConsistent
 	if keys == nil || !mask.AreConsistent(id.GetGroup(), proof.Holders, &proof.Shares) {
@@ -84,7 +84,7 @@ func (l *Ledger) isSealProvenBad(p *Payment, proof *wire.SignedMaskShares) bool 
 	var openers cluster.OperatorSet
 	for holder := range proof.Holders.All() {
 		//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree
-		if !wire.VerifyMaskShare(l.manifest, holder, p.Seal, proof.Shares[holder-1], proof.Signatures[holder-1]) {
+		if !logformat.VerifyMaskShare(l.manifest, holder, p.Seal, proof.Shares[holder-1], proof.Signatures[holder-1]) {
 			return false
 		}
 		if !openers.IsQuorum() {
@@ -111,7 +111,7 @@ func (l *Ledger) failSealedPayment(p *Payment, reason *policy.Refusal) {
 	l.finishPayment(p)
 }
 
-// HasForgedRecord reports whether the last applied entry has a wire.Record or a wire.Failure that does not prove
+// HasForgedRecord reports whether the last applied entry has a logformat.Record or a logformat.Failure that does not prove
 // its result. No honest leader proposes one.
 func (l *Ledger) HasForgedRecord() bool { return l.hasForgedRecord }
 

@@ -7,34 +7,34 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // newFailure returns the proof that seal is bad under the mask 0.
-func newFailure(seal wire.Seal, faulty cluster.OperatorSet) *wire.Failure {
-	failure := &wire.Failure{Payment: seal.Payment, Faulty: faulty}
+func newFailure(seal logformat.Seal, faulty cluster.OperatorSet) *logformat.Failure {
+	failure := &logformat.Failure{Payment: seal.Payment, Faulty: faulty}
 	failure.Holders = cluster.AllOperators.Without(3)
 	signMaskShares(failure, seal)
 	return failure
 }
 
-func signMaskShares(failure *wire.Failure, seal wire.Seal) {
+func signMaskShares(failure *logformat.Failure, seal logformat.Seal) {
 	for holder := range failure.Holders.All() {
-		failure.Signatures[holder-1] = wire.SignMaskShare(newOperator(holder).private, &seal, failure.Shares[holder-1])
+		failure.Signatures[holder-1] = logformat.SignMaskShare(newOperator(holder).private, &seal, failure.Shares[holder-1])
 	}
 }
 
 func TestRecordNeedsAValidSignature(t *testing.T) {
 	f := newFixture(t)
 	seal, other := newSeal(f.reserve("a", 1).Open), newSeal(f.reserve("b", 1).Open)
-	f.apply(wire.AppendSeal(wire.AppendSeal(nil, seal), other))
+	f.apply(logformat.AppendSeal(logformat.AppendSeal(nil, seal), other))
 	for _, signature := range [][]byte{nil, other.R} {
-		f.apply(wire.AppendRecord(wire.AppendRecord(nil, newRecord(other)), wire.Record{Payment: seal.Payment, Signature: signature, OmitsR: true}))
+		f.apply(logformat.AppendRecord(logformat.AppendRecord(nil, newRecord(other)), logformat.Record{Payment: seal.Payment, Signature: signature, OmitsR: true}))
 		f.expect(f.getPayment("a"), "signing")
 		f.expect(f.getPayment("b"), "signed")
 		expectEqual(t, "HasForgedRecord", f.HasForgedRecord(), true)
 	}
-	f.apply(wire.AppendRecord(wire.AppendRecord(nil, newRecord(seal)), newRecord(seal)))
+	f.apply(logformat.AppendRecord(logformat.AppendRecord(nil, newRecord(seal)), newRecord(seal)))
 	f.expect(f.getPayment("a"), "signed")
 	expectEqual(t, "HasForgedRecord after a repeated record", f.HasForgedRecord(), false)
 }
@@ -42,24 +42,24 @@ func TestRecordNeedsAValidSignature(t *testing.T) {
 func TestFailureNeedsFourSignedMaskSharesThatAgree(t *testing.T) {
 	f := newFixture(t)
 	seal := newSeal(f.reserve("a", 1).Open)
-	f.apply(wire.AppendFailure(nil, newFailure(seal, 0)))
-	f.apply(wire.AppendSeal(nil, seal))
-	for _, forge := range []func(*wire.Failure){
-		func(failure *wire.Failure) { failure.Holders = failure.Holders.Without(1) },
-		func(failure *wire.Failure) { failure.Signatures[0] = failure.Signatures[1] },
-		func(failure *wire.Failure) { signMaskShares(failure, wire.Seal{Digest: seal.Digest}) },
-		func(failure *wire.Failure) { signMaskShares(failure, wire.Seal{R: seal.R}) },
-		func(failure *wire.Failure) {
+	f.apply(logformat.AppendFailure(nil, newFailure(seal, 0)))
+	f.apply(logformat.AppendSeal(nil, seal))
+	for _, forge := range []func(*logformat.Failure){
+		func(failure *logformat.Failure) { failure.Holders = failure.Holders.Without(1) },
+		func(failure *logformat.Failure) { failure.Signatures[0] = failure.Signatures[1] },
+		func(failure *logformat.Failure) { signMaskShares(failure, logformat.Seal{Digest: seal.Digest}) },
+		func(failure *logformat.Failure) { signMaskShares(failure, logformat.Seal{R: seal.R}) },
+		func(failure *logformat.Failure) {
 			failure.Shares[0][0]++
 			signMaskShares(failure, seal)
 		},
 	} {
 		forged := newFailure(seal, 0)
 		forge(forged)
-		f.apply(wire.AppendFailure(nil, forged))
+		f.apply(logformat.AppendFailure(nil, forged))
 		f.expect(f.getPayment("a"), "signing")
 	}
-	f.apply(wire.AppendFailure(nil, newFailure(seal, 0)))
+	f.apply(logformat.AppendFailure(nil, newFailure(seal, 0)))
 	f.expect(f.getPayment("a"), "bad_share")
 }
 
@@ -71,12 +71,12 @@ func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
 		recording.reserve(id+"-refused", 501)
 	}
 	for _, entry := range recording.entries {
-		f.applyEntry(slices.Concat([]byte{byte(wire.EntryVersion2)}, entry[1:]))
+		f.applyEntry(slices.Concat([]byte{byte(logformat.EntryVersion2)}, entry[1:]))
 	}
 	for i := range 3 {
 		f.finish(f.reserve(fmt.Sprint("signed", i), 1))
 		seal := newSeal(f.reserve(fmt.Sprint("failed", i), 1).Open)
-		f.apply(wire.AppendFailure(wire.AppendSeal(nil, seal), newFailure(seal, 0)))
+		f.apply(logformat.AppendFailure(logformat.AppendSeal(nil, seal), newFailure(seal, 0)))
 	}
 	lister := must(f.OpenLister(admin1.key, "acme", f.now))
 	defer lister.Close()
@@ -103,7 +103,7 @@ func TestFailedFilterVerifiesBoundedPagesThatAdvance(t *testing.T) {
 		recording.finish(recording.reserve(fmt.Sprint("old", i), 1))
 	}
 	for _, entry := range recording.entries {
-		f.applyEntry(slices.Concat([]byte{byte(wire.EntryVersion2)}, entry[1:]))
+		f.applyEntry(slices.Concat([]byte{byte(logformat.EntryVersion2)}, entry[1:]))
 	}
 	lister, verifiedCount := must(f.OpenLister(admin1.key, "acme", f.now)), 0
 	defer lister.Close()

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // openPaymentRecord is the stored form of a payment that was open at a Flush.
@@ -15,8 +16,8 @@ type openPaymentRecord struct {
 	callOrder
 	phase            Phase
 	approvalDeadline int64
-	request          wire.SignedCall
-	seal             wire.Seal // only R and Masked
+	request          logformat.SignedCall
+	seal             logformat.Seal // only R and Masked
 }
 
 func (l *Ledger) makeOpenPaymentKey(p *Payment) []byte {
@@ -46,10 +47,10 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	data := appendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
 	data = p.Evaluation.Request.AppendSignedCall(p.record.append(data, baseTime))
 	if p.Phase == PhaseSealed {
-		data = append(wire.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
+		data = append(codec.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
 	}
 	if p.transactionTerms != (transactionTerms{}) || p.hasCallOrder() {
-		data = wire.AppendBool(appendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
+		data = codec.AppendBool(appendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
 	}
 	if p.hasCallOrder() {
 		data = p.appendCallOrder(data)
@@ -58,10 +59,10 @@ func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	l.buffer, p.isStored = data, true
 }
 
-func (r *openPaymentRecord) read(d *wire.Decoder) {
+func (r *openPaymentRecord) read(d *codec.Decoder) {
 	r.phase, r.approvalDeadline = Phase(d.ReadUint8()), int64(d.ReadUvarint())
 	r.PaymentRecord.read(d, int64(d.ReadUvarint()))
-	r.request = d.ReadSignedCall()
+	r.request = logformat.ReadSignedCall(d)
 	if r.phase == PhaseSealed {
 		r.seal.R = d.ReadBytes()
 		d.ReadFixed(r.seal.Masked[:])
@@ -90,13 +91,13 @@ func (l *Ledger) loadOpenPayments() {
 		if !l.decodeValue(stored.key, stored.value, record.read) || b == nil {
 			return
 		}
-		if err := l.reopenPayment(b, wire.PaymentID(readSerial(stored.key)), &record); err != nil {
+		if err := l.reopenPayment(b, logformat.PaymentID(readSerial(stored.key)), &record); err != nil {
 			l.fail(fmt.Errorf("load open payment %q: %w", record.RequestID, err))
 		}
 	}
 }
 
-func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPaymentRecord) error {
+func (l *Ledger) reopenPayment(b *business, id logformat.PaymentID, stored *openPaymentRecord) error {
 	w := l.loadWallet(b, stored.Wallet)
 	if w == nil {
 		return errMissingKey
@@ -116,7 +117,7 @@ func (l *Ledger) reopenPayment(b *business, id wire.PaymentID, stored *openPayme
 	}
 	l.setEvaluation(p, request, payload)
 	if stored.phase == PhaseSealed {
-		p.Seal = &wire.Seal{
+		p.Seal = &logformat.Seal{
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.seal.R, Masked: stored.seal.Masked,
 		}
 		//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal

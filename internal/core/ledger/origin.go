@@ -3,7 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -37,19 +37,19 @@ func (s *store) findBusinessOrigin(clusterID cluster.ID, b *business) disk.Origi
 
 // FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster clusterID.
 func FindEntryOrigin(clusterID cluster.ID, entry []byte) (origin disk.Origin) {
-	if _, hasStamp := wire.ReadStamp(entry); !hasStamp {
+	if _, hasStamp := logformat.ReadStamp(entry); !hasStamp {
 		return origin
 	}
-	commands, _ := new(wire.CommandDecoder).DecodeCommands(entry) // The commands before a malformed one count.
+	commands, _ := new(logformat.CommandDecoder).DecodeCommands(entry) // The commands before a malformed one count.
 	for _, command := range commands {
-		if call, isCall := command.(*wire.SignedCall); isCall {
+		if call, isCall := command.(*logformat.SignedCall); isCall {
 			origin = max(origin, findCallOrigin(clusterID, call))
 		}
 	}
 	return origin
 }
 
-func findCallOrigin(clusterID cluster.ID, call *wire.SignedCall) disk.Origin {
+func findCallOrigin(clusterID cluster.ID, call *logformat.SignedCall) disk.Origin {
 	switch request, err := call.Parse(); {
 	case err != nil:
 		return disk.OriginUnknown

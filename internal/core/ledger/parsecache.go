@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const (
@@ -16,11 +16,11 @@ const (
 	maxParsedCalls = 2
 )
 
-// parsedCalls caches results of wire.SignedCall.ParseAt for the current entry version. It is safe for
+// parsedCalls caches results of logformat.SignedCall.ParseAt for the current entry version. It is safe for
 // concurrent use. A hit and a miss give the same request, so it does not affect the ledger's state.
 type parsedCalls struct {
 	mutex    sync.Mutex
-	requests []*wire.Request
+	requests []*logformat.Request
 	// lastMissed is the signature of the latest call that Apply had to parse itself.
 	lastMissed [64]byte
 }
@@ -29,10 +29,10 @@ type parsedCalls struct {
 // may run on any goroutine, at any time, or never. entry must not change.
 func (l *Ledger) NewPreparation(entry []byte) func() {
 	return func() {
-		commands, _ := new(wire.CommandDecoder).DecodeCommands(entry) // Apply handles a malformed entry.
+		commands, _ := new(logformat.CommandDecoder).DecodeCommands(entry) // Apply handles a malformed entry.
 		for _, command := range commands {
-			if call, isCall := command.(*wire.SignedCall); isCall && len(call.Body) >= MinPreparedSize {
-				if request, err := call.ParseAt(wire.CurrentEntryVersion); err == nil {
+			if call, isCall := command.(*logformat.SignedCall); isCall && len(call.Body) >= MinPreparedSize {
+				if request, err := call.ParseAt(logformat.CurrentEntryVersion); err == nil {
 					l.parsed.add(request)
 				}
 			}
@@ -40,7 +40,7 @@ func (l *Ledger) NewPreparation(entry []byte) func() {
 	}
 }
 
-func (p *parsedCalls) add(request *wire.Request) {
+func (p *parsedCalls) add(request *logformat.Request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if request.Signature != p.lastMissed {
@@ -49,8 +49,8 @@ func (p *parsedCalls) add(request *wire.Request) {
 }
 
 // parse is call.ParseAt(version).
-func (p *parsedCalls) parse(call *wire.SignedCall, version wire.EntryVersion) (*wire.Request, error) {
-	if len(call.Body) >= MinPreparedSize && version == wire.CurrentEntryVersion {
+func (p *parsedCalls) parse(call *logformat.SignedCall, version logformat.EntryVersion) (*logformat.Request, error) {
+	if len(call.Body) >= MinPreparedSize && version == logformat.CurrentEntryVersion {
 		if request := p.take(call); request != nil {
 			return request, nil
 		}
@@ -59,7 +59,7 @@ func (p *parsedCalls) parse(call *wire.SignedCall, version wire.EntryVersion) (*
 }
 
 // take compares every field, because a leader can put any signature on any body.
-func (p *parsedCalls) take(call *wire.SignedCall) *wire.Request {
+func (p *parsedCalls) take(call *logformat.SignedCall) *logformat.Request {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for i, request := range p.requests {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The fixture's mirror prepares nothing, and must reach the same heads.
@@ -16,7 +16,7 @@ func TestPreparedRequestServesOnlyTheSameBytes(t *testing.T) {
 	forged := f.sign(admin1, "PUT", "/wallets/w/policy", document)
 	forged.Timestamp, forged.Signature = genuine.Timestamp, genuine.Signature
 
-	f.NewPreparation(wire.EncodeEntry(f.now, wire.AppendRequest(nil, genuine)))()
+	f.NewPreparation(logformat.EncodeEntry(f.now, logformat.AppendRequest(nil, genuine)))()
 	f.expect(f.submit(forged), "unauthenticated")
 	expectEqual(t, "prepared requests", len(f.parsed.requests), 1)
 	f.expect(f.submit(genuine), "ok")

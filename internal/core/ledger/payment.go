@@ -7,8 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // Phase is the stage of a payment. The values are part of the stored formats.
@@ -34,7 +34,7 @@ type Evaluation struct {
 	Time   int64
 	Digest [32]byte
 	// Request is the agent's request, whose signature the ledger has not verified.
-	Request *wire.Request
+	Request *logformat.Request
 	Intent  api.Intent
 	Chain   api.Chain
 	Address api.Address
@@ -46,12 +46,12 @@ type Evaluation struct {
 // Payment is a payment in memory. It changes as the Ledger applies entries, so only the Ledger's
 // goroutine may use it, except for DescribeSigned.
 type Payment struct {
-	ID    wire.PaymentID
+	ID    logformat.PaymentID
 	Phase Phase
 	// Evaluation is the last one that allowed the payment.
 	Evaluation *Evaluation
 	// Seal is set from PhaseSealed on, and is immutable.
-	Seal *wire.Seal
+	Seal *logformat.Seal
 	// SealIndex is set with Seal. It is the index of the seal's entry, or a later applied index if the seal was
 	// loaded from the state, which does not store it. So it may differ between replicas.
 	SealIndex uint64
@@ -78,7 +78,7 @@ type Payment struct {
 	// of copyBytes. Each is written only once, so other goroutines may read what points to it.
 	usedSize        uint8
 	firstEvaluation Evaluation
-	seal            wire.Seal
+	seal            logformat.Seal
 	data            [paymentDataSize]byte
 }
 
@@ -161,9 +161,9 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 func convertTime(logTime int64) time.Time { return time.UnixMilli(logTime).UTC() }
 
 // setEvaluation derives p.Evaluation from p's record.
-func (s *store) setEvaluation(p *Payment, request *wire.Request, payload []byte) {
+func (s *store) setEvaluation(p *Payment, request *logformat.Request, payload []byte) {
 	r, w := &p.record, p.wallet
-	approval := wire.Approval{
+	approval := logformat.SigningStatement{
 		ClusterID: s.clusterID, Shard: s.shard, Business: p.business.id, Wallet: r.Wallet, RequestID: r.RequestID,
 		Intent: r.Intent, Transaction: p.transaction, PolicyVersion: r.PolicyVersion,
 		Index: r.EvaluationIndex, Time: r.EvaluatedAt,

@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestRetryReturnsWhatTheSealDescribed(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRetryReturnsWhatTheSealDescribed(t *testing.T) {
 	expectEqual(t, "payment of a concurrent duplicate", f.reserve("a", 100).Open, p)
 	seal := newSeal(p)
 	f.now += 20
-	f.apply(wire.AppendSeal(nil, seal))
+	f.apply(logformat.AppendSeal(nil, seal))
 	f.expectBudget(100, 0)
 	expected := p.Describe()
 	expected.Status, expected.Signature = api.StatusSigned, bytes.Repeat(seal.R, 2)
@@ -30,8 +30,8 @@ func TestRetryReturnsWhatTheSealDescribed(t *testing.T) {
 	secondSeal := seal
 	secondSeal.R = []byte("another round")
 	f.now += 20
-	f.apply(wire.AppendRecord(wire.AppendSeal(nil, secondSeal), newRecord(seal)))
-	f.apply(wire.AppendRecord(nil, newRecord(secondSeal)))
+	f.apply(logformat.AppendRecord(logformat.AppendSeal(nil, secondSeal), newRecord(seal)))
+	f.apply(logformat.AppendRecord(nil, newRecord(secondSeal)))
 	f.editWallet(func(p *api.WalletPolicy) { p.Frozen, p.Agents = true, listKeys(agent2) })
 	expectEqual(t, "retry by a revoked agent", f.reserve("a", 100).Payment, expected)
 	expectEqual(t, "day", expected.Day, "2027-01-31")
@@ -127,7 +127,7 @@ func TestStaleSealEvaluatesAgain(t *testing.T) {
 		outcome = f.expect(f.finish(outcome), expected)
 		expectEqual(t, "reported payments", f.payments, []*api.Payment{outcome.Payment})
 		expectEqual(t, "version", outcome.Payment.PolicyVersion, api.PolicyVersion{Business: 1, Wallet: 2})
-		f.apply(wire.AppendAbort(wire.AppendSeal(nil, staleSeal), signAbort(staleSeal, 1, "")))
+		f.apply(logformat.AppendAbort(logformat.AppendSeal(nil, staleSeal), signAbort(staleSeal, 1, "")))
 		expectEqual(t, "payments reported for a stale digest", len(f.payments), 0)
 		if expected == "signing" {
 			f.expect(f.finish(outcome), "signed")
@@ -138,15 +138,15 @@ func TestStaleSealEvaluatesAgain(t *testing.T) {
 func TestAbortExpiryAndFailure(t *testing.T) {
 	f := newFixture(t)
 	aborted, failed, expired := newSeal(f.reserve("aborted", 1).Open), newSeal(f.reserve("failed", 2).Open), newSeal(f.reserve("expired", 4).Open)
-	commands := wire.AppendAbort(nil, signAbort(aborted, 2, "deny.payees"))
-	commands = wire.AppendSeal(wire.AppendSeal(commands, aborted), failed)
-	f.apply(wire.AppendAbort(commands, signAbort(failed, 1, "")))
+	commands := logformat.AppendAbort(nil, signAbort(aborted, 2, "deny.payees"))
+	commands = logformat.AppendSeal(logformat.AppendSeal(commands, aborted), failed)
+	f.apply(logformat.AppendAbort(commands, signAbort(failed, 1, "")))
 	expectEqual(t, "message", f.getPayment("aborted").Payment.Reason.Message, "a signer objected: operator 2: deny.payees")
 	expectEqual(t, "next expiry", f.GetNextExpiry(), f.now+SigningTimeout)
 	f.now += SigningTimeout
-	f.apply(wire.AppendSeal(nil, expired))
+	f.apply(logformat.AppendSeal(nil, expired))
 	f.expect(f.getPayment("expired"), "expired")
-	f.apply(wire.AppendFailure(nil, newFailure(failed, cluster.NewOperatorSet(3))))
+	f.apply(logformat.AppendFailure(nil, newFailure(failed, cluster.NewOperatorSet(3))))
 	expectEqual(t, "status", f.expect(f.getPayment("failed"), "bad_share").Payment.Status, api.StatusFailed)
 	f.expectBudget(2, 0)
 	f.expect(f.put(agent1, "b", f.newPayment("w", "failed", 0, 2)), "duplicate_transaction")
@@ -241,7 +241,7 @@ func TestTotalsDoNotOverflow(t *testing.T) {
 	f.expect(f.reserve("uncapped", 1), "business_cap_exceeded")
 	f.finish(largest)
 	f.expect(pay("b", 1), "daily_cap_exceeded")
-	f.mirror, f.version = nil, wire.EntryVersion2
+	f.mirror, f.version = nil, logformat.EntryVersion2
 	f.expect(f.submitInVersion1(f.signPayment(agent1, "released", "released", 1)), "business_cap_exceeded")
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.DailyCap = &unlimited.DailyCap }), "ok")
 	f.expect(f.reserve("c", 1), "business_cap_exceeded")
@@ -274,7 +274,7 @@ func TestOneEntryExpiresAllOverduePayments(t *testing.T) {
 	}
 	f.apply(commands)
 	f.now += SigningTimeout
-	f.apply(wire.AppendSeal(nil, newSeal(f.GetOpenPayment(maxExpiriesPerEntry+2))))
+	f.apply(logformat.AppendSeal(nil, newSeal(f.GetOpenPayment(maxExpiriesPerEntry+2))))
 	f.expectBudget(0, 0)
 	expectEqual(t, "next expiry", f.GetNextExpiry(), 0)
 }
@@ -302,7 +302,7 @@ func TestReadErrorNeverLooksLikeANewPayment(t *testing.T) {
 	f.check(l.Flush())
 	state.err, observer.outcomes = errors.New("I/O error"), make(map[[64]byte]Outcome)
 	conflict := f.sign(agent1, "PUT", "/wallets/w/payments/a", f.newPayment("w", "other bytes", 0, 1))
-	err := l.Apply(100, wire.EncodeEntry(f.now, l.AppendRequest(nil, conflict)))
+	err := l.Apply(100, logformat.EncodeEntry(f.now, l.AppendRequest(nil, conflict)))
 	if !errors.Is(err, state.err) || !errors.Is(l.Flush(), state.err) {
 		t.Fatalf("Apply returned %v, expected it and Flush to return the read error", err)
 	}
@@ -310,14 +310,14 @@ func TestReadErrorNeverLooksLikeANewPayment(t *testing.T) {
 }
 
 func TestStaleSealOfARemovedAgentIsRefusedInEachEntryVersion(t *testing.T) {
-	for _, version := range []wire.EntryVersion{wire.EntryVersion1, wire.EntryVersion2} {
+	for _, version := range []logformat.EntryVersion{logformat.EntryVersion1, logformat.EntryVersion2} {
 		f := newFixture(t)
 		staleSeal := newSeal(f.reserve("a", 100).Open)
 		f.version, f.mirror = version, nil // The wallet's dealings needed version 2.
 		document := newWalletPolicy()
 		document.Version, document.Agents = 2, listKeys(agent2)
 		edit := f.AppendRequest(nil, f.sign(admin1, "PUT", "/wallets/w/policy", document))
-		entry := wire.EncodeEntry(f.now, wire.AppendSeal(edit, staleSeal))
+		entry := logformat.EncodeEntry(f.now, logformat.AppendSeal(edit, staleSeal))
 		entry[0] = byte(version)
 		f.applyEntry(entry)
 		f.expect(f.getPayment("a"), "agent_revoked")

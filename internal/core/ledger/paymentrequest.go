@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // A resolvedRequest is a PUT of a payment that needs an evaluation, with the objects that it refers to.
@@ -24,7 +24,7 @@ type resolvedRequest struct {
 // as for a retry or a forbidden caller, it returns the answer and done. Otherwise it returns the
 // resolvedRequest to evaluate. It changes no state, except that with mayExpire it first expires the payment if
 // that is overdue.
-func (l *Ledger) resolvePaymentRequest(request *wire.Request, mayExpire bool) (s resolvedRequest, a answer, done bool) {
+func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire bool) (s resolvedRequest, a answer, done bool) {
 	b := l.loadBusiness(request.Business)
 	w := l.loadWallet(b, request.Wallet)
 	if w == nil {
@@ -51,7 +51,7 @@ func (l *Ledger) resolvePaymentRequest(request *wire.Request, mayExpire bool) (s
 		return s, answer{problem: newIntentConflict(p), isPermanent: true}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
 	case (p.Phase != PhaseApproved || request.Timestamp <= p.conflictTimestamp) && !bytes.Equal(p.transaction, request.Transaction):
-		hasConflictTimestamp := l.version >= wire.EntryVersion3
+		hasConflictTimestamp := l.version >= logformat.EntryVersion3
 		if hasConflictTimestamp && p.Phase.isReserved() && request.Timestamp > p.getLatestTimestamp() {
 			s.conflicting = p
 		}
@@ -60,7 +60,7 @@ func (l *Ledger) resolvePaymentRequest(request *wire.Request, mayExpire bool) (s
 			request.RequestID, p.record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
 	case p.Phase != PhaseApproved || request.Timestamp <= p.getLatestTimestamp():
-		if l.version >= wire.EntryVersion3 && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
+		if l.version >= logformat.EntryVersion3 && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
 			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
 			s.conflicting = p
 		}
@@ -96,11 +96,11 @@ func newIntentConflict(p *Payment) *api.Problem {
 		p.record.RequestID, intent.Amount, intent.Payee, intent.Description)
 }
 
-func (s *resolvedRequest) makeCandidate(request *wire.Request) candidate {
+func (s *resolvedRequest) makeCandidate(request *logformat.Request) candidate {
 	return candidate{business: s.business, wallet: s.wallet, intent: &request.Intent, requestID: request.RequestID, transaction: request.Transaction}
 }
 
-func (l *Ledger) precheckPayment(request *wire.Request) (answer, bool) {
+func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 	s, a, done := l.resolvePaymentRequest(request, false)
 	if done || s.approved != nil {
 		return a, done && s.conflicting == nil && !l.mayHaveExpired(s.wallet, request)
@@ -115,7 +115,7 @@ func (l *Ledger) precheckPayment(request *wire.Request) (answer, bool) {
 }
 
 // applyPayment executes a PUT. compactTransaction is nil if the entry did not have that form.
-func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) answer {
+func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []byte) answer {
 	s, a, done := l.resolvePaymentRequest(request, true)
 	if p := s.conflicting; p != nil {
 		//guard:effect I1 TestResumingAWaitingPaymentUsesNoQuota
@@ -163,8 +163,8 @@ func (l *Ledger) applyPayment(request *wire.Request, compactTransaction []byte) 
 // findPastExpiry returns the time at which the transaction of request expired, if that is its only fault, and
 // otherwise zero. An outage can cause that fault, so it costs neither an approval nor, if the transaction was
 // valid at the request's timestamp, a new request ID.
-func (l *Ledger) findPastExpiry(w *wallet, request *wire.Request) int64 {
-	if l.version < wire.EntryVersion3 {
+func (l *Ledger) findPastExpiry(w *wallet, request *logformat.Request) int64 {
+	if l.version < logformat.EntryVersion3 {
 		return 0
 	}
 	limits := w.policy.GetChainLimits(0)
@@ -176,7 +176,7 @@ func (l *Ledger) findPastExpiry(w *wallet, request *wire.Request) int64 {
 	return accepted.ValidUntil
 }
 
-func (l *Ledger) setRequest(p *Payment, request *wire.Request, compactTransaction []byte) {
+func (l *Ledger) setRequest(p *Payment, request *logformat.Request, compactTransaction []byte) {
 	r, w := &p.record, p.wallet
 	p.transaction, r.Submitter, r.RequestIndex = request.Transaction, request.Key, l.head.Index
 	if compactTransaction != nil {

@@ -4,7 +4,8 @@ import (
 	"math/bits"
 	"sort"
 
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The time filters of a list apply to a payment's DecidedAt, but events are ordered by the time at which its
@@ -30,7 +31,7 @@ func (s *store) makeDelayKey(b *business, record *PaymentRecord) []byte {
 }
 
 func (l *Ledger) indexIfDelayed(b *business, event *Event) {
-	if l.version >= wire.EntryVersion3 && event.isDelayedPayment() {
+	if l.version >= logformat.EntryVersion3 && event.isDelayedPayment() {
 		l.set(l.makeDelayKey(b, event.Payment), appendUvarints(nil, uint64(event.Time)))
 	}
 }
@@ -78,7 +79,7 @@ func (s *store) findLastRecordTime(b *business, until int64) int64 {
 	bound := s.addUnindexedDelay(b, until)
 	s.scan(s.makeBusinessKey(prefixDelayedRecord, b.number), nil, false, func(key, value []byte) bool {
 		return int64(readSerial(key))*delayIndexInterval <= until &&
-			s.decodeValue(key, value, func(d *wire.Decoder) { bound = max(bound, int64(d.ReadUvarint())) })
+			s.decodeValue(key, value, func(d *codec.Decoder) { bound = max(bound, int64(d.ReadUvarint())) })
 	})
 	return bound
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -15,26 +15,26 @@ import (
 // first a second later.
 func checkUnindexedRecord(t *testing.T, gaps ...time.Duration) error {
 	f := newFixture(t)
-	f.mirror, f.version = nil, wire.EntryVersion2
+	f.mirror, f.version = nil, logformat.EntryVersion2
 	applyInVersion2 := func(commands []byte) {
-		entry := wire.EncodeEntry(f.now, commands)
-		entry[0] = byte(wire.EntryVersion2)
+		entry := logformat.EncodeEntry(f.now, commands)
+		entry[0] = byte(logformat.EntryVersion2)
 		f.applyEntry(entry)
 	}
-	sealPayment := func(id string) wire.Seal {
+	sealPayment := func(id string) logformat.Seal {
 		applyInVersion2(f.AppendRequest(nil, f.signPayment(agent1, id, id, 1)))
 		open := f.ListOpenPayments()
 		seal := newSeal(open[slices.IndexFunc(open, func(p *Payment) bool { return p.Describe().RequestID == id })])
-		applyInVersion2(wire.AppendSeal(nil, seal))
+		applyInVersion2(logformat.AppendSeal(nil, seal))
 		return seal
 	}
 	seal, bound := sealPayment("delayed"), convertTime(f.now+1)
 	for index, gap := range gaps {
 		f.now += gap.Milliseconds()
-		applyInVersion2(wire.AppendRecord(nil, newRecord(sealPayment(fmt.Sprint("later-", index)))))
+		applyInVersion2(logformat.AppendRecord(nil, newRecord(sealPayment(fmt.Sprint("later-", index)))))
 	}
 	f.now += 1000
-	applyInVersion2(wire.AppendRecord(nil, newRecord(seal)))
+	applyInVersion2(logformat.AppendRecord(nil, newRecord(seal)))
 	lister := f.openLister(admin1.key)
 	earlier, later := must(lister.ListPayments(api.PaymentFilter{Until: bound}, "", 99)), must(lister.ListPayments(api.PaymentFilter{Since: bound}, "", 99))
 	expectEqual(t, "payments in both periods", len(earlier.Items)+len(later.Items), len(gaps)+1)

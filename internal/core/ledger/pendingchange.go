@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The limits on changes that wait for a quorum of admins.
@@ -36,10 +37,10 @@ func (p *proposal) isExpired(now int64) bool { return now >= p.createdAt+Proposa
 
 func (p *proposal) append(data []byte) []byte {
 	data = append(append(data, p.id[:]...), p.proposer[:]...)
-	return appendUvarints(wire.AppendBytes(wire.AppendBytes(data, p.kind), p.wallet), uint64(p.createdAt))
+	return appendUvarints(codec.AppendBytes(codec.AppendBytes(data, p.kind), p.wallet), uint64(p.createdAt))
 }
 
-func (p *proposal) read(d *wire.Decoder) {
+func (p *proposal) read(d *codec.Decoder) {
 	d.ReadFixed(p.id[:])
 	d.ReadFixed(p.proposer[:])
 	p.kind, p.wallet, p.createdAt = api.ChangeKind(d.ReadString()), d.ReadString(), int64(d.ReadUvarint())
@@ -66,16 +67,16 @@ func (l *Ledger) removeProposals(b *business, matches func(*proposal) bool) {
 func (s *store) loadProposal(b *business, id api.Hash) *ChangeRecord {
 	c := new(ChangeRecord)
 	s.decodeRequired(s.makeProposalKey(b.number, id), c.read)
-	c.Calls = slices.DeleteFunc(c.Calls, func(call wire.SignedCall) bool { return !b.policy.IsAdmin(call.Key) })
+	c.Calls = slices.DeleteFunc(c.Calls, func(call logformat.SignedCall) bool { return !b.policy.IsAdmin(call.Key) })
 	c.Required = b.policy.GetQuorum()
 	return c
 }
 
 // voteForChange adds request to the votes for c, and commits c if they make a quorum.
-func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Request, isReplay bool) answer {
+func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *logformat.Request, isReplay bool) answer {
 	now := l.head.Time
 	summary := proposal{id: c.ID, kind: c.Kind, wallet: c.Wallet, proposer: request.Key, createdAt: now}
-	summary.isFrozenPolicy = l.version >= wire.EntryVersion3 && isFrozenPolicy(request)
+	summary.isFrozenPolicy = l.version >= logformat.EntryVersion3 && isFrozenPolicy(request)
 	index := b.findProposal(c.ID, now)
 	if c.Required = b.policy.GetQuorum(); index >= 0 {
 		summary, c.Calls = b.proposals[index], l.loadProposal(b, c.ID).Calls
@@ -100,7 +101,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 		l.commitChange(b, c)
 		return answer{business: b}
 	}
-	if hasVoted && l.version >= wire.EntryVersion3 {
+	if hasVoted && l.version >= logformat.EntryVersion3 {
 		return answer{pending: l.describeChange(c, summary.createdAt)}
 	}
 	data := c.append(nil)
@@ -122,7 +123,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *wire.Reque
 	l.setShared(l.makeProposalKey(b.number, c.ID), data)
 	l.verdicts = append(append(append(l.verdicts, verdictProposal), c.ID[:]...), byte(len(c.Calls)))
 	pending := l.describeChange(c, summary.createdAt)
-	if !hasVoted && l.version >= wire.EntryVersion2 {
+	if !hasVoted && l.version >= logformat.EntryVersion2 {
 		l.appendEvent(b, Event{Pending: pending})
 	}
 	return answer{pending: pending}

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
@@ -26,8 +26,8 @@ type prefetcher struct {
 // payment. The steps fill in the other fields. They compare hashes and not keys, so a field may stay nil
 // or point to an unrelated object.
 type prefetchTarget struct {
-	request  *wire.Request
-	id       wire.PaymentID
+	request  *logformat.Request
+	id       logformat.PaymentID
 	hash     hashtable.Hash // of the table slot that was prefetched last
 	payment  *Payment
 	business *business
@@ -43,23 +43,25 @@ var prefetchSteps = [...]func(*prefetcher, *prefetchTarget){
 }
 
 // PrefetchRequests makes Precheck and AppendRequest faster for up to PrefetchWindow requests.
-func (l *Ledger) PrefetchRequests(requests []*wire.Request) { l.prefetcher.prefetchRequests(requests) }
+func (l *Ledger) PrefetchRequests(requests []*logformat.Request) {
+	l.prefetcher.prefetchRequests(requests)
+}
 
-func (p *prefetcher) prefetchRequests(requests []*wire.Request) {
+func (p *prefetcher) prefetchRequests(requests []*logformat.Request) {
 	for _, request := range requests {
 		p.targets = append(p.targets, prefetchTarget{request: request})
 	}
 	p.runPrefetchSteps()
 }
 
-func (p *prefetcher) prefetchCommands(commands []wire.Command) {
+func (p *prefetcher) prefetchCommands(commands []logformat.Command) {
 	for _, command := range commands {
 		switch command := command.(type) {
-		case *wire.CompactPayment:
+		case *logformat.CompactPayment:
 			p.targets = append(p.targets, prefetchTarget{request: &command.Request})
-		case *wire.Seal:
+		case *logformat.Seal:
 			p.targets = append(p.targets, prefetchTarget{id: command.Payment})
-		case *wire.Record:
+		case *logformat.Record:
 			p.targets = append(p.targets, prefetchTarget{id: command.Payment})
 		}
 	}
@@ -68,13 +70,13 @@ func (p *prefetcher) prefetchCommands(commands []wire.Command) {
 
 // A knownRequestKey saves a second hash of a request whose key the prefetch has computed.
 type knownRequestKey struct {
-	request  *wire.Request
+	request  *logformat.Request
 	business uint32
 	key      indexKey
 }
 
 // makeRequestKey returns the key of the request ID of request, whose wallet is w.
-func (p *prefetcher) makeRequestKey(w *wallet, request *wire.Request) indexKey {
+func (p *prefetcher) makeRequestKey(w *wallet, request *logformat.Request) indexKey {
 	for i := range p.knownRequestKeys {
 		if known := &p.knownRequestKeys[i]; known.request == request && known.business == w.business {
 			return known.key
@@ -165,7 +167,7 @@ func (p *prefetcher) prefetchPolicyFields(t *prefetchTarget) {
 		t.wallet.policy.Prefetch()
 		if batch := p.store.keyBatches.entries.Peek(t.hash).value.KeyBatch; batch != nil { // A signer looks it up next.
 			prefetch.Value(&batch.ID)
-			prefetch.Value(&batch.Epoch)
+			prefetch.Value(&batch.DealingAttempt)
 			prefetch.Value(&batch.Root)
 		}
 	}

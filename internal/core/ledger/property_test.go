@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 var modelWallets = []string{"w", "v"}
@@ -33,7 +33,7 @@ func (s *simulation) drawCap(maxAmount int) *api.Amount {
 	return pick(s.random, nil, nil, new(api.Amount(100*s.random.IntN(maxAmount/100))))
 }
 
-func (s *simulation) addRequest(request *wire.Request, applyToModel func(*wire.Request) string) {
+func (s *simulation) addRequest(request *logformat.Request, applyToModel func(*logformat.Request) string) {
 	s.commands = s.AppendRequest(s.commands, request)
 	s.steps = append(s.steps, func() { s.expect(s.outcomes[request.Signature], applyToModel(request)) })
 }
@@ -48,7 +48,7 @@ func (s *simulation) addWalletEdit(walletID string) {
 	document.PaymentsPerMinute = pick(s.random, nil, nil, new(uint32(2)))
 	document.Approvals = []api.ApprovalTier{{Above: pick[api.Amount](s.random, 100, 300), Required: 1 + s.random.IntN(2)}}
 	document.ApprovalTimeoutSeconds = new(pick[uint32](s.random, 60, 86400))
-	s.addRequest(s.sign(admin1, "PUT", "/wallets/"+walletID+"/policy", document), func(*wire.Request) string {
+	s.addRequest(s.sign(admin1, "PUT", "/wallets/"+walletID+"/policy", document), func(*logformat.Request) string {
 		s.model.setWalletPolicy(walletID, document)
 		return "ok"
 	})
@@ -59,7 +59,7 @@ func (s *simulation) addBusinessEdit() {
 	document.Version, document.Frozen, document.DailyCap = s.nextVersion[""], s.random.IntN(15) == 0, s.drawCap(4000)
 	s.nextVersion[""]++
 	document.Approvers = listKeys(approver1, pick(s.random, approver2, approver2, roleless))
-	s.addRequest(s.sign(admin1, "PUT", "", document), func(*wire.Request) string {
+	s.addRequest(s.sign(admin1, "PUT", "", document), func(*logformat.Request) string {
 		s.model.business = document
 		return "ok"
 	})
@@ -90,11 +90,11 @@ func (s *simulation) addFollowUp(p *modelPayment) {
 		}
 		s.addRequest(s.sign(pick(s.random, approver1, approver2), "POST", path+"/approvals", decision), s.model.applyDecision)
 	case p.state == "sealed":
-		s.commands = wire.AppendRecord(s.commands, newRecord(*open.Seal))
+		s.commands = logformat.AppendRecord(s.commands, newRecord(*open.Seal))
 		s.steps = append(s.steps, func() { p.state = "signed" })
 	default:
 		evaluationCount := p.evaluationCount
-		s.commands = wire.AppendSeal(s.commands, newSeal(open))
+		s.commands = logformat.AppendSeal(s.commands, newSeal(open))
 		s.steps = append(s.steps, func() { s.model.applySeal(p, evaluationCount) })
 	}
 }

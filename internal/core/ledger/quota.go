@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // GuaranteedShare is the number of items that a business may have in a table of its shard, however full
@@ -56,21 +56,21 @@ func (l *Ledger) getChangeBytes(b *business, owner []byte, now int64) uint64 {
 }
 
 func (l *Ledger) addChangeBytes(b *business, owner []byte, size int) {
-	if l.version >= wire.EntryVersion2 {
+	if l.version >= logformat.EntryVersion2 {
 		total, key := l.loadChangeBytes(b, owner)
 		total.Add(uint64(size), l.head.Time)
 		l.setShared(key[:], total.Append(nil))
 	}
 }
 
-func measureRequest(request *wire.Request) (size int, isLarge bool) {
+func measureRequest(request *logformat.Request) (size int, isLarge bool) {
 	bodySize := len(request.GetSignedCall().Body)
 	return bodySize + recordOverhead, bodySize > api.MaxPaymentBodySize
 }
 
 // chargeRequest charges b for an admin request. isStored says that it is a new vote or takes effect. A large
 // request is charged even otherwise, for its bytes in the log.
-func (l *Ledger) chargeRequest(b *business, request *wire.Request, isStored bool) {
+func (l *Ledger) chargeRequest(b *business, request *logformat.Request, isStored bool) {
 	size, isLarge := measureRequest(request)
 	isCharged := isStored
 	if isLarge {
@@ -88,8 +88,8 @@ func (l *Ledger) chargeRequest(b *business, request *wire.Request, isStored bool
 
 // chargeSender charges request's key for what b's total has grown by since it was previousTotal. A small
 // request can store many policies.
-func (l *Ledger) chargeSender(b *business, request *wire.Request, previousTotal uint64) {
-	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.version >= wire.EntryVersion3 {
+func (l *Ledger) chargeSender(b *business, request *logformat.Request, previousTotal uint64) {
+	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.version >= logformat.EntryVersion3 {
 		l.addChangeBytes(b, request.Key[:], int(size))
 	}
 }
@@ -97,7 +97,7 @@ func (l *Ledger) chargeSender(b *business, request *wire.Request, previousTotal 
 func makeReserveOwner(key api.Key, class urgency) []byte { return append(key[:], byte(class)) }
 
 // getChangeLimit returns the limit on b's total that applies to request.
-func (l *Ledger) getChangeLimit(b *business, request *wire.Request) uint64 {
+func (l *Ledger) getChangeLimit(b *business, request *logformat.Request) uint64 {
 	if l.fitsChangeTotal(b, request, request.Key[:], ReservedChangeBytes) {
 		return 2 * MaxChangeBytesPerDay
 	}
@@ -105,17 +105,17 @@ func (l *Ledger) getChangeLimit(b *business, request *wire.Request) uint64 {
 }
 
 // fitsChangeTotal reports whether request keeps the total of owner within limit.
-func (l *Ledger) fitsChangeTotal(b *business, request *wire.Request, owner []byte, limit uint64) bool {
+func (l *Ledger) fitsChangeTotal(b *business, request *logformat.Request, owner []byte, limit uint64) bool {
 	size, _ := measureRequest(request)
 	return l.getChangeBytes(b, owner, l.getRequestTime(request))+uint64(size) <= limit
 }
 
-func (l *Ledger) hasChangeQuota(b *business, request *wire.Request) bool {
+func (l *Ledger) hasChangeQuota(b *business, request *logformat.Request) bool {
 	return l.fitsChangeTotal(b, request, nil, l.getChangeLimit(b, request))
 }
 
 // hasUrgentQuota reports whether request may exceed b's quota.
-func (l *Ledger) hasUrgentQuota(b *business, request *wire.Request) bool {
+func (l *Ledger) hasUrgentQuota(b *business, request *logformat.Request) bool {
 	class := l.classifyUrgency(b, request)
 	_, isLarge := measureRequest(request)
 	return class == urgencyRemoval && !isLarge ||
@@ -124,18 +124,18 @@ func (l *Ledger) hasUrgentQuota(b *business, request *wire.Request) bool {
 
 // checkChangeQuota returns a problem if an admin request exceeds its business's quota. A freeze is exempt:
 // it stores a policy only after another change has lifted the previous freeze or authorized a withdrawal.
-func (l *Ledger) checkChangeQuota(request *wire.Request, check changeCheck) *api.Problem {
+func (l *Ledger) checkChangeQuota(request *logformat.Request, check changeCheck) *api.Problem {
 	b, now := check.business, l.getRequestTime(request)
 	size, isLarge := measureRequest(request)
 	isFree := isFreeze(request) || !isLarge && (check.isInEffect || check.problem != nil)
-	if b == nil || isFree || l.version < wire.EntryVersion2 {
+	if b == nil || isFree || l.version < logformat.EntryVersion2 {
 		return nil
 	}
 	if isLarge && l.getChangeBytes(b, request.Signature[:], now) >= uint64(maxLoggedCopies*size) {
 		return api.NewProblem(api.ProblemOverloaded, "the request with %s %d was sent %d times: sign it again with the current time",
 			api.HeaderTimestamp, request.Timestamp, maxLoggedCopies)
 	}
-	isCharged := l.version >= wire.EntryVersion3 && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
+	isCharged := l.version >= logformat.EntryVersion3 && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
 	if isCharged || l.hasChangeQuota(b, request) || l.hasUrgentQuota(b, request) {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func listDistinctPayees(count int) (payees []api.Address) {
@@ -41,7 +41,7 @@ func TestOtherBusinessesCannotFillTheRejections(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test adds the other businesses' rejections to the primary alone.
 	for i := range 2 * MaxRolelessRejections {
-		request := &wire.Request{Business: fmt.Sprint("other-", i/1000), Key: api.Key{byte(i), byte(i >> 8)}, Timestamp: f.now}
+		request := &logformat.Request{Business: fmt.Sprint("other-", i/1000), Key: api.Key{byte(i), byte(i >> 8)}, Timestamp: f.now}
 		_ = f.rememberRejection(request, api.ProblemForbidden)
 	}
 	for i := range MaxRejectionsPerShard {
@@ -108,8 +108,8 @@ func TestReplayOfALargeRequestIsFreeButBounded(t *testing.T) {
 // BenchmarkMaximalChange measures the steps that the largest changes take on a shard's event loop.
 func BenchmarkMaximalChange(b *testing.B) {
 	payees := listDistinctPayees(api.MaxListedPayees)
-	for name, sign := range map[string]func(f *fixture, version uint64) *wire.Request{
-		"wallet": func(f *fixture, version uint64) *wire.Request {
+	for name, sign := range map[string]func(f *fixture, version uint64) *logformat.Request{
+		"wallet": func(f *fixture, version uint64) *logformat.Request {
 			document := newWalletPolicy()
 			document.Version, document.Payees, document.Agents = version, payees[:api.MaxPayees], nil
 			for i := range api.MaxAgents {
@@ -117,7 +117,7 @@ func BenchmarkMaximalChange(b *testing.B) {
 			}
 			return f.sign(admin1, "PUT", "/wallets/w/policy", document)
 		},
-		"business": func(f *fixture, version uint64) *wire.Request {
+		"business": func(f *fixture, version uint64) *logformat.Request {
 			document := newBusinessPolicy()
 			document.Version, document.PayeeLists = version, map[string][]api.Address{"vendors": payees}
 			return f.sign(admin1, "PUT", "", document)
@@ -130,7 +130,7 @@ func BenchmarkMaximalChange(b *testing.B) {
 			for version := uint64(2); b.Loop(); version++ {
 				f.now += time.Hour.Milliseconds()
 				request := sign(f, version)
-				entry := wire.EncodeEntry(f.now, wire.AppendRequest(nil, request))
+				entry := logformat.EncodeEntry(f.now, logformat.AppendRequest(nil, request))
 				f.NewPreparation(entry)()
 				start := time.Now()
 				if outcome, isDone, err := f.Precheck(request, f.now); isDone || err != nil {

@@ -2,12 +2,13 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // LookUpVerdict returns the Merkle leaf of a refusal, of a seal or of an admin request that has taken effect.
 // Only a recovery changes one, so all replicas that have the verdict return the same leaf, whatever their heads.
-func (l *Ledger) LookUpVerdict(key *wire.VerdictKey) (leaf api.Hash, found bool, err error) {
+func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found bool, err error) {
 	if key.Business == "" {
 		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.err
 	}
@@ -39,9 +40,9 @@ func (o *Outcome) IsAcknowledgement() bool {
 
 // recordAcknowledgement stores that an admin request has taken effect, so that LookUpVerdict finds it. Every
 // kind of admin request must call it, or else its callers get no receipt.
-func (l *Ledger) recordAcknowledgement(request *wire.Request, a answer) {
+func (l *Ledger) recordAcknowledgement(request *logformat.Request, a answer) {
 	//guard:require I1 TestOnlyEffectiveAdminRequestHasVerdict TestGoldenLogGivesGoldenState
-	if l.version >= wire.EntryVersion2 && a.problem == nil && a.pending == nil && a.payment == nil {
+	if l.version >= logformat.EntryVersion2 && a.problem == nil && a.pending == nil && a.payment == nil {
 		leaf := api.HashAcknowledgementLeaf(request.Key, request.Signature)
 		l.set(l.makeAcknowledgementKey(leaf), nil)
 	}
@@ -49,7 +50,7 @@ func (l *Ledger) recordAcknowledgement(request *wire.Request, a answer) {
 
 // lacksAcknowledgement reports whether an admin request needs a log entry although it changes nothing. Its
 // caller expects a receipt, and the other replicas can sign one only for a request that they have applied.
-func (l *Ledger) lacksAcknowledgement(request *wire.Request, predicted *Outcome) bool {
+func (l *Ledger) lacksAcknowledgement(request *logformat.Request, predicted *Outcome) bool {
 	return predicted.IsAcknowledgement() && !l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
 }
 

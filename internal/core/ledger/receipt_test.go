@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 func TestOnlyRefusedOrSealedPaymentHasVerdict(t *testing.T) {
@@ -21,13 +22,13 @@ func TestOnlyRefusedOrSealedPaymentHasVerdict(t *testing.T) {
 			{"acme", "w", "signing"}, {"acme", "w", "pending"},
 			{"acme", "w", "other"}, {"acme", "other", "refused"}, {"other", "w", "refused"},
 		} {
-			_, found, err := f.LookUpVerdict(&wire.VerdictKey{Business: ids[0], Wallet: ids[1], RequestID: ids[2]})
+			_, found, err := f.LookUpVerdict(&peerproto.VerdictKey{Business: ids[0], Wallet: ids[1], RequestID: ids[2]})
 			if found || err != nil {
 				t.Errorf("payment %v has found = %v and error %v, expected neither", ids, found, err)
 			}
 		}
 		for requestID, expectedLeaf := range expectedLeaves {
-			leaf, _, err := f.LookUpVerdict(&wire.VerdictKey{Business: "acme", Wallet: "w", RequestID: requestID})
+			leaf, _, err := f.LookUpVerdict(&peerproto.VerdictKey{Business: "acme", Wallet: "w", RequestID: requestID})
 			f.check(err)
 			expectEqual(t, "leaf of "+requestID, leaf, expectedLeaf)
 		}
@@ -37,9 +38,9 @@ func TestOnlyRefusedOrSealedPaymentHasVerdict(t *testing.T) {
 }
 
 // applyAndLookUp reports whether the ledger has an acknowledgement of request after applying it.
-func (f *fixture) applyAndLookUp(request *wire.Request) bool {
-	f.apply(wire.AppendRequest(nil, request))
-	_, found, err := f.LookUpVerdict(&wire.VerdictKey{Acknowledgement: api.HashAcknowledgementLeaf(request.Key, request.Signature)})
+func (f *fixture) applyAndLookUp(request *logformat.Request) bool {
+	f.apply(logformat.AppendRequest(nil, request))
+	_, found, err := f.LookUpVerdict(&peerproto.VerdictKey{Acknowledgement: api.HashAcknowledgementLeaf(request.Key, request.Signature)})
 	f.check(err)
 	return found
 }
@@ -74,7 +75,7 @@ func TestRepeatedCreationGoesThroughTheLogOnce(t *testing.T) {
 func BenchmarkLookUpVerdict(b *testing.B) {
 	f := newFixture(b)
 	f.reserve("refused", 501)
-	key := &wire.VerdictKey{Business: "acme", Wallet: "w", RequestID: "refused"}
+	key := &peerproto.VerdictKey{Business: "acme", Wallet: "w", RequestID: "refused"}
 	for b.Loop() {
 		if _, found, _ := f.LookUpVerdict(key); !found {
 			b.Fatal("the refusal has no verdict")

@@ -5,8 +5,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // PaymentRecord is the stored form of a payment. Times are log times.
@@ -33,10 +34,10 @@ type PaymentRecord struct {
 
 	ApprovalsRequired int
 	// Approvals are the signed decisions that count, and Veto is the rejection or cancellation, if any.
-	Approvals, Veto []wire.SignedCall
+	Approvals, Veto []logformat.SignedCall
 	// Retractions holds each approver's latest retraction, and RetractedApprovals the latest approval that it took back.
 	// maxRetractionBytes bounds them.
-	Retractions, RetractedApprovals []wire.SignedCall
+	Retractions, RetractedApprovals []logformat.SignedCall
 
 	// Signers is set once the payment is sealed, and Signature once it is signed.
 	Signers   cluster.OperatorSet
@@ -80,8 +81,8 @@ func (r *PaymentRecord) getFlags() (flags byte) {
 func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
 	flags := r.getFlags()
 	data = append(data, byte(slices.Index(statuses, r.Status)), flags, byte(r.Signers))
-	data = wire.AppendIntent(wire.AppendBytes(wire.AppendBytes(data, r.Wallet), r.RequestID), &r.Intent)
-	data = append(wire.AppendBytes(wire.AppendBytes(data, r.CompactTransaction), r.Signature), r.Agent[:]...)
+	data = logformat.AppendIntent(codec.AppendBytes(codec.AppendBytes(data, r.Wallet), r.RequestID), &r.Intent)
+	data = append(codec.AppendBytes(codec.AppendBytes(data, r.CompactTransaction), r.Signature), r.Agent[:]...)
 	data = appendUvarints(data, r.PolicyVersion.Business, r.PolicyVersion.Wallet,
 		r.RequestIndex, r.EvaluationIndex-r.RequestIndex, uint64(baseTime-r.CreatedAt), uint64(baseTime-r.EvaluatedAt))
 	if flags&flagDecided != 0 {
@@ -107,14 +108,14 @@ func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
 	return data
 }
 
-func (r *PaymentRecord) read(d *wire.Decoder, baseTime int64) {
+func (r *PaymentRecord) read(d *codec.Decoder, baseTime int64) {
 	statusNumber, flags := int(d.ReadUint8()), d.ReadUint8()
 	if statusNumber >= len(statuses) {
 		d.Fail("unknown payment status")
 		return
 	}
 	r.Status, r.Signers = statuses[statusNumber], cluster.OperatorSet(d.ReadUint8())
-	r.Wallet, r.RequestID, r.Intent = d.ReadString(), d.ReadString(), d.ReadIntent()
+	r.Wallet, r.RequestID, r.Intent = d.ReadString(), d.ReadString(), logformat.ReadIntent(d)
 	r.CompactTransaction, r.Signature = d.ReadBytes(), d.ReadBytes()
 	d.ReadFixed(r.Agent[:])
 	r.PolicyVersion, r.RequestIndex = api.PolicyVersion{Business: d.ReadUvarint(), Wallet: d.ReadUvarint()}, d.ReadUvarint()
@@ -145,7 +146,7 @@ func (r *PaymentRecord) read(d *wire.Decoder, baseTime int64) {
 
 // appendCalls stores a body once if several calls have it, as the admins of a quorum usually do.
 // Each call is followed by the position, from 1, of the call that has its body, or by 0.
-func appendCalls(data []byte, calls []wire.SignedCall) []byte {
+func appendCalls(data []byte, calls []logformat.SignedCall) []byte {
 	data = appendUvarints(data, uint64(len(calls)))
 	positions := map[string]int{}
 	for i, call := range calls {
@@ -155,14 +156,14 @@ func appendCalls(data []byte, calls []wire.SignedCall) []byte {
 		} else if i+1 < len(calls) {
 			positions[string(call.Body)] = i + 1
 		}
-		data = appendUvarints(wire.AppendSignedCall(data, &call), uint64(position))
+		data = appendUvarints(logformat.AppendSignedCall(data, &call), uint64(position))
 	}
 	return data
 }
 
-func readCalls(d *wire.Decoder) (calls []wire.SignedCall) {
-	for range d.ReadCount(len(wire.SignedCall{}.Signature)) {
-		call, position := d.ReadSignedCall(), d.ReadUvarint()
+func readCalls(d *codec.Decoder) (calls []logformat.SignedCall) {
+	for range d.ReadCount(len(logformat.SignedCall{}.Signature)) {
+		call, position := logformat.ReadSignedCall(d), d.ReadUvarint()
 		if position > uint64(len(calls)) {
 			d.Fail("call refers to a later body")
 		} else if position > 0 {
@@ -173,13 +174,13 @@ func readCalls(d *wire.Decoder) (calls []wire.SignedCall) {
 	return calls
 }
 
-func listCallers(calls []wire.SignedCall) (keys []api.Key) {
+func listCallers(calls []logformat.SignedCall) (keys []api.Key) {
 	for i := range calls {
 		keys = append(keys, calls[i].Key)
 	}
 	return keys
 }
 
-func hasCaller(calls []wire.SignedCall, key api.Key) bool {
-	return slices.ContainsFunc(calls, func(call wire.SignedCall) bool { return call.Key == key })
+func hasCaller(calls []logformat.SignedCall, key api.Key) bool {
+	return slices.ContainsFunc(calls, func(call logformat.SignedCall) bool { return call.Key == key })
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // awaitsReconciliation reports whether b's policy is the freeze of a recovery, which is the only
@@ -20,16 +20,16 @@ func (b *business) awaitsReconciliation() bool { return b != nil && len(b.sender
 // state by sending the frozen policy unchanged, as the next version.
 //
 // Apply does not make this check, so the verdict on a log entry does not depend on it.
-func (l *Ledger) checkReconciliation(request *wire.Request) *api.Problem {
+func (l *Ledger) checkReconciliation(request *logformat.Request) *api.Problem {
 	b := l.loadBusiness(request.Business)
 	switch {
 	case !b.awaitsReconciliation():
 		return nil
-	case request.Kind == wire.PutPayment || request.Kind == wire.PutWithdrawal:
+	case request.Kind == logformat.PutPayment || request.Kind == logformat.PutWithdrawal:
 		return api.NewProblem(api.ProblemReconciliationRequired,
 			"business %q is frozen after a loss of data, and request ID %q may have been signed before it: "+
 				"check the chain before you send this payment again, under any request ID", b.id, request.RequestID)
-	case request.Kind == wire.PutBusiness && !b.isReconciliation(request.BusinessPolicy):
+	case request.Kind == logformat.PutBusiness && !b.isReconciliation(request.BusinessPolicy):
 		return api.NewProblem(api.ProblemReconciliationRequired,
 			"business %q is frozen after a loss of data, and lost payments can be paid twice: compare the agents' records "+
 				"with the chain, then run `cuvane business reconcile` or send the current policy unchanged as version %d",
@@ -56,7 +56,7 @@ func (l *Ledger) mayHaveLostPayments(b *business) bool {
 
 // updateDataLoss takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.BusinessPolicy) {
-	if c.FreezeAll != nil && l.version >= wire.EntryVersion3 {
+	if c.FreezeAll != nil && l.version >= logformat.EntryVersion3 {
 		l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
 	} else if !next.Frozen && b.policy != nil && l.mayHaveLostPayments(b) {
 		l.delete(l.makeBusinessKey(prefixDataLoss, b.number))
@@ -148,7 +148,7 @@ func (l *Ledger) chargeUnknownOutcome(p *Payment) {
 // failLostWithdrawal uses up the request ID of a withdrawal that is authorized while mayHaveLostPayments. It takes
 // no transaction, because a client may be unable to build one once the lost transaction has moved the funds.
 func (l *Ledger) failLostWithdrawal(b *business, w *wallet, change *api.Change) {
-	request := &wire.Request{Key: change.SentBy[len(change.SentBy)-1], RequestID: change.RequestID}
+	request := &logformat.Request{Key: change.SentBy[len(change.SentBy)-1], RequestID: change.RequestID}
 	l.applyVerdict(l.newWithdrawalPayment(b, w, change.Withdrawal, request), request, &verdict{})
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -48,7 +48,7 @@ func TestUpgradeSupersedesTheUncommittedRefusalsOfAnEarlierRecovery(t *testing.T
 func (f *fixture) replayInVersion2() *fixture {
 	replayed := newEmptyFixture(f.t, 1)
 	for _, entry := range f.entries {
-		replayed.applyEntry(append([]byte{byte(wire.EntryVersion2)}, entry[1:]...))
+		replayed.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
 	}
 	replayed.now = f.now
 	return replayed

@@ -7,25 +7,25 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestUncommittedSealIsNeverOpened(t *testing.T) {
 	for downtime, expectedTotal := range map[time.Duration]api.Amount{time.Second: 11, 72 * time.Hour: 10} {
 		f := newFixture(t)
-		sealPayment := func(requestID string, amount api.Amount) wire.Seal {
+		sealPayment := func(requestID string, amount api.Amount) logformat.Seal {
 			seal := newSeal(f.reserve(requestID, amount).Open)
 			f.now++
-			f.apply(wire.AppendSeal(nil, seal))
+			f.apply(logformat.AppendSeal(nil, seal))
 			return seal
 		}
-		seals := []wire.Seal{sealPayment("committed", 1), sealPayment("uncommitted", 10)}
+		seals := []logformat.Seal{sealPayment("committed", 1), sealPayment("uncommitted", 10)}
 		startTime := f.now
 		for _, delay := range []time.Duration{downtime, time.Second} { // The second recovery charges nothing again.
 			f.recoverWithUncommitted(startTime)
 			f.advance(delay)
 			for _, seal := range seals {
-				f.apply(wire.AppendRecord(nil, newRecord(seal)))
+				f.apply(logformat.AppendRecord(nil, newRecord(seal)))
 			}
 			f.expect(f.getPayment("committed"), "signed")
 			f.expectUnknownOutcome(f.getPayment("uncommitted"))
@@ -88,7 +88,7 @@ func TestDiscardedSealCountsInTheRollingCapFromTheRecoveryOn(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Rolling24HourCap = new(api.Amount(150)) }), "ok")
 	f.advance(time.Hour) // The fixture starts shortly before midnight.
-	f.apply(wire.AppendSeal(nil, newSeal(f.reserve("uncommitted", 100).Open)))
+	f.apply(logformat.AppendSeal(nil, newSeal(f.reserve("uncommitted", 100).Open)))
 	f.recoverWithUncommitted(f.now)
 	f.advance(20 * time.Hour)
 	f.expectBudget(100, 0)

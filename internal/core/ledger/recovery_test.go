@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
@@ -48,7 +48,7 @@ func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
 
 // recoverAfter applies a recovery's entry, which has no stamp, and an entry after downtime.
 func (f *fixture) recoverAfter(downtime time.Duration) {
-	f.applyEntry(wire.EncodeEntry(0, f.signFreezeAll(2, 2, 7)))
+	f.applyEntry(logformat.EncodeEntry(0, f.signFreezeAll(2, 2, 7)))
 	f.advance(downtime)
 }
 

@@ -7,7 +7,8 @@ import (
 	"math"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // A signed request stays valid for minutes, and anyone who saw it can send it again after the state has
@@ -87,7 +88,7 @@ func (t *rejectionTable) hasRoom(caller api.Key, group uint32) bool {
 }
 
 // find returns the rejection that covers request.
-func (t *rejectionTable) find(request *wire.Request) (r rejection, found bool) {
+func (t *rejectionTable) find(request *logformat.Request) (r rejection, found bool) {
 	if t.countByCaller[request.Key] == 0 {
 		return r, false
 	}
@@ -102,21 +103,21 @@ func (t *rejectionTable) find(request *wire.Request) (r rejection, found bool) {
 func selectEarlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // makeSingleRejectionKey identifies request by its signature, which only the key's holder can vary.
-func makeSingleRejectionKey(request *wire.Request) indexKey {
+func makeSingleRejectionKey(request *logformat.Request) indexKey {
 	var buffer [128]byte
 	return makeIndexKey(prefixRejection, append(append(append(buffer[:0], 0), request.Key[:]...), request.Signature[:]...))
 }
 
-func makeIntervalRejectionKey(request *wire.Request) indexKey {
+func makeIntervalRejectionKey(request *logformat.Request) indexKey {
 	var buffer [512]byte
 	data := binary.AppendVarint(append(append(buffer[:0], 1), request.Key[:]...), request.Timestamp/rejectionInterval)
-	return makeIndexKey(prefixRejection, wire.AppendBytes(wire.AppendBytes(data, request.Business), request.Wallet))
+	return makeIndexKey(prefixRejection, codec.AppendBytes(codec.AppendBytes(data, request.Business), request.Wallet))
 }
 
 func (l *Ledger) loadRejections() {
 	l.rejections = rejectionTable{byKey: map[indexKey]rejection{}, countByCaller: map[api.Key]int{}, countByGroup: map[uint32]int{}}
 	l.scan(l.makeKey(prefixRejection), nil, false, func(stored, value []byte) bool {
-		return l.decodeValue(stored, value, func(d *wire.Decoder) {
+		return l.decodeValue(stored, value, func(d *codec.Decoder) {
 			r := rejection{group: uint32(d.ReadUvarint()), expiresAt: int64(d.ReadUvarint()), code: api.ProblemCode(d.ReadString())}
 			d.ReadFixed(r.caller[:])
 			var key indexKey
@@ -145,7 +146,7 @@ func (l *Ledger) expireRejections() {
 }
 
 // checkNotRejected returns a problem if request, which would now take effect, was rejected before.
-func (l *Ledger) checkNotRejected(request *wire.Request) *api.Problem {
+func (l *Ledger) checkNotRejected(request *logformat.Request) *api.Problem {
 	r, found := l.rejections.find(request)
 	if !found {
 		return nil
@@ -170,7 +171,7 @@ const UnrecordedRejectionPrefix = "this request would be rejected as "
 // planRejection decides how to record the rejection of request, and returns the group whose limit it
 // counts against. isNeeded is false if the rejection is recorded already, or if that limit is reached. In
 // the second case, overload is the problem to return.
-func (l *Ledger) planRejection(request *wire.Request, code api.ProblemCode) (group uint32, isNeeded bool, overload *api.Problem) {
+func (l *Ledger) planRejection(request *logformat.Request, code api.ProblemCode) (group uint32, isNeeded bool, overload *api.Problem) {
 	if _, found := l.rejections.find(request); found {
 		return 0, false, nil
 	}
@@ -195,7 +196,7 @@ func (l *Ledger) planRejection(request *wire.Request, code api.ProblemCode) (gro
 }
 
 // rememberRejection makes sure that request never takes effect, or returns the problem that says why it cannot.
-func (l *Ledger) rememberRejection(request *wire.Request, code api.ProblemCode) *api.Problem {
+func (l *Ledger) rememberRejection(request *logformat.Request, code api.ProblemCode) *api.Problem {
 	group, isNeeded, overload := l.planRejection(request, code)
 	if !isNeeded {
 		return overload
@@ -208,14 +209,14 @@ func (l *Ledger) rememberRejection(request *wire.Request, code api.ProblemCode) 
 	// timestamp in it.
 	expiresAt := ((request.Timestamp+api.MaxClockSkew.Milliseconds())/rejectionSweepInterval + 1) * rejectionSweepInterval
 	l.rejections.add(key, rejection{request.Key, group, expiresAt, code})
-	l.setShared(key[:], append(wire.AppendBytes(appendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
+	l.setShared(key[:], append(codec.AppendBytes(appendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
 	l.verdicts = append(append(l.verdicts, verdictRejection), key[:]...)
 	return nil
 }
 
 // applyRejection records a request that the leader rejected without proposing it. If there is room to
 // record it, the waiting caller gets a problem with command.Code.
-func (l *Ledger) applyRejection(command *wire.Rejection) {
+func (l *Ledger) applyRejection(command *logformat.Rejection) {
 	request := &command.Request
 	problem := checkTimestamp(request, l.head.Time)
 	if problem == nil || IsFromFuture(request, l.head.Time) {

@@ -7,24 +7,24 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // submitAsLeader takes the steps of a coordinator, so a request that Precheck rejects stays out of the log.
-func (f *fixture) submitAsLeader(request *wire.Request) Outcome {
+func (f *fixture) submitAsLeader(request *logformat.Request) Outcome {
 	outcome, done, err := f.Precheck(request, f.now)
 	f.check(err)
 	switch {
 	case !done:
 		return f.submit(request)
 	case outcome.IsProvisional:
-		f.apply(wire.AppendRejection(nil, request, outcome.Problem.Code))
+		f.apply(logformat.AppendRejection(nil, request, outcome.Problem.Code))
 		return f.outcomes[request.Signature]
 	}
 	return outcome
 }
 
-func (f *fixture) signPayment(caller actor, requestID, memo string, amount api.Amount) *wire.Request {
+func (f *fixture) signPayment(caller actor, requestID, memo string, amount api.Amount) *logformat.Request {
 	return f.sign(caller, "PUT", "/wallets/w/payments/"+requestID, f.newPayment("w", memo, 0, amount))
 }
 
@@ -41,38 +41,38 @@ func TestRejectedRequestNeverTakesEffect(t *testing.T) {
 		f.editBusiness(func(p *api.BusinessPolicy) { p.PayeeLists = map[string][]api.Address{"vendors": {}} })
 	}
 	for name, c := range map[string]struct {
-		signRequest       func(*fixture) *wire.Request
+		signRequest       func(*fixture) *logformat.Request
 		removeCause       func(*fixture)
 		rejection, effect string
 	}{
-		"edit": {func(f *fixture) *wire.Request { return f.sign(admin1, "PUT", "/wallets/w/policy", edited) }, addList, "invalid_request", "ok"},
+		"edit": {func(f *fixture) *logformat.Request { return f.sign(admin1, "PUT", "/wallets/w/policy", edited) }, addList, "invalid_request", "ok"},
 		"creation": {
-			func(f *fixture) *wire.Request {
+			func(f *fixture) *logformat.Request {
 				return f.sign(admin1, "POST", "/wallets", newCreation(usingList, "new"))
 			},
 			addList, "invalid_request", "ok",
 		},
 		"freeze": {
-			func(f *fixture) *wire.Request { return f.sign(admin1, "POST", "/wallets/new/freeze", nil) },
+			func(f *fixture) *logformat.Request { return f.sign(admin1, "POST", "/wallets/new/freeze", nil) },
 			func(f *fixture) { f.createWallets(newWalletPolicy(), "new") }, "not_found", "ok",
 		},
 		"payment": {
-			func(f *fixture) *wire.Request { return f.signPayment(roleless, "a", "a", 1) },
+			func(f *fixture) *logformat.Request { return f.signPayment(roleless, "a", "a", 1) },
 			func(f *fixture) { f.setAgents(roleless) }, "forbidden", "signing",
 		},
 		"new bytes before the approval": {
-			func(f *fixture) *wire.Request { return f.signPayment(agent1, "pending", "other", 300) },
+			func(f *fixture) *logformat.Request { return f.signPayment(agent1, "pending", "other", 300) },
 			func(f *fixture) { f.decide(approver1, "pending", api.DecisionApprove) }, "request_id_conflict", "signing",
 		},
 		"approval": {
-			func(f *fixture) *wire.Request {
+			func(f *fixture) *logformat.Request {
 				return f.sign(approver1, "POST", "/wallets/w/payments/a/approvals",
 					api.DecisionRequest{Decision: api.DecisionApprove, Intent: f.newPayment("w", "a", 0, 300).Intent})
 			},
 			func(f *fixture) { f.reserve("a", 300) }, "not_found", "approved",
 		},
 	} {
-		for path, submit := range map[string]func(*fixture, *wire.Request) Outcome{"Apply": (*fixture).submit, "Precheck": (*fixture).submitAsLeader} {
+		for path, submit := range map[string]func(*fixture, *logformat.Request) Outcome{"Apply": (*fixture).submit, "Precheck": (*fixture).submitAsLeader} {
 			t.Run(name+" in "+path, func(t *testing.T) {
 				f := newFixture(t)
 				f.reserve("pending", 300)
@@ -96,8 +96,8 @@ func (f *fixture) countStoredRejections() int {
 func (f *fixture) fillRejections(caller api.Key, count int) {
 	var commands []byte
 	for i := range count {
-		request := &wire.Request{Business: "acme", Wallet: "w", Key: caller, Timestamp: f.now, Signature: [64]byte{byte(i), byte(i >> 8)}}
-		commands = wire.AppendRejection(commands, request, api.ProblemForbidden)
+		request := &logformat.Request{Business: "acme", Wallet: "w", Key: caller, Timestamp: f.now, Signature: [64]byte{byte(i), byte(i >> 8)}}
+		commands = logformat.AppendRejection(commands, request, api.ProblemForbidden)
 	}
 	f.apply(commands)
 }
@@ -136,7 +136,7 @@ func TestRejectionsAreBounded(t *testing.T) {
 
 func TestBusyRevokedAgentKeepsGettingForbidden(t *testing.T) {
 	f := newFixture(t)
-	var requests []*wire.Request
+	var requests []*logformat.Request
 	for _, id := range listIDs("p", MaxRejectionsPerKey+1) {
 		requests = append(requests, f.signPayment(roleless, id, id, 1))
 		f.expect(f.submitAsLeader(requests[len(requests)-1]), "forbidden")
@@ -160,10 +160,10 @@ func TestFutureRequestStaysRejectedWhenItsTimeComes(t *testing.T) {
 	f.expect(f.outcomes[applied.Signature], "unauthenticated")
 	outcome := f.RejectFutureRequest(predicted, f.now)
 	expectEqual(t, "IsProvisional", outcome.IsProvisional, true)
-	f.apply(wire.AppendRejection(nil, predicted, outcome.Problem.Code))
+	f.apply(logformat.AppendRejection(nil, predicted, outcome.Problem.Code))
 	f.expect(f.outcomes[predicted.Signature], "unauthenticated")
 	for _, id := range listIDs("p", MaxFutureRejectionsPerKey) {
-		f.apply(wire.AppendRejection(nil, f.signPayment(agent2, id, id, 1), api.ProblemUnauthenticated))
+		f.apply(logformat.AppendRejection(nil, f.signPayment(agent2, id, id, 1), api.ProblemUnauthenticated))
 	}
 	f.expect(f.RejectFutureRequest(f.signPayment(agent2, "c", "c", 1), f.now), "quota_exceeded")
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -25,7 +25,7 @@ type answer struct {
 
 func (a *answer) needsRejection() bool { return isDefinite(a.problem) && !a.isPermanent }
 
-func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
+func (l *Ledger) makeOutcome(request *logformat.Request, a answer) Outcome {
 	switch {
 	case a.problem != nil:
 		return Outcome{Problem: a.problem}
@@ -33,14 +33,14 @@ func (l *Ledger) makeOutcome(request *wire.Request, a answer) Outcome {
 		return Outcome{Pending: a.pending}
 	case a.payment == nil:
 		return l.describeChangeInEffect(a.business, request)
-	case (request.Kind == wire.PutPayment || request.Kind == wire.SignWithdrawal) && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
+	case (request.Kind == logformat.PutPayment || request.Kind == logformat.SignWithdrawal) && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
 		return Outcome{Open: a.payment}
 	}
 	return a.payment.describeOutcome()
 }
 
-func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
-	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.version >= wire.EntryVersion2 {
+func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
+	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.version >= logformat.EntryVersion2 {
 		a.problem = ReplaceRejection(a.problem, l.rememberRejection(request, a.problem.Code))
 	}
 	if a.problem != nil {
@@ -65,7 +65,7 @@ func (l *Ledger) reportAnswer(request *wire.Request, a answer) {
 //
 // clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
 // because log time stands still in an idle shard.
-func (l *Ledger) Precheck(request *wire.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
+func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
 	defer l.useClusterTime(clusterTime)()
 	if outcome, done, err = l.predictOutcome(request); done && l.lacksAcknowledgement(request, &outcome) {
 		problem := l.checkChangeQuota(request, changeCheck{business: l.loadBusiness(request.Business), isInEffect: true})
@@ -85,12 +85,12 @@ func (l *Ledger) Precheck(request *wire.Request, clusterTime int64) (outcome Out
 
 // RejectFutureRequest returns the answer to a request for which IsFromFuture holds at clusterTime. Log time
 // cannot tell that, because it stands still in an idle shard.
-func (l *Ledger) RejectFutureRequest(request *wire.Request, clusterTime int64) Outcome {
+func (l *Ledger) RejectFutureRequest(request *logformat.Request, clusterTime int64) Outcome {
 	defer l.useClusterTime(clusterTime)()
 	return l.predictRejection(request, checkTimestamp(request, clusterTime))
 }
 
-func (l *Ledger) predictRejection(request *wire.Request, problem *api.Problem) Outcome {
+func (l *Ledger) predictRejection(request *logformat.Request, problem *api.Problem) Outcome {
 	_, isNeeded, overload := l.planRejection(request, problem.Code)
 	return Outcome{Problem: ReplaceRejection(problem, overload), IsProvisional: isNeeded}
 }
@@ -107,17 +107,17 @@ func ReplaceRejection(rejection, overload *api.Problem) *api.Problem {
 
 // predictOutcome returns the outcome that Apply would give. done is false if only Apply can decide, or if
 // the request would change the state.
-func (l *Ledger) predictOutcome(request *wire.Request) (outcome Outcome, done bool, err error) {
+func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, done bool, err error) {
 	l.TrimCaches()
 	var a answer
 	switch request.Kind {
-	case wire.PutPayment:
+	case logformat.PutPayment:
 		a, done = l.precheckPayment(request)
-	case wire.DecidePayment, wire.CancelPayment:
+	case logformat.DecidePayment, logformat.CancelPayment:
 		a = l.resolveDecision(request)
 		w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet)
 		done = (a.problem != nil || a.payment.Phase == PhaseFinal) && !l.mayHaveExpired(w, request)
-	case wire.SignWithdrawal:
+	case logformat.SignWithdrawal:
 		_, _, a = l.resolveWithdrawal(request)
 		done = a != answer{}
 	default:
@@ -135,22 +135,22 @@ func (l *Ledger) predictOutcome(request *wire.Request) (outcome Outcome, done bo
 }
 
 // AppendRequest appends the shortest command that carries request.
-func (l *Ledger) AppendRequest(commands []byte, request *wire.Request) []byte {
+func (l *Ledger) AppendRequest(commands []byte, request *logformat.Request) []byte {
 	if request.IsCanonical() {
 		if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
 			l.compactBuffer = w.chain.Compact(l.compactBuffer[:0], request.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
-			return wire.AppendCompactPayment(commands, request, l.compactBuffer)
+			return logformat.AppendCompactPayment(commands, request, l.compactBuffer)
 		}
 	}
-	return wire.AppendRequest(commands, request)
+	return logformat.AppendRequest(commands, request)
 }
 
 // IsFromFuture reports whether the timestamp of request is not valid yet, but will be.
-func IsFromFuture(request *wire.Request, now int64) bool {
+func IsFromFuture(request *logformat.Request, now int64) bool {
 	return request.Timestamp > now+api.MaxClockSkew.Milliseconds()
 }
 
-func checkTimestamp(request *wire.Request, now int64) *api.Problem {
+func checkTimestamp(request *logformat.Request, now int64) *api.Problem {
 	//guard:reject I1 TestApplyAuthenticatesRequests TestRequestWithAFutureTimestampIsRejected
 	if request.Timestamp < now-api.MaxClockSkew.Milliseconds() || IsFromFuture(request, now) {
 		return NewTimestampProblem(request.Timestamp, now)
@@ -178,27 +178,27 @@ func (l *Ledger) useClusterTime(clusterTime int64) (reset func()) {
 // getRequestTime returns a lower bound of the current time. In Apply that is log time. In Precheck, log time
 // may be old, because it stands still in an idle shard, and the cluster's time or the timestamp of request
 // gives a better bound.
-func (l *Ledger) getRequestTime(request *wire.Request) int64 {
+func (l *Ledger) getRequestTime(request *logformat.Request) int64 {
 	return max(l.head.Time, l.clusterTime, request.Timestamp-api.MaxClockSkew.Milliseconds())
 }
 
 // mayHaveExpired reports whether the caller's key expires so close to the request's timestamp that
 // Precheck cannot tell whether it still is an agent of w. Only a log entry, which carries the cluster's
 // time, can then decide. w may be nil.
-func (l *Ledger) mayHaveExpired(w *wallet, request *wire.Request) bool {
+func (l *Ledger) mayHaveExpired(w *wallet, request *logformat.Request) bool {
 	return w != nil && w.policy.IsAgent(request.Key, l.getRequestTime(request)) &&
 		!w.policy.IsAgent(request.Key, request.Timestamp+api.MaxClockSkew.Milliseconds())
 }
 
-func (l *Ledger) applySignedCall(call *wire.SignedCall) {
+func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 	switch call.Kind {
-	case wire.PutPayment, wire.DecidePayment, wire.CancelPayment, wire.SignWithdrawal:
+	case logformat.PutPayment, logformat.DecidePayment, logformat.CancelPayment, logformat.SignWithdrawal:
 		// A request's bytes may be kept for days, so they are copied. A slice of the entry would keep all of it
 		// in memory.
 		call.Body = bytes.Clone(call.Body)
 	}
 	request, err := l.parsed.parse(call, l.version)
-	if err != nil || !request.Kind.IsKnownAt(l.version) || l.version < wire.EntryVersion2 && (setsFeeCap(request) || request.Decision == api.DecisionRetract) {
+	if err != nil || !request.Kind.IsKnownAt(l.version) || l.version < logformat.EntryVersion2 && (setsFeeCap(request) || request.Decision == api.DecisionRetract) {
 		l.verdicts = append(l.verdicts, verdictMalformed)
 		return
 	}
@@ -208,16 +208,16 @@ func (l *Ledger) applySignedCall(call *wire.SignedCall) {
 }
 
 // setsFeeCap reports whether request has a JSON key that entry version 1 does not know.
-func setsFeeCap(request *wire.Request) bool {
+func setsFeeCap(request *logformat.Request) bool {
 	return request.WalletPolicy != nil && policy.SetsFeeCap(request.WalletPolicy) ||
 		slices.ContainsFunc(request.Wallets, func(w api.NewWallet) bool { return policy.SetsFeeCap(&w.Policy) })
 }
 
-func (l *Ledger) applyRequest(request *wire.Request) answer {
+func (l *Ledger) applyRequest(request *logformat.Request) answer {
 	if problem := checkTimestamp(request, l.head.Time); problem != nil {
 		return answer{problem: problem}
 	}
-	if request.Kind == wire.PutPayment {
+	if request.Kind == logformat.PutPayment {
 		return l.applyPayment(request, nil)
 	}
 	signingText := request.AppendSigningText(nil, l.clusterID)
@@ -226,16 +226,16 @@ func (l *Ledger) applyRequest(request *wire.Request) answer {
 		return answer{problem: api.NewProblem(api.ProblemUnauthenticated,
 			"%s is not a valid signature by key %s", api.HeaderSignature, request.Key)}
 	}
-	if request.Kind == wire.DecidePayment || request.Kind == wire.CancelPayment {
+	if request.Kind == logformat.DecidePayment || request.Kind == logformat.CancelPayment {
 		return l.applyDecision(request)
 	}
-	if request.Kind == wire.SignWithdrawal {
+	if request.Kind == logformat.SignWithdrawal {
 		return l.applyWithdrawalTransaction(request)
 	}
 	return l.applyChange(request, makeAdminRequestKey(signingText, request.Key))
 }
 
-func (l *Ledger) applyCompactPayment(command *wire.CompactPayment) {
+func (l *Ledger) applyCompactPayment(command *logformat.CompactPayment) {
 	request, compactTransaction := &command.Request, command.Transaction
 	command.Transaction = nil // The request may be kept for days, and must not keep the whole entry in memory.
 	if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {

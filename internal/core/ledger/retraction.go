@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // findVoidTimestamp returns the timestamp up to which approver's calls are void, or zero if it has retracted
@@ -21,7 +21,7 @@ func (r *PaymentRecord) findVoidTimestamp(approver api.Key) (timestamp int64) {
 
 // checkDecisionOrder returns a problem for a void approval or retraction that would change p, under the
 // rules of entry version 2.
-func (p *Payment) checkDecisionOrder(request *wire.Request) *api.Problem {
+func (p *Payment) checkDecisionOrder(request *logformat.Request) *api.Problem {
 	voidTimestamp := p.record.findVoidTimestamp(request.Key)
 	isInEffect := hasCaller(p.record.Approvals, request.Key) == (request.Decision == api.DecisionApprove)
 	if request.Timestamp > voidTimestamp || request.Decision == api.DecisionReject || isInEffect {
@@ -32,14 +32,14 @@ func (p *Payment) checkDecisionOrder(request *wire.Request) *api.Problem {
 }
 
 // retractApproval removes the caller's approval, if any, from a payment that is awaiting.
-func (l *Ledger) retractApproval(p *Payment, request *wire.Request) {
+func (l *Ledger) retractApproval(p *Payment, request *logformat.Request) {
 	r := &p.record
 	if index := slices.Index(listCallers(r.Approvals), request.Key); index >= 0 {
 		r.RetractedApprovals = keepLatestCall(r.RetractedApprovals, r.Approvals[index])
 		r.Approvals = slices.Delete(r.Approvals, index, index+1)
 	}
 	r.Retractions = keepLatestCall(r.Retractions, request.GetSignedCall())
-	if l.version >= wire.EntryVersion3 {
+	if l.version >= logformat.EntryVersion3 {
 		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord
 		r.trimRetractions(request.Key)
 		//guard:reject I7 TestDecisionsOfAShardAreBounded
@@ -56,7 +56,7 @@ func (l *Ledger) retractApproval(p *Payment, request *wire.Request) {
 }
 
 // keepLatestCall adds call to calls, which holds only the latest call of each key.
-func keepLatestCall(calls []wire.SignedCall, call wire.SignedCall) []wire.SignedCall {
+func keepLatestCall(calls []logformat.SignedCall, call logformat.SignedCall) []logformat.SignedCall {
 	index := slices.Index(listCallers(calls), call.Key)
 	if index < 0 {
 		return append(calls, call)

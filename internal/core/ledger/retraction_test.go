@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func (f *fixture) signDecision(caller actor, decision api.Decision) *wire.Request {
+func (f *fixture) signDecision(caller actor, decision api.Decision) *logformat.Request {
 	body := api.DecisionRequest{Decision: decision, Intent: f.getPayment("a").Payment.Intent}
 	return f.sign(caller, "POST", "/wallets/w/payments/a/approvals", body)
 }
@@ -71,8 +71,8 @@ func TestRetractionIsMalformedInEntryVersion1(t *testing.T) {
 	for _, entry := range f.entries[:lastIndex] { // The wallet's dealings need version 2.
 		old.applyEntry(entry)
 	}
-	old.version, old.mirror = wire.EntryVersion1, nil
-	old.applyEntry(append([]byte{byte(wire.EntryVersion1)}, f.entries[lastIndex][1:]...))
+	old.version, old.mirror = logformat.EntryVersion1, nil
+	old.applyEntry(append([]byte{byte(logformat.EntryVersion1)}, f.entries[lastIndex][1:]...))
 	expectEqual(t, "outcome count", len(old.outcomes), 0)
 	old.expect(old.getPayment("a"), "approved")
 }

@@ -4,24 +4,25 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // newRotationChange sorts the wallets, so that admins who list them in different orders agree.
 func newRotationChange(businessID string, rotation *api.AgentRotation) *ChangeRecord {
-	content := wire.AppendBool(slices.Clone(rotation.OldKey[:]), rotation.NewKey != nil)
+	content := codec.AppendBool(slices.Clone(rotation.OldKey[:]), rotation.NewKey != nil)
 	if rotation.NewKey != nil {
 		content = append(content, rotation.NewKey[:]...)
 	}
 	content = appendUvarints(content, uint64(len(rotation.Wallets)))
 	for _, id := range slices.Sorted(slices.Values(rotation.Wallets)) {
-		content = wire.AppendBytes(content, id)
+		content = codec.AppendBytes(content, id)
 	}
 	return newChangeRecord(api.ChangeRotateAgent, businessID, "", content)
 }
 
-func readRotation(d *wire.Decoder) *api.AgentRotation {
+func readRotation(d *codec.Decoder) *api.AgentRotation {
 	rotation := new(api.AgentRotation)
 	if d.ReadFixed(rotation.OldKey[:]); d.ReadBool() {
 		rotation.NewKey = new(api.Key)
@@ -33,7 +34,7 @@ func readRotation(d *wire.Decoder) *api.AgentRotation {
 	return rotation
 }
 
-func (l *Ledger) checkRotation(request *wire.Request) changeCheck {
+func (l *Ledger) checkRotation(request *logformat.Request) changeCheck {
 	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
 	rotation := request.Rotation
 	if problem == nil && rotation.NewKey != nil {
@@ -97,7 +98,7 @@ func (l *Ledger) rotateAgent(b *business, change *api.Change) {
 		if document := w.policy.DeriveRotated(change.Rotation); document != nil {
 			c := newDerivedChange(b, id, document, change.ID)
 			// No quota stops a revocation, so beyond the quota it must not store a policy.
-			if l.version >= wire.EntryVersion3 && change.Rotation.NewKey == nil && l.getChangeBytes(b, nil, l.head.Time) > MaxChangeBytesPerDay {
+			if l.version >= logformat.EntryVersion3 && change.Rotation.NewKey == nil && l.getChangeBytes(b, nil, l.head.Time) > MaxChangeBytesPerDay {
 				c.RevokedAgent = &change.Rotation.OldKey
 			}
 			l.storeChange(b, c)

@@ -6,12 +6,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // findSigningPayment returns the payment that a seal or an abort may decide, or nil.
-func (l *Ledger) findSigningPayment(id wire.PaymentID, digest [32]byte) *Payment {
+func (l *Ledger) findSigningPayment(id logformat.PaymentID, digest [32]byte) *Payment {
 	p := l.index.getByID(id)
 	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect
 	if l.expireIfOverdue(p); p == nil || p.Phase != PhaseSigning || p.Evaluation.Digest != digest {
@@ -20,7 +20,7 @@ func (l *Ledger) findSigningPayment(id wire.PaymentID, digest [32]byte) *Payment
 	return p
 }
 
-func (l *Ledger) applySeal(seal *wire.Seal) {
+func (l *Ledger) applySeal(seal *logformat.Seal) {
 	p := l.findSigningPayment(seal.Payment, seal.Digest)
 	if p == nil {
 		return
@@ -73,7 +73,7 @@ func (l *Ledger) chargePayment(p *Payment) {
 // index is zero, so it equals no evaluation's digest.
 func (l *Ledger) ComputeObjectionDigest(p *Payment) [32]byte {
 	r := &p.record
-	approval := wire.Approval{
+	approval := logformat.SigningStatement{
 		ClusterID: l.clusterID, Shard: l.shard, Business: p.business.id, Wallet: r.Wallet, RequestID: r.RequestID, Intent: r.Intent, Time: r.CreatedAt,
 	}
 	return approval.ComputeDigest()
@@ -87,10 +87,10 @@ func (p *Payment) GetObjector() cluster.Operator {
 	return 0
 }
 
-func (l *Ledger) applyAbort(abort *wire.Abort) {
+func (l *Ledger) applyAbort(abort *logformat.Abort) {
 	digest := abort.Digest
 	//guard:require I1 TestAbortWithTheObjectionDigestBindsEveryEvaluation only=ComputeObjectionDigest
-	if open := l.index.getByID(abort.Payment); l.version >= wire.EntryVersion3 && open != nil && digest == l.ComputeObjectionDigest(open) {
+	if open := l.index.getByID(abort.Payment); l.version >= logformat.EntryVersion3 && open != nil && digest == l.ComputeObjectionDigest(open) {
 		digest = open.Evaluation.Digest
 	}
 	p := l.findSigningPayment(abort.Payment, digest)
@@ -99,7 +99,7 @@ func (l *Ledger) applyAbort(abort *wire.Abort) {
 	}
 	message := strings.ToValidUTF8(abort.Message[:min(len(abort.Message), maxAbortMessageSize)], "?")
 	refusal := &policy.Refusal{Code: api.ReasonSignerDisagreement, Detail: fmt.Sprintf("operator %d: %s", abort.Objector, message)}
-	if l.version >= wire.EntryVersion2 {
+	if l.version >= logformat.EntryVersion2 {
 		//guard:reject I1 TestAbortNeedsTheObjectorsSignature sim.TestLeaderCannotAbortInAnotherOperatorsName
 		if !abort.IsAuthentic(l.manifest) {
 			return

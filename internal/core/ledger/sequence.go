@@ -5,14 +5,14 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // A recovery can lose events whose sequence numbers consumers hold as cursors. So the nonce of its freeze is its
 // time in Unix microseconds, and is added to the sequence numbers of all events in the shard, earlier ones included. Those exceed
 // every lost one, even after two recoveries from one backup, because no business has an event in each microsecond.
 const (
-	// minSequenceOffset excludes the nonces from before wire.EntryVersion3, which were log indexes.
+	// minSequenceOffset excludes the nonces from before logformat.EntryVersion3, which were log indexes.
 	minSequenceOffset = 1 << 48
 	// maxNonceTime and nonceDivisor keep the offset below (1 + 5/8)·2^52, whatever nonces the operators sign. That
 	// leaves 10^15 events before a sequence number is no longer exact in a float64.
@@ -29,7 +29,7 @@ func (m *metadata) getSequenceOffset() uint64 { return m.sequenceOffset }
 // nonce, it grows with the time between the two, so that each operator can exhaust only its own part of the range.
 func (m *metadata) raiseSequenceOffset(previous, nonce uint64) {
 	switch previous, nonce = min(previous, maxNonceTime), min(nonce, maxNonceTime); {
-	case m.version < wire.EntryVersion3 || nonce < minSequenceOffset:
+	case m.version < logformat.EntryVersion3 || nonce < minSequenceOffset:
 	case nonce > m.sequenceOffset:
 		m.sequenceOffset = nonce
 	default:
@@ -38,7 +38,7 @@ func (m *metadata) raiseSequenceOffset(previous, nonce uint64) {
 }
 
 // acceptRecoveryNonce stores the nonce of signed and returns true, if it is new and its operator has signed statement.
-func (l *Ledger) acceptRecoveryNonce(signed wire.FreezeAll, statement []byte) bool {
+func (l *Ledger) acceptRecoveryNonce(signed logformat.FreezeAll, statement []byte) bool {
 	//guard:reject I1 TestFreezeAll only=l.
 	if !signed.Operator.IsValid() || signed.Nonce <= l.freezeNonces[signed.Operator-1] ||
 		!l.manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
@@ -49,7 +49,7 @@ func (l *Ledger) acceptRecoveryNonce(signed wire.FreezeAll, statement []byte) bo
 	return true
 }
 
-// ChooseFreezeNonce returns the nonce for operator's wire.FreezeAll or wire.Renumbering in a recovery at the time now.
+// ChooseFreezeNonce returns the nonce for operator's logformat.FreezeAll or logformat.Renumbering in a recovery at the time now.
 func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uint64 {
 	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
 }

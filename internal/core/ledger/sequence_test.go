@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // readEventsAfter reads pages of one event, and returns the events and the last cursor.
@@ -88,10 +88,10 @@ func TestSequenceNumbersIncreaseWithAnyFreezeNonce(t *testing.T) {
 
 func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 	f := newFixture(t)
-	renumbering := wire.Renumbering{Operator: 2, Nonce: minSequenceOffset}
-	for i, statement := range [][]byte{(*wire.FreezeAll)(&renumbering).AppendStatement(nil, f.clusterID, 0), renumbering.AppendStatement(nil, f.clusterID, 0)} {
+	renumbering := logformat.Renumbering{Operator: 2, Nonce: minSequenceOffset}
+	for i, statement := range [][]byte{(*logformat.FreezeAll)(&renumbering).AppendStatement(nil, f.clusterID, 0), renumbering.AppendStatement(nil, f.clusterID, 0)} {
 		renumbering.Signature = [64]byte(ed25519.Sign(newOperator(2).private, statement))
-		f.apply(wire.AppendRenumbering(nil, renumbering))
+		f.apply(logformat.AppendRenumbering(nil, renumbering))
 		f.expect(f.finish(f.reserve(fmt.Sprint("payment-", i), 1)), "signed")
 		_, err := f.openLister(admin1.key).ListEvents(1000, 1)
 		expectEqual(t, "a dropped log's cursor is a conflict", err != nil, i == 1)

@@ -9,8 +9,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 var errMissingKey = errors.New("key is missing")
@@ -46,7 +47,7 @@ type store struct {
 
 	businesses cache[string, *business]
 	wallets    cache[walletKey, *wallet]
-	keyBatches cache[wire.KeyBatchID, cachedKeyBatch]
+	keyBatches cache[logformat.KeyBatchID, cachedKeyBatch]
 }
 
 func newStore(reader disk.Reader, environment environment, budget *CacheBudget) store {
@@ -57,7 +58,7 @@ func newStore(reader disk.Reader, environment environment, budget *CacheBudget) 
 		keyBuffer:   make([]byte, 0, 2*api.MaxIDLength),
 		businesses:  cache[string, *business]{budget: budget},
 		wallets:     cache[walletKey, *wallet]{budget: budget},
-		keyBatches:  cache[wire.KeyBatchID, cachedKeyBatch]{budget: budget},
+		keyBatches:  cache[logformat.KeyBatchID, cachedKeyBatch]{budget: budget},
 	}
 }
 
@@ -86,8 +87,8 @@ func (s *store) getFlushed(key []byte) ([]byte, bool) {
 }
 
 // decodeValue calls read, which must consume all of value, and reports whether it succeeded.
-func (s *store) decodeValue(key, value []byte, read func(*wire.Decoder)) bool {
-	d := wire.NewDecoder(value)
+func (s *store) decodeValue(key, value []byte, read func(*codec.Decoder)) bool {
+	d := codec.NewDecoder(value)
 	read(&d)
 	if err := d.Finish(); err != nil {
 		s.fail(fmt.Errorf("decode key %x: %w", key, err))
@@ -97,13 +98,13 @@ func (s *store) decodeValue(key, value []byte, read func(*wire.Decoder)) bool {
 }
 
 // decode passes the value of key to read, and reports whether it exists and is well formed.
-func (s *store) decode(key []byte, read func(*wire.Decoder)) bool {
+func (s *store) decode(key []byte, read func(*codec.Decoder)) bool {
 	value, found := s.get(key)
 	return found && s.decodeValue(key, value, read)
 }
 
 // decodeRequired is like decode for a key that must exist.
-func (s *store) decodeRequired(key []byte, read func(*wire.Decoder)) bool {
+func (s *store) decodeRequired(key []byte, read func(*codec.Decoder)) bool {
 	if !s.decode(key, read) {
 		s.fail(fmt.Errorf("read key %x: %w", key, errMissingKey))
 		return false

@@ -4,13 +4,13 @@ import (
 	"bytes"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // A StoredRetry is a payment request that probably repeats a final payment on the disk. Reading that payment
 // takes as long as several new ones, and it never changes, so the read need not run on the Ledger's goroutine.
 type StoredRetry struct {
-	request    *wire.Request
+	request    *logformat.Request
 	requestKey indexKey
 	// These are copies of the immutable fields that restorePayment reads.
 	environment  *environment
@@ -21,8 +21,8 @@ type StoredRetry struct {
 
 // FindStoredRetry returns nil unless the disk may hold a payment with the request ID of request. It reads no
 // payment.
-func (l *Ledger) FindStoredRetry(request *wire.Request) *StoredRetry {
-	if request.Kind != wire.PutPayment {
+func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
+	if request.Kind != logformat.PutPayment {
 		return nil
 	}
 	w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet)

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestStoredRetryAnswersOnlyAnExactRepetition(t *testing.T) {
@@ -34,7 +34,7 @@ func TestStoredRetryAnswersOnlyAnExactRepetition(t *testing.T) {
 
 	otherIntent := f.newPayment("w", "signed", 0, 100)
 	otherIntent.Intent.Description = "another description"
-	for name, request := range map[string]*wire.Request{
+	for name, request := range map[string]*logformat.Request{
 		"a roleless key":      f.signPayment(roleless, "signed", "signed", 100),
 		"another intent":      f.sign(agent1, "PUT", "/wallets/w/payments/signed", otherIntent),
 		"another transaction": f.signPayment(agent1, "signed", "another memo", 100),

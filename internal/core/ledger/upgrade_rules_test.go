@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // submitInVersion1 applies request in an entry of version 1.
-func (f *fixture) submitInVersion1(request *wire.Request) Outcome {
-	entry := wire.EncodeEntry(f.now, f.AppendRequest(nil, request))
-	entry[0] = byte(wire.EntryVersion1)
+func (f *fixture) submitInVersion1(request *logformat.Request) Outcome {
+	entry := logformat.EncodeEntry(f.now, f.AppendRequest(nil, request))
+	entry[0] = byte(logformat.EntryVersion1)
 	f.applyEntry(entry)
 	return f.outcomes[request.Signature]
 }

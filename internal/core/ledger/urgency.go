@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // urgency classifies the admin changes that end an incident, and that other changes must not block by using
@@ -21,20 +21,20 @@ const (
 )
 
 // classifyUrgency requires that the wallet which request names, if any, exists.
-func (l *Ledger) classifyUrgency(b *business, request *wire.Request) urgency {
+func (l *Ledger) classifyUrgency(b *business, request *logformat.Request) urgency {
 	var isRemoval, isFrozen bool
 	switch request.Kind {
-	case wire.PutBusiness:
+	case logformat.PutBusiness:
 		isRemoval, isFrozen = isProperSubset(request.BusinessPolicy.Admins, b.policy.Admins), b.policy.Frozen
 		isRemoval = isRemoval || slices.Equal(request.BusinessPolicy.Admins, b.policy.Admins) && isProperSubset(request.BusinessPolicy.Approvers, b.policy.Approvers)
-	case wire.PutWalletPolicy:
+	case logformat.PutWalletPolicy:
 		current := l.loadWallet(b, request.Wallet).policy
 		isRemoval, isFrozen = isProperSubset(request.WalletPolicy.Agents, current.Agents), current.Frozen
 	default:
-		isRemoval = request.Kind == wire.CloseWallet || request.Kind == wire.RotateAgent && request.Rotation.NewKey == nil
+		isRemoval = request.Kind == logformat.CloseWallet || request.Kind == logformat.RotateAgent && request.Rotation.NewKey == nil
 	}
 	switch {
-	case l.version < wire.EntryVersion3:
+	case l.version < logformat.EntryVersion3:
 	// This comes first, because one admin can void such a proposal with a freeze and send it again without end.
 	case isFrozen && !isFrozenPolicy(request):
 		return urgencyUnfreeze

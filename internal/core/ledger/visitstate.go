@@ -9,8 +9,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A BusinessVisitor receives what the admins of one business have signed, and what a state derives from that.
@@ -19,7 +19,7 @@ type BusinessVisitor interface {
 	// VisitChange receives each change that took effect, oldest first.
 	VisitChange(event *Event) error
 	VisitPolicy(document *api.BusinessPolicy) error
-	VisitPendingVote(changeID api.Hash, call *wire.SignedCall) error
+	VisitPendingVote(changeID api.Hash, call *logformat.SignedCall) error
 	// VisitWallet receives each wallet without its budget.
 	VisitWallet(wallet *api.Wallet) error
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // These take about as long as one unit of EstimateRotationCost.
@@ -21,7 +21,7 @@ func (c *ChangeRecord) measureContent() int {
 
 // EstimateVoteCost returns the work that the pending changes add to an admin change, in the unit of
 // EstimateRotationCost: it loads the other admins' votes, and stores the list of all pending changes.
-func (l *Ledger) EstimateVoteCost(request *wire.Request) int {
+func (l *Ledger) EstimateVoteCost(request *logformat.Request) int {
 	l.TrimCaches()
 	b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
 	if problem != nil {
@@ -29,7 +29,7 @@ func (l *Ledger) EstimateVoteCost(request *wire.Request) int {
 	}
 	maxSize, computeID := 0, sync.OnceValue(func() api.Hash { return newChange(request).ID })
 	isOwn := func(p *proposal) bool {
-		if request.Kind == wire.PutWithdrawal { // selectChange may choose another ID, but requires a valid request.
+		if request.Kind == logformat.PutWithdrawal { // selectChange may choose another ID, but requires a valid request.
 			return p.kind == api.ChangeWithdrawal
 		}
 		return p.id == computeID()

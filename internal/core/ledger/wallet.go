@@ -8,13 +8,14 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // KeyRef locates a wallet's key in a key batch.
 type KeyRef struct {
-	Batch wire.KeyBatchID
+	Batch logformat.KeyBatchID
 	Index int
 }
 
@@ -78,7 +79,7 @@ func (s *store) loadWallet(b *business, id string) *wallet {
 	}
 	w := &wallet{walletKey: key, walletRecord: record}
 	var policySize int
-	readPolicy := func(d *wire.Decoder) { policySize, w.policy = d.Len(), policy.NewWallet(policy.ReadWallet(d)) }
+	readPolicy := func(d *codec.Decoder) { policySize, w.policy = d.Len(), policy.NewWallet(policy.ReadWallet(d)) }
 	s.decode(s.makeWalletKey(prefixWalletCounters, key), w.readCounters)
 	if !s.decodeRequired(s.makeWalletKey(prefixWalletPolicy, key), readPolicy) {
 		return nil
@@ -92,9 +93,9 @@ func (s *store) loadWalletRecord(key walletKey) (r walletRecord, found bool) {
 	if w, isCached := s.wallets.get(key); isCached {
 		return w.walletRecord, true
 	}
-	found = s.decode(s.makeWalletKey(prefixWallet, key), func(d *wire.Decoder) {
+	found = s.decode(s.makeWalletKey(prefixWallet, key), func(d *codec.Decoder) {
 		r.chainID, r.address = api.Chain(d.ReadUint8()), d.ReadAddress()
-		r.key, r.lastChange = KeyRef{wire.KeyBatchID(d.ReadUvarint()), int(d.ReadUvarint())}, d.ReadUvarint()
+		r.key, r.lastChange = KeyRef{logformat.KeyBatchID(d.ReadUvarint()), int(d.ReadUvarint())}, d.ReadUvarint()
 		d.ReadFixed(r.firstPolicyHash[:])
 		r.isClosed = d.Len() > 0 && d.ReadBool()
 		r.hasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
@@ -113,13 +114,13 @@ func (s *store) saveWalletRecord(key walletKey, r walletRecord) {
 		w.walletRecord = r
 	}
 	var buffer [128]byte
-	data := wire.AppendAddress(append(buffer[:0], byte(r.chainID)), r.address)
+	data := codec.AppendAddress(append(buffer[:0], byte(r.chainID)), r.address)
 	data = appendUvarints(data, uint64(r.key.Batch), uint64(r.key.Index), r.lastChange)
 	if data = append(data, r.firstPolicyHash[:]...); r.isClosed || r.hasNoPayloadKeys || r.addressMayHaveChanged {
-		data = wire.AppendBool(wire.AppendBool(data, r.isClosed), r.hasNoPayloadKeys)
+		data = codec.AppendBool(codec.AppendBool(data, r.isClosed), r.hasNoPayloadKeys)
 	}
 	if r.addressMayHaveChanged {
-		data = wire.AppendBool(data, true)
+		data = codec.AppendBool(data, true)
 	}
 	s.set(s.makeWalletKey(prefixWallet, key), data)
 }
@@ -155,7 +156,7 @@ func (w *wallet) appendCounters(data []byte) []byte {
 	return data
 }
 
-func (w *wallet) readCounters(d *wire.Decoder) {
+func (w *wallet) readCounters(d *codec.Decoder) {
 	w.lastPayment, w.lastUnsigned = d.ReadUvarint(), d.ReadUvarint()
 	w.refusalCount.Read(d)
 	w.spending.Read(d)

@@ -7,8 +7,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // A withdrawal has two steps, because a blockhash expires while admins decide. The quorum first authorizes
@@ -23,24 +24,24 @@ type withdrawalGrant struct {
 	expiresAt     int64
 }
 
-func (g *withdrawalGrant) read(d *wire.Decoder) {
+func (g *withdrawalGrant) read(d *codec.Decoder) {
 	*g = withdrawalGrant{policy.ReadWithdrawal(d), api.PolicyVersion{Business: d.ReadUvarint(), Wallet: d.ReadUvarint()}, int64(d.ReadUvarint())}
 }
 
 func newWithdrawalChange(businessID, walletID, requestID string, withdrawal *api.Withdrawal) *ChangeRecord {
-	return newChangeRecord(api.ChangeWithdrawal, businessID, walletID, policy.AppendWithdrawal(wire.AppendBytes(nil, requestID), withdrawal))
+	return newChangeRecord(api.ChangeWithdrawal, businessID, walletID, policy.AppendWithdrawal(codec.AppendBytes(nil, requestID), withdrawal))
 }
 
-func (l *Ledger) listEquivalentWithdrawals(request *wire.Request) []*api.Withdrawal {
-	if l.version < wire.EntryVersion3 {
+func (l *Ledger) listEquivalentWithdrawals(request *logformat.Request) []*api.Withdrawal {
+	if l.version < logformat.EntryVersion3 {
 		return []*api.Withdrawal{request.Withdrawal}
 	}
 	return policy.ListEquivalentWithdrawals(request.Withdrawal)
 }
 
 // selectChange returns the change that request votes for. A withdrawal joins an equivalent one that is pending.
-func (l *Ledger) selectChange(b *business, request *wire.Request) *ChangeRecord {
-	if request.Kind == wire.PutWithdrawal {
+func (l *Ledger) selectChange(b *business, request *logformat.Request) *ChangeRecord {
+	if request.Kind == logformat.PutWithdrawal {
 		for _, withdrawal := range l.listEquivalentWithdrawals(request) {
 			if c := newWithdrawalChange(b.id, request.Wallet, request.RequestID, withdrawal); b.findProposal(c.ID, l.head.Time) >= 0 {
 				return c
@@ -52,7 +53,7 @@ func (l *Ledger) selectChange(b *business, request *wire.Request) *ChangeRecord 
 
 func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
 	limits := policy.GetWithdrawalLimits(withdrawal, now)
-	limits.AllowsUnexecutableSOL = l.version < wire.EntryVersion3
+	limits.AllowsUnexecutableSOL = l.version < logformat.EntryVersion3
 	return limits
 }
 
@@ -68,7 +69,7 @@ func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
 }
 
 // findGrantedWithdrawal returns the withdrawal that may be signed under request's ID, or nil.
-func (l *Ledger) findGrantedWithdrawal(b *business, w *wallet, request *wire.Request) *api.Withdrawal {
+func (l *Ledger) findGrantedWithdrawal(b *business, w *wallet, request *logformat.Request) *api.Withdrawal {
 	var grant withdrawalGrant
 	l.decode(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)), grant.read)
 	//guard:reject I5 TestWithdrawalAuthorizationEnds
@@ -78,7 +79,7 @@ func (l *Ledger) findGrantedWithdrawal(b *business, w *wallet, request *wire.Req
 	return grant.withdrawal
 }
 
-func (l *Ledger) checkWithdrawal(request *wire.Request) changeCheck {
+func (l *Ledger) checkWithdrawal(request *logformat.Request) changeCheck {
 	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
 	if problem == nil {
 		problem = checkWithdrawable(w, request.Withdrawal)
@@ -117,7 +118,7 @@ func checkWithdrawable(w *wallet, withdrawal *api.Withdrawal) *api.Problem {
 
 // resolveWithdrawal returns the authorized withdrawal whose bytes request has, or else the answer. It
 // changes no state.
-func (l *Ledger) resolveWithdrawal(request *wire.Request) (resolvedRequest, *api.Withdrawal, answer) {
+func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest, *api.Withdrawal, answer) {
 	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
 	if problem != nil {
 		return resolvedRequest{}, nil, answer{problem: problem}
@@ -139,9 +140,9 @@ func (l *Ledger) resolveWithdrawal(request *wire.Request) (resolvedRequest, *api
 		request.RequestID, w.id, api.WithdrawalLifetime)}
 }
 
-// CheckWithdrawalTransaction tells an admin whether a wire.SignWithdrawal with request's fields would be
+// CheckWithdrawalTransaction tells an admin whether a logformat.SignWithdrawal with request's fields would be
 // refused, and changes nothing. A withdrawal that has a payment is not evaluated again: it keeps that verdict.
-func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*api.CheckResult, error) {
+func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int64) (*api.CheckResult, error) {
 	now = l.startRead(now)
 	defer l.useClusterTime(now)()
 	s, withdrawal, a := l.resolveWithdrawal(request)
@@ -160,8 +161,8 @@ func (l *Ledger) CheckWithdrawalTransaction(request *wire.Request, now int64) (*
 	return result, l.err
 }
 
-// applyWithdrawalTransaction executes a wire.SignWithdrawal whose signature is valid.
-func (l *Ledger) applyWithdrawalTransaction(request *wire.Request) answer {
+// applyWithdrawalTransaction executes a logformat.SignWithdrawal whose signature is valid.
+func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
 	s, withdrawal, a := l.resolveWithdrawal(request)
 	if withdrawal == nil {
 		return a
@@ -178,7 +179,7 @@ func (l *Ledger) applyWithdrawalTransaction(request *wire.Request) answer {
 	return answer{payment: p}
 }
 
-func (l *Ledger) newWithdrawalPayment(b *business, w *wallet, withdrawal *api.Withdrawal, request *wire.Request) *Payment {
+func (l *Ledger) newWithdrawalPayment(b *business, w *wallet, withdrawal *api.Withdrawal, request *logformat.Request) *Payment {
 	p := &Payment{business: b, wallet: w, requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID), record: PaymentRecord{
 		Wallet: w.id, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: l.head.Time,
 	}}

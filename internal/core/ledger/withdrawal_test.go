@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const withdrawalPath = "/wallets/w/withdrawals/out"
@@ -28,7 +28,7 @@ func (f *fixture) sendByQuorum(method, path string, document any) {
 	f.expect(f.call(admin2, method, path, document), "ok")
 }
 
-func (f *fixture) signWithdrawal(caller actor, withdrawal api.Withdrawal, blockhash byte) *wire.Request {
+func (f *fixture) signWithdrawal(caller actor, withdrawal api.Withdrawal, blockhash byte) *logformat.Request {
 	transfer := chain.NewWithdrawalTransfer(f.getWallet("w").Address, &withdrawal)
 	transaction := must(solana.BuildTransfer(transfer, solana.BuildOptions{Blockhash: [32]byte{blockhash}}))
 	return f.sign(caller, "PUT", withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: transaction})
@@ -162,14 +162,14 @@ func TestClosedWalletOnlyWithdraws(t *testing.T) {
 func TestVersion1KnowsNoWithdrawalRotationOrPlatformFreeze(t *testing.T) {
 	f := replayGoldenLog(t)
 	f.expect(f.submitInVersion1(f.sign(platform, "POST", "/freeze", nil)), "forbidden")
-	for knownKind, request := range map[wire.RequestKind]*wire.Request{
-		wire.PutBusiness:    f.sign(admin1, "PUT", withdrawalPath, testWithdrawal),
-		wire.PutPayment:     f.signWithdrawal(admin1, testWithdrawal, 1),
-		wire.FreezeWallet:   f.sign(admin1, "POST", "/wallets/w/close", nil),
-		wire.FreezeBusiness: f.sign(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}}),
+	for knownKind, request := range map[logformat.RequestKind]*logformat.Request{
+		logformat.PutBusiness:    f.sign(admin1, "PUT", withdrawalPath, testWithdrawal),
+		logformat.PutPayment:     f.signWithdrawal(admin1, testWithdrawal, 1),
+		logformat.FreezeWallet:   f.sign(admin1, "POST", "/wallets/w/close", nil),
+		logformat.FreezeBusiness: f.sign(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"w"}}),
 	} {
-		entry := wire.EncodeEntry(f.now, wire.AppendCheckpoint(f.AppendRequest(nil, request), wire.Checkpoint{}))
-		entry[0] = byte(wire.EntryVersion1)
+		entry := logformat.EncodeEntry(f.now, logformat.AppendCheckpoint(f.AppendRequest(nil, request), logformat.Checkpoint{}))
+		entry[0] = byte(logformat.EntryVersion1)
 		f.applyEntry(entry)
 		expectEqual(t, "executed commands", len(f.outcomes)+f.checkpoints, 0)
 		request.Kind = knownKind // The path, not the stored kind, determines what a call does.

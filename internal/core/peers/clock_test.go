@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // clockFixture is the table of node 1.1.
@@ -31,7 +31,7 @@ func (f *clockFixture) getTime(clockError time.Duration) int64 {
 	return trueTime + (f.clock.now + clockError).Milliseconds()
 }
 
-func (f *clockFixture) deliverStatus(id cluster.NodeID, status wire.NodeStatus) {
+func (f *clockFixture) deliverStatus(id cluster.NodeID, status peerproto.NodeStatus) {
 	f.table.HandleConnect(id)
 	f.table.HandleStatus(id, &status)
 	f.table.Refresh()
@@ -41,7 +41,7 @@ func (f *clockFixture) deliverStatus(id cluster.NodeID, status wire.NodeStatus) 
 func (f *clockFixture) setClockErrors(clockErrors ...time.Duration) {
 	for i := range cluster.OperatorCount {
 		if i < len(clockErrors) {
-			f.deliverStatus(getFirstNode(i+1), wire.NodeStatus{WallTime: f.getTime(clockErrors[i])})
+			f.deliverStatus(getFirstNode(i+1), peerproto.NodeStatus{WallTime: f.getTime(clockErrors[i])})
 		} else {
 			f.table.HandleDisconnect(getFirstNode(i + 1))
 		}
@@ -74,11 +74,11 @@ func TestWrongClockOfASiblingLeavesClusterTime(t *testing.T) {
 	for _, clockError := range []time.Duration{-2 * time.Minute, -time.Hour, time.Hour} {
 		f := &clockFixture{T: t}
 		f.table, f.clock = newTestTable(nil)
-		f.deliverStatus(getFirstNode(3), wire.NodeStatus{WallTime: f.getTime(0)})
+		f.deliverStatus(getFirstNode(3), peerproto.NodeStatus{WallTime: f.getTime(0)})
 		f.clock.now += time.Millisecond
-		f.deliverStatus(cluster.NewNodeID(3, 2), wire.NodeStatus{WallTime: f.getTime(clockError)})
-		f.deliverStatus(getFirstNode(1), wire.NodeStatus{WallTime: f.getTime(0)})
-		f.deliverStatus(getFirstNode(2), wire.NodeStatus{WallTime: f.getTime(0)})
+		f.deliverStatus(cluster.NewNodeID(3, 2), peerproto.NodeStatus{WallTime: f.getTime(clockError)})
+		f.deliverStatus(getFirstNode(1), peerproto.NodeStatus{WallTime: f.getTime(0)})
+		f.deliverStatus(getFirstNode(2), peerproto.NodeStatus{WallTime: f.getTime(0)})
 		f.assertClusterTime(0)
 	}
 }
@@ -109,9 +109,9 @@ func TestRestartDuringSmallStepOfThreeClocksLeavesSteadyTime(t *testing.T) {
 			f.table, f.clock = newTestTable(nil)
 		}
 		// The statuses of the stepped nodes arrive first. Every peer reports the SteadyTime from before the step.
-		f.deliverStatus(getFirstNode(1), wire.NodeStatus{WallTime: f.getTime(step)})
+		f.deliverStatus(getFirstNode(1), peerproto.NodeStatus{WallTime: f.getTime(step)})
 		for i, clockError := range []time.Duration{step, step, 0, 0} {
-			f.deliverStatus(getFirstNode(i+2), wire.NodeStatus{WallTime: f.getTime(clockError), SteadyTime: f.getTime(0)})
+			f.deliverStatus(getFirstNode(i+2), peerproto.NodeStatus{WallTime: f.getTime(clockError), SteadyTime: f.getTime(0)})
 		}
 		f.assertClusterTime(step)
 		if _, steady, _ := f.table.GetClusterTimes(); steady != f.getTime(0) {
@@ -171,7 +171,7 @@ func TestSuspendedNodeAdoptsTheTimeOfTwoOperators(t *testing.T) {
 	f := newClockFixture(t)
 	f.setClockErrors(0, time.Hour, time.Hour, time.Hour)
 	for operator := 2; operator <= 3; operator++ {
-		f.deliverStatus(getFirstNode(operator), wire.NodeStatus{WallTime: f.getTime(time.Hour), SteadyTime: f.getTime(time.Hour)})
+		f.deliverStatus(getFirstNode(operator), peerproto.NodeStatus{WallTime: f.getTime(time.Hour), SteadyTime: f.getTime(time.Hour)})
 	}
 	f.assertClusterTime(time.Hour)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // Clock reads a node's own clocks. It is safe for concurrent use.
@@ -20,12 +20,12 @@ type Clock interface {
 // Network sends messages. It is safe for concurrent use.
 type Network interface {
 	// Send never blocks and may lose the message. It does not retain a message for another node.
-	Send(to cluster.NodeID, shard cluster.Shard, message wire.Message)
+	Send(to cluster.NodeID, shard cluster.Shard, message peerproto.Message)
 }
 
-// Link is one connection to a peer. Epoch distinguishes it from every other connection that this
-// process has had. A node's link to itself has epoch zero.
+// Link is one connection to a peer. ConnectionID distinguishes it from every other connection that this
+// process has had. A node's link to itself has connection ID zero.
 type Link struct {
-	Peer  cluster.NodeID
-	Epoch uint64
+	Peer         cluster.NodeID
+	ConnectionID uint64
 }

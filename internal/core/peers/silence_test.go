@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 func TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts(t *testing.T) {
@@ -21,7 +21,7 @@ func TestOnlyLateStatusesOfThreeOperatorsExtendTimeouts(t *testing.T) {
 				}
 				table.HandleConnect(getFirstNode(operator))
 				for range statusCount {
-					table.HandleStatus(getFirstNode(operator), &wire.NodeStatus{})
+					table.HandleStatus(getFirstNode(operator), &peerproto.NodeStatus{})
 				}
 			}
 		}

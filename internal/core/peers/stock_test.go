@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 func TestUnstockedOperatorsCoverEveryPairWithoutStock(t *testing.T) {
@@ -23,7 +23,7 @@ func TestUnstockedOperatorsCoverEveryPairWithoutStock(t *testing.T) {
 		"a pair of other nodes":    {reports{4: newSet(2)}, newSet(4, 5)},
 		"two disjoint pairs":       {reports{1: newSet(2), 3: newSet(4)}, cluster.AllOperators},
 	} {
-		view := newStockView(func(operator cluster.Operator, status *wire.NodeStatus) {
+		view := newStockView(func(operator cluster.Operator, status *peerproto.NodeStatus) {
 			for other := range test.reported[operator].All() {
 				status.Unstocked = append(status.Unstocked, cluster.NewNodeID(other, 1))
 			}
@@ -35,11 +35,11 @@ func TestUnstockedOperatorsCoverEveryPairWithoutStock(t *testing.T) {
 }
 
 // newStockView returns the view of node 3.1 in one shard whose voters are the first nodes. Operator 5 is silent.
-func newStockView(editStatus func(cluster.Operator, *wire.NodeStatus)) *View {
+func newStockView(editStatus func(cluster.Operator, *peerproto.NodeStatus)) *View {
 	view := &View{shards: make([]ShardView, 1)}
 	for operator := range cluster.AllOperators.All() {
-		status := &wire.NodeStatus{
-			Shards:     []wire.ShardStatus{{IsCaughtUp: true, VoterNumbers: [...]uint8{1, 1, 1, 1, 1}}},
+		status := &peerproto.NodeStatus{
+			Shards:     []peerproto.ShardStatus{{IsCaughtUp: true, VoterNumbers: [...]uint8{1, 1, 1, 1, 1}}},
 			Responsive: []cluster.NodeID{getFirstNode(1), getFirstNode(2), getFirstNode(3), getFirstNode(4)},
 		}
 		editStatus(operator, status)
@@ -53,14 +53,14 @@ func newStockView(editStatus func(cluster.Operator, *wire.NodeStatus)) *View {
 func TestStockIsExhaustedOnlyWithoutThreeVotersThatCanUseIt(t *testing.T) {
 	// Operator 4 has no stock, and edit changes the status of operator 1.
 	for name, test := range map[string]struct {
-		edit     func(*wire.NodeStatus)
+		edit     func(*peerproto.NodeStatus)
 		expected bool
 	}{
-		"no stock for a drained node": {func(status *wire.NodeStatus) { status.Unstocked = []cluster.NodeID{cluster.NewNodeID(2, 2)} }, false},
-		"a broken link":               {func(status *wire.NodeStatus) { status.Responsive[1] = 0 }, true},
-		"a ban":                       {func(status *wire.NodeStatus) { status.Banned = cluster.NewOperatorSet(2) }, true},
+		"no stock for a drained node": {func(status *peerproto.NodeStatus) { status.Unstocked = []cluster.NodeID{cluster.NewNodeID(2, 2)} }, false},
+		"a broken link":               {func(status *peerproto.NodeStatus) { status.Responsive[1] = 0 }, true},
+		"a ban":                       {func(status *peerproto.NodeStatus) { status.Banned = cluster.NewOperatorSet(2) }, true},
 	} {
-		view := newStockView(func(operator cluster.Operator, status *wire.NodeStatus) {
+		view := newStockView(func(operator cluster.Operator, status *peerproto.NodeStatus) {
 			if operator == 1 {
 				test.edit(status)
 			}

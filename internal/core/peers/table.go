@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 type Peer struct {
 	ID cluster.NodeID
 	// Status is the peer's latest. It is never nil and must not be modified.
-	Status *wire.NodeStatus
+	Status *peerproto.NodeStatus
 	// RoundTrip follows the minimum of recent samples.
 	RoundTrip    time.Duration
 	IsResponsive bool
@@ -67,7 +67,7 @@ func (t *Table) HandleConnect(id cluster.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if index, found := findPeer(t.peers, id); !found {
-		t.peers = slices.Insert(t.peers, index, Peer{ID: id, Status: &wire.NodeStatus{}})
+		t.peers = slices.Insert(t.peers, index, Peer{ID: id, Status: &peerproto.NodeStatus{}})
 	}
 }
 
@@ -82,7 +82,7 @@ func (t *Table) HandleDisconnect(id cluster.NodeID) {
 }
 
 // HandleStatus records the status of a connected peer.
-func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
+func (t *Table) HandleStatus(id cluster.NodeID, status *peerproto.NodeStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index, found := findPeer(t.peers, id)
@@ -107,7 +107,7 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *wire.NodeStatus) {
 }
 
 // Broadcast completes this node's status with its clocks and peers, and sends it to every peer, itself included.
-func (t *Table) Broadcast(own wire.NodeStatus) {
+func (t *Table) Broadcast(own peerproto.NodeStatus) {
 	t.mutex.Lock()
 	peers := slices.Clone(t.peers)
 	t.mutex.Unlock()

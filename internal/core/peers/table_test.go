@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -27,7 +27,7 @@ func getFirstNode(operator int) cluster.NodeID {
 }
 
 // newTestTable returns the table of node 1.1 after it has received statuses.
-func newTestTable(statuses map[cluster.NodeID]*wire.NodeStatus) (*Table, *testClock) {
+func newTestTable(statuses map[cluster.NodeID]*peerproto.NodeStatus) (*Table, *testClock) {
 	clock := &testClock{now: time.Hour}
 	table := NewTable(getFirstNode(1), testShardCount, clock, nil)
 	for id, status := range statuses {
@@ -41,19 +41,19 @@ func newTestTable(statuses map[cluster.NodeID]*wire.NodeStatus) (*Table, *testCl
 func TestTwoWrongClocksCannotMoveClusterTime(t *testing.T) {
 	maxSkew := api.MaxClockSkew.Milliseconds()
 	for seed := range uint64(2000) {
-		random, statuses := rand.New(rand.NewPCG(seed, 0)), map[cluster.NodeID]*wire.NodeStatus{}
+		random, statuses := rand.New(rand.NewPCG(seed, 0)), map[cluster.NodeID]*peerproto.NodeStatus{}
 		var correctTimes []int64
 		correctCount := random.IntN(4)
 		for rank, index := range random.Perm(cluster.OperatorCount)[:correctCount+2] {
 			if rank < correctCount {
 				correctTimes = append(correctTimes, trueTime+random.Int64N(1000))
-				statuses[getFirstNode(index+1)] = &wire.NodeStatus{WallTime: correctTimes[rank]}
+				statuses[getFirstNode(index+1)] = &peerproto.NodeStatus{WallTime: correctTimes[rank]}
 				continue
 			}
 			wrongTimes := []int64{math.MinInt64, math.MaxInt64, 0, trueTime + maxSkew, trueTime - maxSkew, trueTime + 2*maxSkew}
 			wrongTime := wrongTimes[random.IntN(len(wrongTimes))]
 			for number := range uint8(3) { // More nodes give an operator no more weight.
-				statuses[cluster.NewNodeID(cluster.Operator(index+1), number+1)] = &wire.NodeStatus{WallTime: wrongTime}
+				statuses[cluster.NewNodeID(cluster.Operator(index+1), number+1)] = &peerproto.NodeStatus{WallTime: wrongTime}
 			}
 		}
 		table, _ := newTestTable(statuses)
@@ -68,8 +68,8 @@ func TestTwoWrongClocksCannotMoveClusterTime(t *testing.T) {
 }
 
 func TestSilentPeerKeepsItsClockUntilItDisconnects(t *testing.T) {
-	status := &wire.NodeStatus{WallTime: trueTime, Shards: []wire.ShardStatus{{Term: 1, Leader: getFirstNode(2)}, {Shard: testShardCount}}}
-	table, clock := newTestTable(map[cluster.NodeID]*wire.NodeStatus{getFirstNode(1): status, getFirstNode(2): status, getFirstNode(3): status})
+	status := &peerproto.NodeStatus{WallTime: trueTime, Shards: []peerproto.ShardStatus{{Term: 1, Leader: getFirstNode(2)}, {Shard: testShardCount}}}
+	table, clock := newTestTable(map[cluster.NodeID]*peerproto.NodeStatus{getFirstNode(1): status, getFirstNode(2): status, getFirstNode(3): status})
 	if leader := table.GetView().GetShard(0).Leader; leader != getFirstNode(2) {
 		t.Errorf("leader = %v, expected 2.1", leader)
 	}
@@ -91,10 +91,10 @@ func TestSilentPeerKeepsItsClockUntilItDisconnects(t *testing.T) {
 
 func TestRoundTripIgnoresImpossibleEchoes(t *testing.T) {
 	peer := getFirstNode(2)
-	table, clock := newTestTable(map[cluster.NodeID]*wire.NodeStatus{peer: {}})
+	table, clock := newTestTable(map[cluster.NodeID]*peerproto.NodeStatus{peer: {}})
 	const expected = 30 * time.Millisecond
 	for _, echo := range []time.Duration{clock.now - expected, clock.now + 1, 0, math.MinInt64} {
-		table.HandleStatus(peer, &wire.NodeStatus{Echo: echo})
+		table.HandleStatus(peer, &peerproto.NodeStatus{Echo: echo})
 		if table.Refresh(); table.GetView().GetPeer(peer).RoundTrip != expected {
 			t.Errorf("after echo %v the round trip is %v, expected %v", echo, table.GetView().GetPeer(peer).RoundTrip, expected)
 		}
@@ -111,7 +111,7 @@ func TestNodeIsIsolatedWithoutAPathToAQuorum(t *testing.T) {
 		"the peer is cut off too":     {[]cluster.NodeID{self, second}, true},
 		"the peer does not hear self": {[]cluster.NodeID{second, third, getFirstNode(4)}, true},
 	} {
-		table, _ := newTestTable(map[cluster.NodeID]*wire.NodeStatus{second: {Responsive: test.heardBySecond}})
+		table, _ := newTestTable(map[cluster.NodeID]*peerproto.NodeStatus{second: {Responsive: test.heardBySecond}})
 		if actual := table.GetView().IsIsolated; actual != test.expected {
 			t.Errorf("%s: IsIsolated = %t, expected %t", name, actual, test.expected)
 		}

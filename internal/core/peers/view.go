@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // View is an immutable summary of the peers at one time.
@@ -133,9 +133,9 @@ func (v *View) ListReplicaNodes(shard cluster.Shard) []cluster.NodeID {
 
 // FindShardStatus returns what node reports about its replica of shard. It returns nil if node has no
 // such replica or is not responsive.
-func (v *View) FindShardStatus(node cluster.NodeID, shard cluster.Shard) *wire.ShardStatus {
+func (v *View) FindShardStatus(node cluster.NodeID, shard cluster.Shard) *peerproto.ShardStatus {
 	if peer := v.GetPeer(node); peer != nil && peer.IsResponsive {
-		compare := func(status wire.ShardStatus, shard cluster.Shard) int { return cmp.Compare(status.Shard, shard) }
+		compare := func(status peerproto.ShardStatus, shard cluster.Shard) int { return cmp.Compare(status.Shard, shard) }
 		if i, found := slices.BinarySearchFunc(peer.Status.Shards, shard, compare); found {
 			return &peer.Status.Shards[i]
 		}
@@ -190,7 +190,7 @@ func summarizeShards(peers []Peer, shardCount int) []ShardView {
 	return shards
 }
 
-func (s *ShardView) add(from cluster.NodeID, status *wire.ShardStatus) {
+func (s *ShardView) add(from cluster.NodeID, status *peerproto.ShardStatus) {
 	s.MinApplied = min(s.MinApplied, status.Applied)
 	if status.IsCaughtUp {
 		s.CaughtUp = s.CaughtUp.With(from.Operator())

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -41,7 +41,7 @@ type model struct {
 
 type modelNode struct {
 	id       cluster.NodeID
-	status   wire.NodeStatus
+	status   peerproto.NodeStatus
 	leaders  *Leaders
 	replicas *Replicas
 }
@@ -57,7 +57,7 @@ func newModel(seed uint64, nodesPerOperator int) *model {
 		}
 	}
 	for _, id := range ids {
-		status := wire.NodeStatus{WallTime: trueTime, Weight: MaxWeight, Responsive: ids}
+		status := peerproto.NodeStatus{WallTime: trueTime, Weight: MaxWeight, Responsive: ids}
 		m.nodes = append(m.nodes, &modelNode{id, status, NewLeaders(id), NewReplicas(id, testShardCount)})
 	}
 	largest, leaderCount := []uint64{0, 300, 20_000}[m.random.IntN(3)], 1+m.random.IntN(cluster.OperatorCount)
@@ -78,7 +78,7 @@ func (m *model) buildView() *peers.View {
 		status := node.status
 		for shard, leader := range m.leaders {
 			if m.getVoter(shard, node.id.Operator()) == node.id {
-				status.Shards = append(status.Shards, wire.ShardStatus{
+				status.Shards = append(status.Shards, peerproto.ShardStatus{
 					Shard: cluster.Shard(shard), Term: 1, Leader: m.getVoter(shard, leader), IsCaughtUp: true, VoterNumbers: m.voters[shard],
 					BaseIndex: m.baseIndexes[node.id.Operator()-1], Applied: slices.Max(m.baseIndexes[:]),
 					WalletCount: m.walletCounts[shard], Load: m.requests[shard] * (100 - m.noisePercent + m.random.Uint64N(2*m.noisePercent+1)) / 100,

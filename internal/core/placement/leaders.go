@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -53,7 +53,7 @@ func (l *Leaders) Review(view *peers.View, clusterTime int64) []Transfer {
 		return own.Status.IsStopping || IsUnfitLeader(view, shard, &view.GetShard(shard).Voters, l.self)
 	}
 	review := clusterTime / leaderReviewInterval.Milliseconds()
-	if review == l.lastReview && !slices.ContainsFunc(own.Status.Shards, func(status wire.ShardStatus) bool {
+	if review == l.lastReview && !slices.ContainsFunc(own.Status.Shards, func(status peerproto.ShardStatus) bool {
 		return status.Leader == l.self && isUrgent(status.Shard)
 	}) {
 		return nil

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 func TestLeadersConvergeToEvenLoadsAndStay(t *testing.T) {
@@ -38,9 +38,9 @@ func TestLeadersConvergeOnUnequalNodes(t *testing.T) {
 }
 
 func TestUnfitNodeGivesUpAllShardsAtOnce(t *testing.T) {
-	for name, degrade := range map[string]func(*wire.NodeStatus){
-		"stopping": func(status *wire.NodeStatus) { status.IsStopping = true },
-		"slow":     func(status *wire.NodeStatus) { status.Weight = minWeight },
+	for name, degrade := range map[string]func(*peerproto.NodeStatus){
+		"stopping": func(status *peerproto.NodeStatus) { status.IsStopping = true },
+		"slow":     func(status *peerproto.NodeStatus) { status.Weight = minWeight },
 	} {
 		for seed := range uint64(20) {
 			m := newModel(seed, 1)
@@ -123,7 +123,7 @@ func TestDrainTransfersEachBlockedShardOnce(t *testing.T) {
 		}
 		for shard, leader := range m.leaders {
 			if leader == 1 {
-				learner.status.Shards = append(learner.status.Shards, wire.ShardStatus{Shard: cluster.Shard(shard)})
+				learner.status.Shards = append(learner.status.Shards, peerproto.ShardStatus{Shard: cluster.Shard(shard)})
 			}
 		}
 		if countTransfers(learner) == 0 || slices.Contains(m.leaders[:], 1) {

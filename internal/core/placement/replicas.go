@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -103,11 +103,11 @@ func (r *Replicas) updateMoves(now time.Duration, view *peers.View, targets []cl
 	})
 	own := view.GetPeer(r.self).Status
 	targets = slices.DeleteFunc(slices.Clone(targets), func(target cluster.NodeID) bool {
-		return slices.ContainsFunc(own.Shards, func(status wire.ShardStatus) bool {
+		return slices.ContainsFunc(own.Shards, func(status peerproto.ShardStatus) bool {
 			return view.GetShard(status.Shard).Voters[r.self.Operator()-1] == r.self && !CanReplaceVoter(view, status.Shard, target)
 		})
 	})
-	isReceiving := slices.ContainsFunc(own.Shards, func(status wire.ShardStatus) bool { return !status.IsCaughtUp && !status.IsReplaced })
+	isReceiving := slices.ContainsFunc(own.Shards, func(status peerproto.ShardStatus) bool { return !status.IsCaughtUp && !status.IsReplaced })
 	if len(targets) == 0 || len(r.moves) == maxMoves || isReceiving && !own.IsDraining {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // statusSender delivers one table's statuses, with the round trip that drawRoundTrip returns.
@@ -18,8 +18,8 @@ type statusSender struct {
 	drawRoundTrip func(a, b cluster.NodeID) time.Duration
 }
 
-func (s statusSender) Send(to cluster.NodeID, _ cluster.Shard, message wire.Message) {
-	status := message.(*wire.NodeStatus)
+func (s statusSender) Send(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+	status := message.(*peerproto.NodeStatus)
 	status.Echo = status.SentAt - s.drawRoundTrip(s.from, to)
 	s.tables[to].HandleStatus(s.from, status)
 }
@@ -43,9 +43,9 @@ func findUnfit(duration time.Duration, drawRoundTrip func(a, b cluster.NodeID) t
 				unfit = unfit.With(id.Operator())
 			}
 			latency, _ := view.ComputeMeanQuorumRoundTrip(id)
-			own := wire.NodeStatus{Latency: latency, Weight: UpdateWeight(view, id, cmp.Or(view.GetPeer(id).Status.Weight, MaxWeight), latency)}
+			own := peerproto.NodeStatus{Latency: latency, Weight: UpdateWeight(view, id, cmp.Or(view.GetPeer(id).Status.Weight, MaxWeight), latency)}
 			if i < cluster.OperatorCount {
-				own.Shards = []wire.ShardStatus{{}}
+				own.Shards = []peerproto.ShardStatus{{}}
 			}
 			tables[id].Broadcast(own)
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // The first byte of an encoded policy. Only a wallet policy that sets a daily fee cap has
@@ -27,17 +27,17 @@ const (
 // AppendBusiness appends the stored form of a valid document. Lists keep their order.
 func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
 	data = binary.AppendUvarint(append(data, formatVersion), document.Version)
-	data = binary.AppendUvarint(wire.AppendKeys(data, document.Admins), uint64(document.AdminQuorum))
-	data = appendOptional(wire.AppendKeys(data, document.Approvers), document.DailyCap)
+	data = binary.AppendUvarint(codec.AppendKeys(data, document.Admins), uint64(document.AdminQuorum))
+	data = appendOptional(codec.AppendKeys(data, document.Approvers), document.DailyCap)
 	data = binary.AppendUvarint(data, uint64(len(document.PayeeLists)))
 	for _, name := range slices.Sorted(maps.Keys(document.PayeeLists)) {
-		data = appendAddresses(wire.AppendBytes(data, name), document.PayeeLists[name])
+		data = appendAddresses(codec.AppendBytes(data, name), document.PayeeLists[name])
 	}
-	return wire.AppendBool(data, document.Frozen)
+	return codec.AppendBool(data, document.Frozen)
 }
 
 // ReadBusiness reads what AppendBusiness wrote.
-func ReadBusiness(d *wire.Decoder) *api.BusinessPolicy {
+func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
 	d.ReadVersion(formatVersion)
 	document := &api.BusinessPolicy{
 		Version:     d.ReadUvarint(),
@@ -67,9 +67,9 @@ func AppendWallet(data []byte, document *api.WalletPolicy) []byte {
 		data = append(data, formatVersion)
 	}
 	data = binary.AppendUvarint(data, document.Version)
-	data = appendAddresses(wire.AppendKeys(data, document.Agents), document.Payees)
+	data = appendAddresses(codec.AppendKeys(data, document.Agents), document.Payees)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(document.PerPaymentLimit)), uint64(document.DailyCap))
-	data = wire.AppendBool(data, document.Frozen)
+	data = codec.AppendBool(data, document.Frozen)
 	data = appendOptional(appendOptional(data, document.PayeeDailyCap), document.MonthlyCap)
 	data = appendOptional(appendOptional(data, document.Rolling24HourCap), document.PaymentsPerMinute)
 	data = appendOptional(appendOptional(data, document.ApprovalTimeoutSeconds), document.MaxFeeLamports)
@@ -80,7 +80,7 @@ func AppendWallet(data []byte, document *api.WalletPolicy) []byte {
 	}
 	data = binary.AppendUvarint(data, uint64(len(document.PayeeLists)))
 	for _, name := range document.PayeeLists {
-		data = wire.AppendBytes(data, name)
+		data = codec.AppendBytes(data, name)
 	}
 	data = binary.AppendUvarint(data, uint64(len(document.AgentExpiry)))
 	for _, key := range slices.SortedFunc(maps.Keys(document.AgentExpiry), compareKeys) {
@@ -90,7 +90,7 @@ func AppendWallet(data []byte, document *api.WalletPolicy) []byte {
 }
 
 // ReadWallet reads what AppendWallet wrote.
-func ReadWallet(d *wire.Decoder) *api.WalletPolicy {
+func ReadWallet(d *codec.Decoder) *api.WalletPolicy {
 	var feeCapLamports, feeCapWei *uint64
 	if d.ReadVersion(feeCapFormatVersion) == feeCapFormatVersion {
 		if feeCapLamports, feeCapWei = readOptional[uint64](d), readOptional[uint64](d); feeCapLamports == nil && feeCapWei == nil {
@@ -172,13 +172,13 @@ func AppendAndHashWallet(data []byte, document *api.WalletPolicy) ([]byte, api.H
 }
 
 func appendOptional[T ~uint32 | ~uint64](data []byte, value *T) []byte {
-	if data = wire.AppendBool(data, value != nil); value != nil {
+	if data = codec.AppendBool(data, value != nil); value != nil {
 		data = binary.AppendUvarint(data, uint64(*value))
 	}
 	return data
 }
 
-func readOptional[T ~uint32 | ~uint64](d *wire.Decoder) *T {
+func readOptional[T ~uint32 | ~uint64](d *codec.Decoder) *T {
 	if !d.ReadBool() {
 		return nil
 	}
@@ -188,12 +188,12 @@ func readOptional[T ~uint32 | ~uint64](d *wire.Decoder) *T {
 func appendAddresses(data []byte, addresses []api.Address) []byte {
 	data = binary.AppendUvarint(slices.Grow(data, binary.MaxVarintLen32+len(addresses)*maxAddressSize), uint64(len(addresses)))
 	for _, address := range addresses {
-		data = wire.AppendAddress(data, address)
+		data = codec.AppendAddress(data, address)
 	}
 	return data
 }
 
-func readAddresses(d *wire.Decoder) []api.Address {
+func readAddresses(d *codec.Decoder) []api.Address {
 	addresses := make([]api.Address, d.ReadCount(api.ChainBase.AddressSize()))
 	for i := range addresses {
 		addresses[i] = d.ReadAddress()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 func newPayee(number int) api.Address {
@@ -37,13 +37,13 @@ func newFullBusiness() *api.BusinessPolicy {
 	}
 }
 
-func checkRoundTrip[T any](t *testing.T, document *T, encode func([]byte, *T) []byte, read func(*wire.Decoder) *T) {
+func checkRoundTrip[T any](t *testing.T, document *T, encode func([]byte, *T) []byte, read func(*codec.Decoder) *T) {
 	for field, value := range reflect.ValueOf(*document).Fields() {
 		if value.IsZero() {
 			t.Errorf("the test's document does not set %s", field.Name)
 		}
 	}
-	d := wire.NewDecoder(encode(nil, document))
+	d := codec.NewDecoder(encode(nil, document))
 	if decoded := read(&d); d.Finish() != nil || !reflect.DeepEqual(decoded, document) {
 		t.Errorf("decoded %+v with error %v, expected %+v", decoded, d.Err(), document)
 	}
@@ -58,9 +58,9 @@ func FuzzReadPolicy(f *testing.F) {
 	f.Add(AppendWallet(nil, newFullWallet()))
 	f.Add(AppendBusiness(nil, newFullBusiness()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		walletDecoder, businessDecoder := wire.NewDecoder(data), wire.NewDecoder(data)
+		walletDecoder, businessDecoder := codec.NewDecoder(data), codec.NewDecoder(data)
 		if document := ReadWallet(&walletDecoder); walletDecoder.Finish() == nil && ValidateWallet(document, api.ChainSolana) == nil {
-			if again := ReadWallet(new(wire.NewDecoder(AppendWallet(nil, document)))); !reflect.DeepEqual(again, document) {
+			if again := ReadWallet(new(codec.NewDecoder(AppendWallet(nil, document)))); !reflect.DeepEqual(again, document) {
 				t.Fatalf("decoded %+v, expected %+v", again, document)
 			}
 		}
@@ -125,7 +125,7 @@ func TestEveryRefusalHasAStoredFormAndItsOwnMessage(t *testing.T) {
 			}
 			codeByMessage[message] = code
 		}
-		d := wire.NewDecoder(refusal.Append(nil))
+		d := codec.NewDecoder(refusal.Append(nil))
 		if decoded := ReadRefusal(&d); d.Finish() != nil || *decoded != *refusal {
 			t.Errorf("decoded %+v with error %v, expected %+v", decoded, d.Err(), refusal)
 		}
@@ -166,7 +166,7 @@ func TestWindowsCountWithinTheirMargins(t *testing.T) {
 			times = append(times, now)
 			encoded := spending.Append(nil)
 			spending = Spending{}
-			if spending.Read(new(wire.NewDecoder(encoded))); len(encoded) > c.maxSize || !bytes.Equal(spending.Append(nil), encoded) {
+			if spending.Read(new(codec.NewDecoder(encoded))); len(encoded) > c.maxSize || !bytes.Equal(spending.Append(nil), encoded) {
 				t.Fatalf("payment %d: stored form %x is longer than %d bytes or does not decode", i, encoded, c.maxSize)
 			}
 		}

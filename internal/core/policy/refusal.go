@@ -8,7 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // Refusal holds the facts behind an api.Reason. It has no message, because replicas hash what they
@@ -56,11 +56,11 @@ func (r *Refusal) Append(data []byte) []byte {
 		data = binary.AppendUvarint(binary.AppendUvarint(data, limits.MaxFeeLamports), limits.MaxFeeWei)
 		return binary.AppendVarint(binary.AppendVarint(data, int64(limits.MaxValidity/time.Second)), limits.Now)
 	}
-	return wire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(data, r.Limit), r.Remaining), r.Detail)
+	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(data, r.Limit), r.Remaining), r.Detail)
 }
 
 // ReadRefusal reads what Refusal.Append wrote.
-func ReadRefusal(d *wire.Decoder) *Refusal {
+func ReadRefusal(d *codec.Decoder) *Refusal {
 	number := int(d.ReadUint8())
 	if number >= len(reasonCodes) {
 		d.Fail("unknown reason code")

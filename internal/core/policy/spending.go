@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
@@ -66,7 +66,7 @@ func (t *DayTotal[T]) Append(data []byte) []byte {
 }
 
 // Read replaces t with what Append wrote.
-func (t *DayTotal[T]) Read(d *wire.Decoder) { t.day, t.total = d.ReadVarint(), T(d.ReadUvarint()) }
+func (t *DayTotal[T]) Read(d *codec.Decoder) { t.day, t.total = d.ReadVarint(), T(d.ReadUvarint()) }
 
 // Spending summarizes a wallet's sealed payments in bounded space. It tracks every rule whether or
 // not the policy has it, so a rule that is added counts earlier payments. Where it is inexact it
@@ -189,7 +189,7 @@ func (s *Spending) Append(data []byte) []byte {
 }
 
 // Read replaces s with what Append wrote.
-func (s *Spending) Read(d *wire.Decoder) {
+func (s *Spending) Read(d *codec.Decoder) {
 	s.lastTime = d.ReadVarint()
 	s.dayTotal, s.monthTotal = api.Amount(d.ReadUvarint()), api.Amount(d.ReadUvarint())
 	s.untrackedTotal = api.Amount(d.ReadUvarint())
@@ -235,7 +235,7 @@ func (w window) append(data []byte, baseTime int64) []byte {
 	return data
 }
 
-func readWindow(d *wire.Decoder, baseTime int64) window {
+func readWindow(d *codec.Decoder, baseTime int64) window {
 	w := make(window, d.ReadCount(2))
 	for i := range w {
 		w[i] = bucket{baseTime - int64(d.ReadUvarint()), d.ReadUvarint()}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // DefaultWithdrawalFeeLamports covers a fee and the rent of the payee's token account.
@@ -43,13 +43,13 @@ func ListEquivalentWithdrawals(withdrawal *api.Withdrawal) []*api.Withdrawal {
 
 // AppendWithdrawal appends the stored form of a valid withdrawal, which does not depend on the spelling of its asset.
 func AppendWithdrawal(data []byte, withdrawal *api.Withdrawal) []byte {
-	data = wire.AppendAddress(wire.AppendBytes(data, withdrawal.GetIntent().Asset), withdrawal.Payee)
-	data = binary.AppendUvarint(wire.AppendBytes(data, withdrawal.Units.Int().Bytes()), withdrawal.MaxFee)
-	return wire.AppendBytes(data, withdrawal.Description)
+	data = codec.AppendAddress(codec.AppendBytes(data, withdrawal.GetIntent().Asset), withdrawal.Payee)
+	data = binary.AppendUvarint(codec.AppendBytes(data, withdrawal.Units.Int().Bytes()), withdrawal.MaxFee)
+	return codec.AppendBytes(data, withdrawal.Description)
 }
 
 // ReadWithdrawal reads what AppendWithdrawal wrote.
-func ReadWithdrawal(d *wire.Decoder) *api.Withdrawal {
+func ReadWithdrawal(d *codec.Decoder) *api.Withdrawal {
 	return &api.Withdrawal{
 		Asset: d.ReadString(), Payee: d.ReadAddress(), Units: api.Units(*new(uint256.Int).SetBytes(d.ReadBytes())),
 		MaxFee: d.ReadUvarint(), Description: d.ReadString(),

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // waiter is a call that waits for the receipt of a verdict.
@@ -35,7 +35,7 @@ func finishWaiters(waiters []*waiter, signed *api.Receipt) {
 // batch is a group of verdicts under one Merkle root.
 type batch struct {
 	root api.Hash
-	keys []wire.VerdictKey
+	keys []peerproto.VerdictKey
 	// index is the applied index of this node's replica when the batch started.
 	index   uint64
 	waiters []*waiter

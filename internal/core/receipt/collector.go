@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
 
@@ -74,7 +74,7 @@ func (c *Collector) AddVerdict(verdict VerdictLeaf, done func(*api.Receipt, erro
 
 // Process requests signatures for the verdicts since the last call.
 func (c *Collector) Process(now time.Duration) {
-	for waiters := range slices.Chunk(c.unbatched, wire.MaxReceiptKeys) {
+	for waiters := range slices.Chunk(c.unbatched, peerproto.MaxReceiptKeys) {
 		c.startBatch(now, waiters)
 	}
 	c.unbatched = nil
@@ -82,7 +82,7 @@ func (c *Collector) Process(now time.Duration) {
 
 // startBatch retains waiters. They join a batch that has the same verdicts, as a hedged call's does.
 func (c *Collector) startBatch(now time.Duration, waiters []*waiter) {
-	keys, leaves := make([]wire.VerdictKey, len(waiters)), make([]api.Hash, len(waiters))
+	keys, leaves := make([]peerproto.VerdictKey, len(waiters)), make([]api.Hash, len(waiters))
 	for i, w := range waiters {
 		keys[i], leaves[i] = w.Key, w.Leaf
 	}
@@ -107,7 +107,7 @@ func (c *Collector) startBatch(now time.Duration, waiters []*waiter) {
 
 // sendRequests asks the operators that have not replied at level, and starts the timeout.
 func (c *Collector) sendRequests(now time.Duration, b *batch, level api.ReceiptLevel) {
-	request := &wire.ReceiptRequest{Index: b.index, Level: level, Keys: b.keys}
+	request := &peerproto.ReceiptRequest{Index: b.index, Level: level, Keys: b.keys}
 	for _, node := range c.host.GetVoters() {
 		if node.IsValid() && !b.getTally(level).received.Contains(node.Operator()) {
 			c.service.config.Network.Send(node, c.shard, request)
@@ -135,7 +135,7 @@ func (c *Collector) Tick(now time.Duration) {
 }
 
 // HandleReply takes a witness's signature. Only an operator's first one at each level counts.
-func (c *Collector) HandleReply(now time.Duration, from cluster.NodeID, reply *wire.ReceiptReply) {
+func (c *Collector) HandleReply(now time.Duration, from cluster.NodeID, reply *peerproto.ReceiptReply) {
 	b, operator := c.byRoot[reply.Root], from.Operator()
 	if b == nil || b.getTally(reply.Level).received.Contains(operator) {
 		return

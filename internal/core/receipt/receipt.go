@@ -12,20 +12,20 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // VerdictLeaf identifies a verdict that this node's ledger has given, and that a client needs a receipt for.
 // Key lets another replica look the verdict up, and Leaf is its Merkle leaf.
 type VerdictLeaf struct {
-	Key  wire.VerdictKey
+	Key  peerproto.VerdictKey
 	Leaf api.Hash
 }
 
 // NewRefusalLeaf returns the VerdictLeaf of a business's refused payment.
 func NewRefusalLeaf(business string, payment *api.Payment) VerdictLeaf {
 	return VerdictLeaf{
-		Key:  wire.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
+		Key:  peerproto.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
 		Leaf: api.HashRefusalLeaf(business, payment),
 	}
 }
@@ -33,7 +33,7 @@ func NewRefusalLeaf(business string, payment *api.Payment) VerdictLeaf {
 // NewSealLeaf returns the VerdictLeaf of a business's signed payment.
 func NewSealLeaf(business string, payment *api.Payment) VerdictLeaf {
 	return VerdictLeaf{
-		Key:  wire.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
+		Key:  peerproto.VerdictKey{Business: business, Wallet: payment.Wallet, RequestID: payment.RequestID},
 		Leaf: api.HashSealLeaf(business, payment),
 	}
 }
@@ -42,7 +42,7 @@ func NewSealLeaf(business string, payment *api.Payment) VerdictLeaf {
 // taken effect.
 func NewAcknowledgementLeaf(key api.Key, signature [64]byte) VerdictLeaf {
 	leaf := api.HashAcknowledgementLeaf(key, signature)
-	return VerdictLeaf{Key: wire.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
+	return VerdictLeaf{Key: peerproto.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
 }
 
 // Verify returns an error unless receipt proves the verdict with the given leaf. clusterID is manifest.ID().

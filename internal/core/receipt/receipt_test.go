@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -57,7 +57,7 @@ func (n *testNode) HasFastQuorum() bool               { return true }
 func (n *testNode) GetQuorumRoundTrip() time.Duration { return 0 }
 func (n *testNode) Post(event func())                 { n.events = append(n.events, event) }
 
-func (n *testNode) LookUpVerdict(key *wire.VerdictKey) (api.Hash, bool, error) {
+func (n *testNode) LookUpVerdict(key *peerproto.VerdictKey) (api.Hash, bool, error) {
 	return key.Acknowledgement, true, nil
 }
 
@@ -74,11 +74,11 @@ func (n *testNode) GetVoters() (voters [cluster.OperatorCount]cluster.NodeID) {
 	return voters
 }
 
-func (n *testNode) Send(to cluster.NodeID, _ cluster.Shard, message wire.Message) {
+func (n *testNode) Send(to cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
 	switch message := message.(type) {
-	case *wire.ReceiptRequest:
+	case *peerproto.ReceiptRequest:
 		n.nodes[to.Operator()-1].witness.HandleRequest(n.now, n.id, message)
-	case *wire.ReceiptReply:
+	case *peerproto.ReceiptReply:
 		if n.isDishonest {
 			message.Signature[40]++
 		}
@@ -137,7 +137,7 @@ func expectUnavailable(t *testing.T, r *result) {
 func TestEveryVerdictOfSeveralBatchesGetsItsOwnReceipt(t *testing.T) {
 	f := newFixture()
 	var results []*result
-	for number := range wire.MaxReceiptKeys + 7 {
+	for number := range peerproto.MaxReceiptKeys + 7 {
 		results = append(results, f.addVerdict(number))
 	}
 	f.runFor(minRetryTimeout)
@@ -199,8 +199,8 @@ func TestVerdictsFailWithoutQuorum(t *testing.T) {
 
 func TestOneOperatorCannotFillWitness(t *testing.T) {
 	f := newFixture()
-	unreachable := &wire.ReceiptRequest{Index: 1 << 40, Keys: make([]wire.VerdictKey, wire.MaxReceiptKeys)}
-	const maxRequestCount = maxWaitingKeys / wire.MaxReceiptKeys
+	unreachable := &peerproto.ReceiptRequest{Index: 1 << 40, Keys: make([]peerproto.VerdictKey, peerproto.MaxReceiptKeys)}
+	const maxRequestCount = maxWaitingKeys / peerproto.MaxReceiptKeys
 	for _, n := range f.nodes {
 		for range 2 * maxRequestCount {
 			n.witness.HandleRequest(f.now, f.nodes[4].id, unreachable)

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/eddsa"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
@@ -49,7 +49,7 @@ func NewService(config ServiceConfig) *Service {
 type signing struct {
 	to    cluster.NodeID
 	shard cluster.Shard
-	reply *wire.ReceiptReply
+	reply *peerproto.ReceiptReply
 }
 
 func (s *Service) signRoots(jobs []signing) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
 
@@ -20,14 +20,14 @@ const (
 type Replica interface {
 	GetAppliedIndex() uint64
 	// LookUpVerdict returns the leaf of a verdict in the replica's own ledger. An error is the disk's.
-	LookUpVerdict(*wire.VerdictKey) (leaf api.Hash, found bool, err error)
+	LookUpVerdict(*peerproto.VerdictKey) (leaf api.Hash, found bool, err error)
 	// ScheduleRelease calls release on the event loop once the replica may confirm, at level, what it has
 	// just looked up. It may never call release.
 	ScheduleRelease(requester cluster.Operator, level api.ReceiptLevel, release func())
 }
 
 type waitingRequest struct {
-	*wire.ReceiptRequest
+	*peerproto.ReceiptRequest
 	from     cluster.NodeID
 	deadline time.Duration
 }
@@ -48,7 +48,7 @@ func (s *Service) NewWitness(shard cluster.Shard, replica Replica) *Witness {
 }
 
 // HandleRequest queues a request for the next call to Process. The sender repeats one that is dropped.
-func (w *Witness) HandleRequest(now time.Duration, from cluster.NodeID, request *wire.ReceiptRequest) {
+func (w *Witness) HandleRequest(now time.Duration, from cluster.NodeID, request *peerproto.ReceiptRequest) {
 	if keyCount := &w.keyCounts[from.Operator()-1]; *keyCount+len(request.Keys) <= maxWaitingKeys {
 		*keyCount += len(request.Keys)
 		w.waiting = append(w.waiting, waitingRequest{request, from, now + applyTimeout})
@@ -70,7 +70,7 @@ func (w *Witness) Process(now time.Duration) (err error) {
 }
 
 // answerRequest takes only the keys from the sender. Every leaf comes from this replica's ledger (I1).
-func (w *Witness) answerRequest(from cluster.NodeID, request *wire.ReceiptRequest) error {
+func (w *Witness) answerRequest(from cluster.NodeID, request *peerproto.ReceiptRequest) error {
 	leaves := make([]api.Hash, len(request.Keys))
 	for i := range request.Keys {
 		leaf, found, err := w.replica.LookUpVerdict(&request.Keys[i])
@@ -80,7 +80,7 @@ func (w *Witness) answerRequest(from cluster.NodeID, request *wire.ReceiptReques
 		}
 		leaves[i] = leaf
 	}
-	job := signing{to: from, shard: w.shard, reply: &wire.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
+	job := signing{to: from, shard: w.shard, reply: &peerproto.ReceiptReply{Root: merkle.NewTree(leaves).GetRoot(), Level: request.Level}}
 	w.replica.ScheduleRelease(from.Operator(), request.Level, func() { w.service.Signings.Push(from.Operator(), job) })
 	return nil
 }

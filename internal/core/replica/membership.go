@@ -67,8 +67,10 @@ func (m *membership) hasVoter(id ID) bool { return m.voters.contains(id) }
 
 func (m *membership) hasMember(id ID) bool { return m.hasVoter(id) || id == m.incoming }
 
-// isEpochUnknown reports whether BuildRejoinBase has cleared recoveryIndex, which hides any earlier recovery too.
-func (m *membership) isEpochUnknown() bool { return slices.Max(m.generations[:]) > m.changedAt.index }
+// isRecoveryUnknown reports whether BuildRejoinBase has cleared recoveryIndex, which hides any earlier recovery too.
+func (m *membership) isRecoveryUnknown() bool {
+	return slices.Max(m.generations[:]) > m.changedAt.index
+}
 
 // getNextVoters returns the voters after the joint configuration, if there is one.
 func (m *membership) getNextVoters() voterSet {

@@ -29,8 +29,8 @@ type Survivor struct {
 	Term, LastIndex, LastTerm uint64
 	// BaseIndex is the last index that was archived or came as a checkpoint.
 	BaseIndex uint64
-	// Epoch and EpochTime are those of Status.
-	Epoch, EpochTime uint64
+	// RecoveryIndex and RecoveryTime are those of Status.
+	RecoveryIndex, RecoveryTime uint64
 	// IsMember says that the replica's own membership counts it as a voter, and that its log is complete.
 	IsMember bool
 	// IsIncomplete is that of disk.LogState.
@@ -54,8 +54,8 @@ func (s Survivor) lacksCommittedEntriesOf(other Survivor) bool {
 // may exceed those from which that recovery was planned, so the step between the two can be smaller. It is
 // zero if this log has another recovery from the same backup.
 func (s Survivor) LacksRecoveryOf(other Survivor) bool {
-	return s.Epoch > 0 && s.EpochTime < other.EpochTime ||
-		other.Epoch > 0 && isRecoveryBetween(s.LastTerm, other.LastTerm) && s.Epoch != other.Epoch
+	return s.RecoveryIndex > 0 && s.RecoveryTime < other.RecoveryTime ||
+		other.RecoveryIndex > 0 && isRecoveryBetween(s.LastTerm, other.LastTerm) && s.RecoveryIndex != other.RecoveryIndex
 }
 
 func isRecoveryBetween(earlierTerm, laterTerm uint64) bool {
@@ -131,7 +131,7 @@ func InspectLog(log disk.Log) (Survivor, error) {
 	}
 	return Survivor{
 		ID: stored.id, Term: store.hardState.Term, LastIndex: store.lastIndex, LastTerm: store.getLastTerm(),
-		Epoch: stored.membership.recoveryIndex, EpochTime: stored.membership.recoveryTime,
+		RecoveryIndex: stored.membership.recoveryIndex, RecoveryTime: stored.membership.recoveryTime,
 		BaseIndex: store.baseIndex, IsMember: stored.id != 0 && stored.membership.hasMember(stored.id) && !state.IsIncomplete,
 		IsIncomplete: state.IsIncomplete, HostState: stored.hostState,
 		IsRecoveryUnfinished: isRecoveryBetween(previousTerm, store.hardState.Term) || stored.membership.recoveryIndex >= max(store.lastIndex, 1),
@@ -149,12 +149,12 @@ type RecoveryPlan struct {
 }
 
 // PlanRecovery chooses the survivor with the most up-to-date log, and of equal ones the first that starts
-// at index 1, or else the first complete one. The plan's Time is at least minTime, and exceeds that of every survivor's epoch.
+// at index 1, or else the first complete one. The plan's Time is at least minTime, and exceeds that of every survivor's recovery.
 func PlanRecovery(survivors []Survivor, minTime uint64) (RecoveryPlan, error) {
 	var source Survivor
 	var term uint64
 	for _, survivor := range survivors {
-		term, minTime = max(term, survivor.Term), max(minTime, survivor.EpochTime+1)
+		term, minTime = max(term, survivor.Term), max(minTime, survivor.RecoveryTime+1)
 		avoidsCopy := source.getLastPosition() == survivor.getLastPosition() && source.BaseIndex > 0 &&
 			(survivor.BaseIndex == 0 || source.IsIncomplete && !survivor.IsIncomplete)
 		if survivor.ID.isValid() && (avoidsCopy || source.getLastPosition().isBehind(survivor.getLastPosition())) {
@@ -239,7 +239,7 @@ func BuildRejoinBase(log disk.Log, applied, term uint64) (disk.LogState, error) 
 		return disk.LogState{}, err
 	}
 	baseTerm, err := store.Term(applied)
-	// A recovery after applied may be begun again at a lower index, and a replica's epoch must not fall.
+	// A recovery after applied may be begun again at a lower index, and a replica's recovery ID must not fall.
 	if stored.membership.recoveryIndex > applied {
 		stored.membership.recoveryIndex, stored.membership.recoveryTime, stored.membership.changedAt = 0, 0, position{baseTerm, applied}
 	}

@@ -79,7 +79,7 @@ import (
 // # Data from before an offline recovery
 //
 // The voters that a recovery has replaced are still a quorum of their own log. So a replica that lacks the recovery
-// of RequireEpochTime counts as restored, and so does each of its reporters that lacks it. Nor does it catch up with a
+// of RequireRecoveryTime counts as restored, and so does each of its reporters that lacks it. Nor does it catch up with a
 // log that lacks it, so it neither signs nor becomes a voter there.
 //
 // # Limits
@@ -98,8 +98,8 @@ type recoveryState struct {
 	// promotionRequests holds each operator's latest request to the only voter.
 	promotionRequests [cluster.OperatorCount]promotionRequest
 
-	// minEpochTime is the argument of RequireEpochTime.
-	minEpochTime uint64
+	// minRecoveryTime is the argument of RequireRecoveryTime.
+	minRecoveryTime uint64
 
 	mayBeRolledBack bool
 	// hasAdoptedTerm is set once enough reports have arrived. No Raft message is stepped before.
@@ -131,10 +131,10 @@ type report struct {
 	isRestored bool
 }
 
-// RequireEpochTime says that a recovery with this RecoveryPlan.Time has been applied. The host calls it right after New.
-func (r *Replica) RequireEpochTime(epochTime uint64) { r.minEpochTime = epochTime }
+// RequireRecoveryTime says that a recovery with this RecoveryPlan.Time has been applied. The host calls it right after New.
+func (r *Replica) RequireRecoveryTime(recoveryTime uint64) { r.minRecoveryTime = recoveryTime }
 
-func (r *Replica) lacksAppliedRecovery(m *membership) bool { return m.recoveryTime < r.minEpochTime }
+func (r *Replica) lacksAppliedRecovery(m *membership) bool { return m.recoveryTime < r.minRecoveryTime }
 
 func (r *Replica) isRestored() bool {
 	//guard:reject I8 sim.TestVotersFromBeforeAnAppliedRecoveryElectNoLeader only=lacksAppliedRecovery
@@ -148,7 +148,7 @@ func (r *Replica) startRecovery(isNewID bool) {
 		nonce:           r.random.Uint64(),
 		startedAt:       r.now,
 		nextPollAt:      r.now,
-		minEpochTime:    r.minEpochTime,
+		minRecoveryTime: r.minRecoveryTime,
 		mayBeRolledBack: !isNewID,
 		hasAdoptedTerm:  isNewID,
 	}

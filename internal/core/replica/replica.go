@@ -92,12 +92,12 @@ type Status struct {
 	IsVoter bool
 	// IsReplaced means that the replica knows of its replacement by one on another node.
 	IsReplaced bool
-	// Epoch is the index of the latest offline recovery in the replica's membership, or zero.
-	Epoch uint64
-	// EpochTime is the Time of that recovery's RecoveryPlan.
-	EpochTime uint64
-	// IsEpochUnknown means that Epoch is zero although the applied entries may include a recovery.
-	IsEpochUnknown bool
+	// RecoveryIndex is the index of the latest offline recovery in the replica's membership, or zero.
+	RecoveryIndex uint64
+	// RecoveryTime is the Time of that recovery's RecoveryPlan.
+	RecoveryTime uint64
+	// IsRecoveryUnknown means that RecoveryIndex is zero although the applied entries may include a recovery.
+	IsRecoveryUnknown bool
 	// IsRemoved means that another node of this operator has taken over, and that three operators
 	// have recorded it. The host may then delete the data.
 	IsRemoved bool
@@ -322,24 +322,24 @@ func (r *Replica) GetVote() cluster.NodeID { return ID(r.log.hardState.Vote).Nod
 // GetStatus returns the replica's status. It does not allocate.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		ID:           r.id,
-		Term:         r.term,
-		Leader:       r.leader.Node(),
-		IsLeader:     r.acceptsProposals(),
-		IsCaughtUp:   r.hasCaughtUp && r.membership.hasVoter(r.id) && r.isActive(),
-		IsVoter:      r.membership.hasVoter(r.id) && r.isActive(),
-		IsReplaced:   r.isReplaced || r.isRemoved,
-		Epoch:        r.membership.recoveryIndex,
-		EpochTime:    r.membership.recoveryTime,
-		IsRemoved:    r.isRemoved,
-		NeedsRebuild: r.leaderBaseIndex > r.log.hardState.Commit || r.mismatchedCommit != 0 && r.mismatchedCommit == r.log.hardState.Commit,
-		Commit:       r.log.hardState.Commit,
-		Applied:      r.applied,
-		LastIndex:    r.log.lastIndex,
-		BaseIndex:    r.log.baseIndex,
+		ID:            r.id,
+		Term:          r.term,
+		Leader:        r.leader.Node(),
+		IsLeader:      r.acceptsProposals(),
+		IsCaughtUp:    r.hasCaughtUp && r.membership.hasVoter(r.id) && r.isActive(),
+		IsVoter:       r.membership.hasVoter(r.id) && r.isActive(),
+		IsReplaced:    r.isReplaced || r.isRemoved,
+		RecoveryIndex: r.membership.recoveryIndex,
+		RecoveryTime:  r.membership.recoveryTime,
+		IsRemoved:     r.isRemoved,
+		NeedsRebuild:  r.leaderBaseIndex > r.log.hardState.Commit || r.mismatchedCommit != 0 && r.mismatchedCommit == r.log.hardState.Commit,
+		Commit:        r.log.hardState.Commit,
+		Applied:       r.applied,
+		LastIndex:     r.log.lastIndex,
+		BaseIndex:     r.log.baseIndex,
 	}
 	status.IsReplicatingLargeEntry = r.applied < r.largeEntryIndex && r.tickCount < r.largeEntryDeadline
-	status.IsRestored, status.IsEpochUnknown = r.isRestored(), r.membership.isEpochUnknown()
+	status.IsRestored, status.IsRecoveryUnknown = r.isRestored(), r.membership.isRecoveryUnknown()
 	status.IsAwaitingReports = (r.config.Trust == disk.TrustUnproven || status.IsRestored) && r.getVoteMode() == voteWithheld
 	for i, voter := range r.membership.voters {
 		status.Voters[i] = voter.Node()

@@ -8,15 +8,16 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // host is a member as its replica sees it.
 type host struct{ *member }
 
 func (h host) Send(to cluster.NodeID, message []byte, isBulk bool) {
-	h.set.config.Network.Send(to, h.shard.id, &wire.ReplicaMessage{Data: message, IsBulk: isBulk})
+	h.set.config.Network.Send(to, h.shard.id, &peerproto.ReplicaMessage{Data: message, IsBulk: isBulk})
 }
 
 func (h host) Persist(write disk.LogWrite) {
@@ -44,7 +45,7 @@ func (h host) GetRoundTrip(node cluster.NodeID) time.Duration {
 // CheckEntry refuses an entry that would move log time far past this node's own clock (I9), or that
 // the ledger could not apply.
 func (h host) CheckEntry(entry []byte) bool {
-	stamp, hasStamp := wire.ReadStamp(entry)
+	stamp, hasStamp := logformat.ReadStamp(entry)
 	wallTime := h.set.config.Clock.GetWallTime()
 	//guard:require I9 sim.TestLeaderCannotAdvanceLogTime only=wallTime
 	//guard:require I9 sim.TestFollowersRefuseAnEntryOfAnUnknownVersion only=hasStamp
@@ -71,7 +72,7 @@ func (h host) Apply(index uint64, entry []byte) error {
 		if err := h.ledger.Flush(); err != nil {
 			return err
 		}
-		h.checkpoints.Add(h.now, h.log, h.state, wire.CheckpointOffer{Index: index, Term: term, BaseIndex: baseIndex, Membership: membership})
+		h.checkpoints.Add(h.now, h.log, h.state, peerproto.CheckpointOffer{Index: index, Term: term, BaseIndex: baseIndex, Membership: membership})
 	}
 	return nil
 }
@@ -119,7 +120,7 @@ func (o observer) HandleEvent(business string) {
 
 func (o observer) HandleKeyRemoval(topic ledger.Topic) { o.shard.watchers.wake(topic) }
 
-func (o observer) HandleCheckpoint(command wire.Checkpoint) {
+func (o observer) HandleCheckpoint(command logformat.Checkpoint) {
 	//guard:require I10 sim.TestDivergedReplicaOffersNoCheckpoint group=offer
 	if o.status.IsTrusted() {
 		o.dueCheckpoint = &command

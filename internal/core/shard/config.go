@@ -68,8 +68,8 @@ type Config struct {
 	Chains   map[api.Chain]chain.Chain
 	Bans     *peers.Bans
 	Tuning   Tuning
-	// AppliedEpochTimes holds, for each shard, the time of the latest recovery that the node has stored as applied.
-	AppliedEpochTimes map[cluster.Shard]uint64
+	// AppliedRecoveryTimes holds, for each shard, the time of the latest recovery that the node has stored as applied.
+	AppliedRecoveryTimes map[cluster.Shard]uint64
 
 	Clock   peers.Clock
 	Network Network

@@ -26,7 +26,7 @@ func (m *meanMeter) takeMean() time.Duration {
 	return time.Duration(m.sum.Swap(0) / max(1, m.count.Swap(0)))
 }
 
-// latencyMeter measures the parts of wire.NodeStatus.Latency that lie within the node.
+// latencyMeter measures the parts of peerproto.NodeStatus.Latency that lie within the node.
 type latencyMeter struct {
 	// input is the time until a shard has processed an input, and write the time until it has learned that
 	// a log write is durable. pendingWrite is the age of the writes that are not.

@@ -13,9 +13,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -95,22 +95,22 @@ func (s *Shard) join() {
 }
 
 // handleLifecycleMessage reports whether the message was one for the lifecycle.
-func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, message wire.Message) bool {
+func (s *Shard) handleLifecycleMessage(now time.Duration, link peers.Link, message peerproto.Message) bool {
 	switch message := message.(type) {
-	case *wire.MoveRequest:
+	case *peerproto.MoveRequest:
 		if link.Peer.Operator() == s.set.config.Self.Operator() && !s.set.isDraining.Load() {
 			s.join()
 		}
-	case *wire.CheckpointOffer:
+	case *peerproto.CheckpointOffer:
 		if s.fetcher != nil && s.acceptsOfferFrom(link.Peer) {
 			s.fetcher.HandleOffer(now, link.Peer, message)
 		}
-	case *wire.ChunkRequest:
+	case *peerproto.ChunkRequest:
 		if s.member != nil {
 			return false
 		}
-		s.set.network.Send(link.Peer, s.id, &wire.Chunk{Index: message.Index, IsMissing: true})
-	case *wire.Chunk:
+		s.set.network.Send(link.Peer, s.id, &peerproto.Chunk{Index: message.Index, IsMissing: true})
+	case *peerproto.Chunk:
 		if s.fetcher != nil {
 			s.fetcher.HandleChunk(now, link.Peer, message)
 		}

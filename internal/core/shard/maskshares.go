@@ -6,8 +6,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // maskShareState is a member's state for sending mask shares. Every share and receipt passes its releaser.
@@ -17,7 +18,7 @@ type maskShareState struct {
 	sealed []*ledger.Payment
 	// requestedPayment is the highest payment for which the current leader has asked for a plain share,
 	// or may have. The request may arrive before the seal.
-	requestedPayment wire.PaymentID
+	requestedPayment logformat.PaymentID
 }
 
 func (m *member) openReleaser() (err error) {
@@ -44,11 +45,11 @@ func (h host) ListPeerNodes() []cluster.NodeID {
 }
 
 // HasSiblingReplica ignores a replica that has not reached the latest offline recovery. It has released nothing
-// in this epoch, and may be waiting for a checkpoint that needs this replica's admission.
+// since the latest recovery, and may be waiting for a checkpoint that needs this replica's admission.
 func (h host) HasSiblingReplica() bool {
 	self, view := h.set.config.Self, h.set.Peers.GetView()
 	return slices.ContainsFunc(view.ListReplicaNodes(h.shard.id), func(node cluster.NodeID) bool {
-		return node != self && node.Operator() == self.Operator() && view.FindShardStatus(node, h.shard.id).Applied >= h.status.Epoch
+		return node != self && node.Operator() == self.Operator() && view.FindShardStatus(node, h.shard.id).Applied >= h.status.RecoveryIndex
 	})
 }
 
@@ -109,7 +110,7 @@ func (m *member) resumeMaskShares() {
 	}
 }
 
-func (m *member) handleOpenRequest(from cluster.NodeID, request *wire.OpenRequest) {
+func (m *member) handleOpenRequest(from cluster.NodeID, request *peerproto.OpenRequest) {
 	if from == m.status.Leader {
 		m.requestedPayment = max(m.requestedPayment, request.Payment)
 	}
@@ -121,13 +122,13 @@ func (m *member) handleOpenRequest(from cluster.NodeID, request *wire.OpenReques
 func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment, needsSignature bool) {
 	if share := m.shardSigner.DeriveMaskShare(payment); share != nil {
 		if needsSignature {
-			share.Signature = new(wire.SignMaskShare(m.set.config.Secrets.Identity, payment.Seal, share.Share))
+			share.Signature = new(logformat.SignMaskShare(m.set.config.Secrets.Identity, payment.Seal, share.Share))
 		}
 		m.releaseWhenCleared(to.Operator(), payment.SealIndex, func() { m.sendMaskShare(to, share) })
 	}
 }
 
-func (m *member) sendMaskShare(to cluster.NodeID, share *wire.MaskShare) {
+func (m *member) sendMaskShare(to cluster.NodeID, share *peerproto.MaskShare) {
 	if to == m.set.config.Self && m.coordinator != nil {
 		m.coordinator.HandleMaskShare(to.Operator(), share)
 	} else {

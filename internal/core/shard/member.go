@@ -14,11 +14,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/signer"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -63,7 +63,7 @@ type member struct {
 	// initialCommit is the stored commit index at start. The replica may have applied that far before.
 	initialCommit uint64
 	// dueCheckpoint is set if the entry being applied asks for a checkpoint.
-	dueCheckpoint *wire.Checkpoint
+	dueCheckpoint *logformat.Checkpoint
 	// reportedIndexes holds the highest applied index that each operator has reported since this replica was opened.
 	reportedIndexes [cluster.OperatorCount]uint64
 	// coordinator is set while the replica leads in coordinatorTerm.
@@ -112,7 +112,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.replica.RequireEpochTime(config.AppliedEpochTimes[shard.id])
+	m.replica.RequireRecoveryTime(config.AppliedRecoveryTimes[shard.id])
 	m.initialCommit = m.replica.GetStatus().Commit
 	if err := m.openReleaser(); err != nil {
 		return nil, err

@@ -3,16 +3,17 @@ package shard
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
 // prefetchMessages prepares handleMessage for the first ledger.PrefetchWindow of envelopes.
 func (m *member) prefetchMessages(envelopes []envelope) {
-	messages := make([]wire.Message, 0, ledger.PrefetchWindow)
+	messages := make([]peerproto.Message, 0, ledger.PrefetchWindow)
 	for _, envelope := range envelopes[:min(len(envelopes), ledger.PrefetchWindow)] {
-		if request, isRequest := envelope.message.(*wire.SignRequest); isRequest {
+		if request, isRequest := envelope.message.(*peerproto.SignRequest); isRequest {
 			prefetch.Value(request)
 		}
 		messages = append(messages, envelope.message)
@@ -22,45 +23,45 @@ func (m *member) prefetchMessages(envelopes []envelope) {
 	}
 }
 
-func (m *member) handleMessage(link peers.Link, message wire.Message) {
+func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	switch message := message.(type) {
 	case nil:
 		m.handleDisconnect(link.Peer)
-	case *wire.ReplicaMessage:
+	case *peerproto.ReplicaMessage:
 		if err := m.replica.Step(m.now, link.Peer, message.Data); err != nil {
 			m.logger.Debug("dropped a replica message", "peer", link.Peer, "error", err)
 		}
-	case *wire.SignRequest:
+	case *peerproto.SignRequest:
 		m.shardSigner.HandleSignRequest(m.now, link, message)
-	case *wire.Objection:
+	case *peerproto.Objection:
 		m.shardSigner.HandleObjection(m.now, link.Peer.Operator(), message)
 		m.broadcastNewObjections()
-	case *wire.OpenRequest:
+	case *peerproto.OpenRequest:
 		m.handleOpenRequest(link.Peer, message)
-	case *wire.Heads:
+	case *peerproto.Heads:
 		m.releaser.HandleHeads(link.Peer, message)
-	case *wire.ReceiptRequest:
+	case *peerproto.ReceiptRequest:
 		m.witness.HandleRequest(m.now, link.Peer, message)
-	case *wire.ReceiptReply:
+	case *peerproto.ReceiptReply:
 		m.collector.HandleReply(m.now, link.Peer, message)
-	case *wire.ForwardedDealing:
+	case *peerproto.ForwardedDealing:
 		m.keygen.HandleForwardedDealing(link.Peer, message)
-	case *wire.DealingComplaint:
+	case *peerproto.DealingComplaint:
 		m.recordError(m.keygen.HandleComplaint(message.KeyMessage))
-	case *wire.CheckpointRequest:
+	case *peerproto.CheckpointRequest:
 		m.handleCheckpointRequest(link.Peer, message)
-	case *wire.ChunkRequest:
+	case *peerproto.ChunkRequest:
 		m.checkpoints.HandleChunkRequest(m.now, link.Peer, message)
 	}
 	if m.coordinator == nil {
 		return
 	}
 	switch message := message.(type) {
-	case *wire.SignReply:
+	case *peerproto.SignReply:
 		m.coordinator.HandleSignReply(link.Peer, message)
-	case *wire.MaskShare:
+	case *peerproto.MaskShare:
 		m.coordinator.HandleMaskShare(link.Peer.Operator(), message)
-	case *wire.KeyProposal:
+	case *peerproto.KeyProposal:
 		m.coordinator.HandleKeyProposal(link.Peer.Operator(), message.KeyMessage)
 	}
 }
@@ -72,13 +73,13 @@ func (m *member) handleDisconnect(node cluster.NodeID) {
 	}
 }
 
-func (m *member) handleCheckpointRequest(from cluster.NodeID, request *wire.CheckpointRequest) {
+func (m *member) handleCheckpointRequest(from cluster.NodeID, request *peerproto.CheckpointRequest) {
 	//guard:reject I10 sim.TestDivergedReplicaOffersNoCheckpoint only=IsTrusted group=offer
 	if !m.status.IsTrusted() || m.checkpoints.HandleRequest(m.now, from, request) {
 		return
 	}
 	if m.coordinator != nil && m.now >= m.nextCheckpoint {
 		m.nextCheckpoint = m.now + checkpointInterval
-		m.coordinator.ProposeCommands(wire.AppendCheckpoint(nil, wire.Checkpoint{HasLog: !request.OmitsLog, BaseIndex: m.chooseBaseIndex(from.Operator())}))
+		m.coordinator.ProposeCommands(logformat.AppendCheckpoint(nil, logformat.Checkpoint{HasLog: !request.OmitsLog, BaseIndex: m.chooseBaseIndex(from.Operator())}))
 	}
 }

@@ -2,14 +2,14 @@ package shard
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // loopbackNetwork delivers a node's messages to itself, so that its own signer is one like any other.
 type loopbackNetwork struct{ set *Set }
 
-func (n loopbackNetwork) Send(to cluster.NodeID, shard cluster.Shard, message wire.Message) {
+func (n loopbackNetwork) Send(to cluster.NodeID, shard cluster.Shard, message peerproto.Message) {
 	if to == n.set.config.Self {
 		n.set.HandleMessage(peers.Link{Peer: to}, shard, message)
 	} else if to.IsValid() {
@@ -47,22 +47,22 @@ func (s *Set) HandleBulkConnect(link peers.Link) { s.signer.HandleBulkConnect(li
 func (s *Set) HandleBulkDisconnect(link peers.Link) { s.signer.HandleBulkDisconnect(link) }
 
 // HandleMessage takes a message from the authenticated peer of link. It may retain any message but a
-// wire.ECDSAMessage.
-func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message wire.Message) {
+// peerproto.ECDSAMessage.
+func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerproto.Message) {
 	switch message := message.(type) {
-	case *wire.NodeStatus:
+	case *peerproto.NodeStatus:
 		s.Peers.HandleStatus(link.Peer, message)
 		if own := s.config.Self.Operator(); link.Peer.Operator() == own {
 			// A node that has banned its own signer says nothing about the operator's other nodes.
 			s.config.Bans.AddAll(message.Banned.Without(own))
 		}
-	case *wire.NonceRequest:
+	case *peerproto.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)
-	case *wire.ECDSAMessage:
+	case *peerproto.ECDSAMessage:
 		s.signer.HandleECDSAMessage(link.Peer, message)
-	case *wire.CancelRequest:
+	case *peerproto.CancelRequest:
 		s.signer.HandleCancelRequest(link.Peer, shard, message)
-	case *wire.Commitments:
+	case *peerproto.Commitments:
 		s.Pool.HandleCommitments(link, message)
 	default:
 		if int(shard) < len(s.shards) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // objectionRetryInterval is the period at which a replica repeats the objections that it holds to the leader.
@@ -31,7 +31,7 @@ func (m *member) repeatObjections() {
 	}
 }
 
-func (m *member) sendObjection(to cluster.NodeID, objection *wire.Objection) {
+func (m *member) sendObjection(to cluster.NodeID, objection *peerproto.Objection) {
 	if to != m.set.config.Self {
 		m.set.network.Send(to, m.shard.id, objection)
 	} else if m.coordinator != nil {

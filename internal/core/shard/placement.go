@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/placement"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // reviewPlacement carries out the decisions of package placement.
@@ -15,7 +15,7 @@ func (s *Set) reviewPlacement(now time.Duration) {
 		s.shards[id].post(s.shards[id].join)
 	}
 	for _, move := range moves {
-		s.network.Send(move.To, move.Shard, &wire.MoveRequest{})
+		s.network.Send(move.To, move.Shard, &peerproto.MoveRequest{})
 	}
 	clusterTime, _ := s.Peers.GetClusterTime()
 	for _, transfer := range s.leaderPlacement.Review(view, clusterTime) {

@@ -150,7 +150,7 @@ func (s *Set) checkReplica(id cluster.Shard, isAcceptable func(*replicaHealth) b
 		return errors.New(peers.DescribeLogTimeAhead(id, health.LogTime, clusterTime))
 	case isAcceptable(&health):
 		return nil
-	case health.IsHosted && !health.IsRemoved && !health.IsHalted && health.EpochTime < s.config.AppliedEpochTimes[id]:
+	case health.IsHosted && !health.IsRemoved && !health.IsHalted && health.RecoveryTime < s.config.AppliedRecoveryTimes[id]:
 		return fmt.Errorf("the replica of shard %d lacks the recovery in this node's applied approval, so it votes only after it has caught up "+
 			"with the recovered log. If too few operators have that log, all operators run `cuvane operator recover`", id)
 	default:

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // CollectReceipt obtains the receipt of a verdict that this node's ledger has given. It calls done as
@@ -26,7 +26,7 @@ type receiptHost struct{ *member }
 
 func (h receiptHost) GetAppliedIndex() uint64 { return h.ledger.GetHead().Index }
 
-func (h receiptHost) LookUpVerdict(key *wire.VerdictKey) (api.Hash, bool, error) {
+func (h receiptHost) LookUpVerdict(key *peerproto.VerdictKey) (api.Hash, bool, error) {
 	return h.ledger.LookUpVerdict(key)
 }
 

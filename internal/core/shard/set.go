@@ -21,13 +21,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/latency"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/core/signer"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
@@ -186,7 +186,7 @@ func (s *Set) Tick() {
 }
 
 func (s *Set) broadcastStatus() {
-	own := wire.NodeStatus{
+	own := peerproto.NodeStatus{
 		Latency: s.meter.latency, Weight: s.meter.weight,
 		IsStopping: s.isStopping.Load(), IsDraining: s.isDraining.Load(), Banned: s.config.Bans.Get(),
 	}
@@ -198,7 +198,7 @@ func (s *Set) broadcastStatus() {
 		if !status.IsHosted || status.IsRemoved {
 			continue
 		}
-		reported := wire.ShardStatus{
+		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(),
 			IsReplaced: status.IsReplaced, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
 		}

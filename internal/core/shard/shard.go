@@ -11,9 +11,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // These bound a shard's unprocessed messages from each operator, so that a dishonest one cannot displace
@@ -51,7 +51,7 @@ func (s *Status) IsTrusted() bool {
 type envelope struct {
 	link peers.Link
 	// message is nil for the end of link.
-	message wire.Message
+	message peerproto.Message
 }
 
 // inbox is a shard's input since its last Run.
@@ -63,21 +63,21 @@ type inbox struct {
 	usage       [cluster.OperatorCount]inboxUsage
 }
 
-// inboxUsage measures one operator's messages in an inbox. payloadBytes is their sum of wire.MeasurePayload.
+// inboxUsage measures one operator's messages in an inbox. payloadBytes is their sum of peerproto.MeasurePayload.
 type inboxUsage struct{ messageCount, headsCount, payloadBytes int }
 
 // addMessage drops a message that exceeds a bound.
-func (i *inbox) addMessage(link peers.Link, message wire.Message) {
+func (i *inbox) addMessage(link peers.Link, message peerproto.Message) {
 	usage := &i.usage[link.Peer.Operator()-1]
 	//guard:reject I10 TestFullInboxTakesOtherOperatorsHeads
-	if _, isHeads := message.(*wire.Heads); isHeads {
+	if _, isHeads := message.(*peerproto.Heads); isHeads {
 		if usage.headsCount < maxQueuedHeads {
 			i.messages, usage.headsCount = append(i.messages, envelope{link, message}), usage.headsCount+1
 		}
 		return
 	}
 	//guard:require I7 TestInboxBoundsPayloadBytes TestInboxBoundsMessageCount
-	if total := usage.payloadBytes + wire.MeasurePayload(message); usage.messageCount < maxQueuedMessages && total <= maxQueuedPayloadBytes {
+	if total := usage.payloadBytes + peerproto.MeasurePayload(message); usage.messageCount < maxQueuedMessages && total <= maxQueuedPayloadBytes {
 		i.messages, usage.messageCount, usage.payloadBytes = append(i.messages, envelope{link, message}), usage.messageCount+1, total
 	}
 }
@@ -129,7 +129,7 @@ func (s *Shard) unlockAndSchedule() {
 	}
 }
 
-func (s *Shard) deliver(link peers.Link, message wire.Message) {
+func (s *Shard) deliver(link peers.Link, message peerproto.Message) {
 	s.mutex.Lock()
 	s.inbox.addMessage(link, message)
 	s.unlockAndSchedule()

@@ -4,18 +4,19 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 func TestInboxBoundsPayloadBytes(t *testing.T) {
 	const fittingCount = 4
 	data := make([]byte, maxQueuedPayloadBytes/fittingCount)
 	var input inbox
-	for _, message := range []wire.Message{
-		&wire.ReplicaMessage{Data: data}, &wire.SignRequest{Parameters: data}, &wire.SignReply{R: data},
-		&wire.KeyProposal{KeyMessage: wire.KeyMessage{Data: data}}, &wire.CheckpointOffer{Membership: data},
-		&wire.ChunkRequest{Cursor: wire.StreamCursor{Key: data}}, &wire.Chunk{Data: data}, &wire.Chunk{Next: wire.StreamCursor{Key: data}},
+	for _, message := range []peerproto.Message{
+		&peerproto.ReplicaMessage{Data: data}, &peerproto.SignRequest{Parameters: data}, &peerproto.SignReply{R: data},
+		&peerproto.KeyProposal{KeyMessage: logformat.KeyMessage{Data: data}}, &peerproto.CheckpointOffer{Membership: data},
+		&peerproto.ChunkRequest{Cursor: peerproto.StreamCursor{Key: data}}, &peerproto.Chunk{Data: data}, &peerproto.Chunk{Next: peerproto.StreamCursor{Key: data}},
 	} {
 		for range 2 * fittingCount {
 			input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, message)
@@ -30,7 +31,7 @@ func TestInboxBoundsPayloadBytes(t *testing.T) {
 func TestInboxBoundsMessageCount(t *testing.T) {
 	var input inbox
 	for range maxQueuedMessages + 1 {
-		input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, &wire.ReplicaMessage{})
+		input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, &peerproto.ReplicaMessage{})
 	}
 	if len(input.messages) != maxQueuedMessages {
 		t.Errorf("the inbox holds %d empty messages, expected %d", len(input.messages), maxQueuedMessages)
@@ -41,10 +42,10 @@ func TestFullInboxTakesOtherOperatorsHeads(t *testing.T) {
 	var input inbox
 	dishonest, honest := peers.Link{Peer: cluster.NewNodeID(1, 1)}, peers.Link{Peer: cluster.NewNodeID(2, 1)}
 	for range maxQueuedMessages + 1 {
-		input.addMessage(dishonest, &wire.Heads{})
-		input.addMessage(dishonest, &wire.ReplicaMessage{})
+		input.addMessage(dishonest, &peerproto.Heads{})
+		input.addMessage(dishonest, &peerproto.ReplicaMessage{})
 	}
-	input.addMessage(honest, &wire.Heads{})
+	input.addMessage(honest, &peerproto.Heads{})
 	const expectedCount = maxQueuedMessages + maxQueuedHeads + 1
 	if count := len(input.messages); count != expectedCount || input.messages[count-1].link != honest {
 		t.Errorf("the inbox holds %d messages, expected %d of which the last is from %v", count, expectedCount, honest.Peer)
@@ -55,13 +56,13 @@ func TestOneOperatorsMessagesDisplaceNoComplaintOfAnother(t *testing.T) {
 	honest := peers.Link{Peer: cluster.NewNodeID(2, 1)}
 	for _, size := range []int{0, maxQueuedPayloadBytes / 4} {
 		var input inbox
-		message := &wire.ReplicaMessage{Data: make([]byte, size)}
+		message := &peerproto.ReplicaMessage{Data: make([]byte, size)}
 		for range maxQueuedMessages {
 			input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 1)}, message)
 		}
 		expectedCount := len(input.messages) + 1
 		input.addMessage(peers.Link{Peer: cluster.NewNodeID(1, 2)}, message)
-		input.addMessage(honest, &wire.DealingComplaint{KeyProposal: wire.KeyProposal{KeyMessage: wire.KeyMessage{Data: []byte{1}}}})
+		input.addMessage(honest, &peerproto.DealingComplaint{KeyProposal: peerproto.KeyProposal{KeyMessage: logformat.KeyMessage{Data: []byte{1}}}})
 		if count := len(input.messages); count != expectedCount || input.messages[count-1].link != honest {
 			t.Errorf("size %d: the inbox holds %d messages, expected %d of which the last is from %v", size, count, expectedCount, honest.Peer)
 		}

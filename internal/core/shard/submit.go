@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // ErrBadSignature means that a request's key did not sign it.
@@ -21,7 +21,7 @@ type unverifiedRequest struct {
 
 // Submit runs a client's command on this node's coordinator of shard. It calls done exactly once,
 // from any goroutine, with an outcome, ErrBadSignature or coordinator.ErrNotLeader.
-func (s *Set) Submit(shard cluster.Shard, request *wire.Request, done func(ledger.Outcome, error)) {
+func (s *Set) Submit(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
 	arrival := &coordinator.SubmittedRequest{Request: request, Done: done, StageStartedAt: s.config.Clock.GetMonotonicTime()}
 	if !s.submissions.Push(unverifiedRequest{s.shards[shard], arrival}) {
 		done(ledger.Outcome{Problem: api.NewProblem(api.ProblemOverloaded, "%d requests are waiting for verification", maxQueuedSubmissions)}, nil)
@@ -29,16 +29,16 @@ func (s *Set) Submit(shard cluster.Shard, request *wire.Request, done func(ledge
 }
 
 // SubmitVerified is Submit for a request whose signature this node has verified for its signing text.
-func (s *Set) SubmitVerified(shard cluster.Shard, request *wire.Request, done func(ledger.Outcome, error)) {
+func (s *Set) SubmitVerified(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
 	s.shards[shard].submit(&coordinator.SubmittedRequest{Request: request, Done: done, StageStartedAt: s.config.Clock.GetMonotonicTime()})
 }
 
 func (s *Set) verifySubmissions(submissions []unverifiedRequest) {
-	requests := make([]*wire.Request, len(submissions))
+	requests := make([]*logformat.Request, len(submissions))
 	for i, submission := range submissions {
 		requests[i] = submission.Request
 	}
-	for i, isValid := range wire.VerifyRequests(s.clusterID, requests) {
+	for i, isValid := range logformat.VerifyRequests(s.clusterID, requests) {
 		//guard:require I1 sim.TestLeaderAppendsNoForgedRequest
 		if submission := submissions[i]; isValid {
 			submission.shard.submit(submission.SubmittedRequest)

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
@@ -15,8 +15,8 @@ import (
 // abstentionCounter is a network that counts the abstentions that it is given.
 type abstentionCounter struct{ count int }
 
-func (c *abstentionCounter) Send(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
-	if reply, isReply := message.(*wire.SignReply); isReply && reply.Verdict == wire.VerdictAbstain {
+func (c *abstentionCounter) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+	if reply, isReply := message.(*peerproto.SignReply); isReply && reply.Verdict == peerproto.VerdictAbstain {
 		c.count++
 	}
 }
@@ -32,7 +32,7 @@ func newStalledSigner() (*Signer, *abstentionCounter) {
 
 func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &wire.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
+	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
 	for range maxWaitingRounds + 1 {
 		shardSigner.HandleSignRequest(0, testLink, request)
 	}
@@ -43,7 +43,7 @@ func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 
 func TestShardSignerAbstainsFromARoundOfOtherSigners(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	signer.NewShardSigner(0, nil).HandleSignRequest(0, testLink, &wire.SignRequest{Signers: cluster.NewOperatorSet(2, 3, 4)})
+	signer.NewShardSigner(0, nil).HandleSignRequest(0, testLink, &peerproto.SignRequest{Signers: cluster.NewOperatorSet(2, 3, 4)})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
 	}
@@ -52,7 +52,7 @@ func TestShardSignerAbstainsFromARoundOfOtherSigners(t *testing.T) {
 func TestECDSAInboxIsBounded(t *testing.T) {
 	for _, cost := range []int{eventBytes, 2 * eventBytes, 1 << 20} {
 		signer, _ := newStalledSigner()
-		message := &wire.ECDSAMessage{Data: make([]byte, cost-eventBytes)}
+		message := &peerproto.ECDSAMessage{Data: make([]byte, cost-eventBytes)}
 		for range maxInboxBytes/cost + 1 {
 			signer.HandleECDSAMessage(testLink.Peer, message)
 		}
@@ -64,7 +64,7 @@ func TestECDSAInboxIsBounded(t *testing.T) {
 
 func TestECDSARoundWithoutThreeNodesIsAnAbstention(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	signer.ecdsa.sign([]*Round{{Request: &wire.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3), Parameters: []byte{1, 1}}}})
+	signer.ecdsa.sign([]*Round{{Request: &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3), Parameters: []byte{1, 1}}}})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
 	}
@@ -73,9 +73,9 @@ func TestECDSARoundWithoutThreeNodesIsAnAbstention(t *testing.T) {
 func TestOneOperatorsNonceRequestsDisplaceNoneOfAnother(t *testing.T) {
 	signer, _ := newStalledSigner()
 	for range 2 * maxQueuedNonceRequests {
-		signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(2, 1)}, &wire.NonceRequest{Count: 1})
+		signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(2, 1)}, &peerproto.NonceRequest{Count: 1})
 	}
-	signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(3, 1)}, &wire.NonceRequest{Count: 1})
+	signer.HandleNonceRequest(peers.Link{Peer: cluster.NewNodeID(3, 1)}, &peerproto.NonceRequest{Count: 1})
 	if count := signer.NonceRequests.Len(); count != maxQueuedNonceRequests+1 {
 		t.Errorf("%d requests are queued, expected %d of operator 2 and one of operator 3", count, maxQueuedNonceRequests)
 	}
@@ -83,7 +83,7 @@ func TestOneOperatorsNonceRequestsDisplaceNoneOfAnother(t *testing.T) {
 
 func TestOneOperatorsWaitingRoundsDisplaceNoneOfAnother(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &wire.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
+	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
 	for range maxWaitingRounds {
 		shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(2, 1)}, request)
 	}

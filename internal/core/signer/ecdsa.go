@@ -14,8 +14,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keygen"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
@@ -123,14 +124,14 @@ func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 }
 
 // HandleCancelRequest ends the session of a round that from coordinates.
-func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, request *wire.CancelRequest) {
+func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, request *peerproto.CancelRequest) {
 	id := deriveSessionID(from, shard, request.Payment, request.Index, request.Round)
 	s.ecdsa.useEngine(func(engine *dkls.Engine) { engine.Cancel(id) })
 }
 
 // FindAwaitedSigners returns the operators for which this node's session waits, in an ECDSA round that it
 // coordinates. It returns none while the engine is busy, because its caller runs on an event loop.
-func (s *Signer) FindAwaitedSigners(shard cluster.Shard, request *wire.SignRequest) cluster.OperatorSet {
+func (s *Signer) FindAwaitedSigners(shard cluster.Shard, request *peerproto.SignRequest) cluster.OperatorSet {
 	if !s.ecdsa.mutex.TryLock() {
 		return 0
 	}
@@ -195,7 +196,7 @@ func (p *ecdsaProtocol) startSession(engine *dkls.Engine, round *Round) bool {
 }
 
 // deriveSessionID includes the coordinator, so that no node can disturb the sessions of another's rounds.
-func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, payment wire.PaymentID, index, round uint64) dkls.SessionID {
+func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, payment logformat.PaymentID, index, round uint64) dkls.SessionID {
 	input := []byte("cuvane-ecdsa-session-v1\n")
 	for _, value := range [...]uint64{uint64(coordinator), uint64(shard), uint64(payment), index, round} {
 		input = binary.BigEndian.AppendUint64(input, value)
@@ -220,18 +221,18 @@ func (p *ecdsaProtocol) handleOutput() {
 		config.Notify()
 	}
 	for _, message := range output.Messages {
-		config.Network.Send(message.To, 0, &wire.ECDSAMessage{Data: message.Data, IsBulk: message.IsPrecomputation()})
+		config.Network.Send(message.To, 0, &peerproto.ECDSAMessage{Data: message.Data, IsBulk: message.IsPrecomputation()})
 		dkls.ReleaseMessage(message.Data)
 	}
 	for _, result := range output.Results {
 		round := p.rounds[result.SessionID]
 		delete(p.rounds, result.SessionID)
-		reply := &wire.SignReply{Verdict: wire.VerdictApprove, Digest: round.Evaluation.Digest}
+		reply := &peerproto.SignReply{Verdict: peerproto.VerdictApprove, Digest: round.Evaluation.Digest}
 		switch share := result.Share; {
 		case result.Err == nil:
 			reply.R, reply.Masked = append(share.R[:], share.U[:]...), share.MaskedW
 		case !errors.Is(result.Err, dkls.ErrRequestMismatch): // else the digest alone shows who disagrees
-			reply = &wire.SignReply{Verdict: wire.VerdictAbstain}
+			reply = &peerproto.SignReply{Verdict: peerproto.VerdictAbstain}
 		}
 		p.signer.reply(round, reply)
 	}

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
 
@@ -90,7 +90,7 @@ func (p *ecdsaProtocol) useEngine(use func(*dkls.Engine)) {
 }
 
 // HandleECDSAMessage takes a message from another signer, and does not retain it.
-func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *wire.ECDSAMessage) {
+func (s *Signer) HandleECDSAMessage(from cluster.NodeID, message *peerproto.ECDSAMessage) {
 	if s.ecdsa.postEvent(event{from: from, size: len(message.Data)}, message.Data) {
 		s.config.Notify()
 	}

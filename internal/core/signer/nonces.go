@@ -4,13 +4,13 @@ import (
 	"crypto/sha256"
 	"sync"
 
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
 const (
-	// MaxNoncesPerRequest bounds the work that one wire.NonceRequest causes.
+	// MaxNoncesPerRequest bounds the work that one peerproto.NonceRequest causes.
 	MaxNoncesPerRequest = 64
 	// MaxNonceBurst bounds the commitments that a coordinator with a backlog holds beyond its pool size.
 	MaxNonceBurst = 2048
@@ -62,7 +62,7 @@ func (s *nonceStore) open(link peers.Link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Disjoint ID ranges keep a request that raced with a reconnect from spending a new nonce.
-	s.windows[link] = &nonceWindow{firstID: link.Epoch << 32}
+	s.windows[link] = &nonceWindow{firstID: link.ConnectionID << 32}
 }
 
 func (s *nonceStore) erase(link peers.Link) {
@@ -114,7 +114,7 @@ func (s *nonceStore) publish(request nonceRequest, nonces []frost.Nonce) {
 		clear(nonces)
 		return
 	}
-	message := &wire.Commitments{
+	message := &peerproto.Commitments{
 		FirstID:     window.firstID + uint64(len(window.nonces)),
 		Total:       request.total,
 		Commitments: make([]frost.Commitment, len(nonces)),

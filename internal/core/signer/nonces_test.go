@@ -10,16 +10,16 @@ import (
 	"testing/iotest"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
 // commitmentLog is a network that keeps the commitments that it is given.
-type commitmentLog struct{ messages []*wire.Commitments }
+type commitmentLog struct{ messages []*peerproto.Commitments }
 
-func (l *commitmentLog) Send(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
-	l.messages = append(l.messages, message.(*wire.Commitments))
+func (l *commitmentLog) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+	l.messages = append(l.messages, message.(*peerproto.Commitments))
 }
 
 func newTestNonceStore(seed byte) (*nonceStore, *commitmentLog) {
@@ -30,7 +30,7 @@ func newTestNonceStore(seed byte) (*nonceStore, *commitmentLog) {
 	}), log
 }
 
-var testLink = peers.Link{Peer: cluster.NewNodeID(2, 1), Epoch: 1}
+var testLink = peers.Link{Peer: cluster.NewNodeID(2, 1), ConnectionID: 1}
 
 func TestNonceLeavesOnceAndOnlyOnItsLink(t *testing.T) {
 	type issuedNonce struct {
@@ -41,17 +41,17 @@ func TestNonceLeavesOnceAndOnlyOnItsLink(t *testing.T) {
 	}
 	for seed := range byte(10) {
 		store, log := newTestNonceStore(seed)
-		random, lastEpoch := rand.New(rand.NewPCG(uint64(seed), 0)), uint64(0)
+		random, lastConnectionID := rand.New(rand.NewPCG(uint64(seed), 0)), uint64(0)
 		var links [3]peers.Link
 		var issued []*issuedNonce
 		for range 400 {
 			index := random.IntN(len(links))
 			link := &links[index]
 			switch choice := random.IntN(20); {
-			case choice == 0 || link.Epoch == 0:
+			case choice == 0 || link.ConnectionID == 0:
 				store.erase(*link)
-				lastEpoch++
-				*link = peers.Link{Peer: cluster.NewNodeID(cluster.Operator(index+1), 1), Epoch: lastEpoch}
+				lastConnectionID++
+				*link = peers.Link{Peer: cluster.NewNodeID(cluster.Operator(index+1), 1), ConnectionID: lastConnectionID}
 				store.open(*link)
 			case choice < 4 || len(issued) == 0:
 				store.generate([]nonceRequest{{link: *link, count: 1 + random.IntN(4)}})

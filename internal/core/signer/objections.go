@@ -7,7 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // maxWaitingObjections bounds each operator's objections that wait for the replica to apply their index.
@@ -17,24 +18,24 @@ const maxWaitingObjections = 1 << 10
 // rounds and leaders.
 type objectionStore struct {
 	// byPayment holds one authentic objection for each payment that has any, until it is sealed or final.
-	byPayment map[wire.PaymentID]*wire.Objection
+	byPayment map[logformat.PaymentID]*peerproto.Objection
 	// added holds the objections that TakeNewObjections has not returned yet.
-	added []*wire.Objection
+	added []*peerproto.Objection
 	// waiting is indexed by the sender's operator.
 	waiting [cluster.OperatorCount][]waitingObjection
 }
 
 type waitingObjection struct {
-	*wire.Objection
+	*peerproto.Objection
 	deadline time.Duration
 }
 
-func (o *objectionStore) add(objection *wire.Objection) {
+func (o *objectionStore) add(objection *peerproto.Objection) {
 	o.byPayment[objection.Payment], o.added = objection, append(o.added, objection)
 }
 
 // HandleObjection takes an objection that from has made or forwarded.
-func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, objection *wire.Objection) {
+func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, objection *peerproto.Objection) {
 	if objection.Index <= s.ledger.GetHead().Index {
 		s.acceptObjection(objection)
 	} else if waiting := &s.objections.waiting[from-1]; len(*waiting) < maxWaitingObjections {
@@ -42,7 +43,7 @@ func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, 
 	}
 }
 
-func (s *ShardSigner) acceptObjection(objection *wire.Objection) {
+func (s *ShardSigner) acceptObjection(objection *peerproto.Objection) {
 	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.objections.byPayment[objection.Payment]
 	if payment == nil || payment.Phase != ledger.PhaseSigning || known != nil {
 		return
@@ -50,19 +51,19 @@ func (s *ShardSigner) acceptObjection(objection *wire.Objection) {
 	config := &s.signer.config
 	//guard:require I1 sim.TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest
 	if s.ledger.ComputeObjectionDigest(payment) == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(config.Manifest) {
-		s.objections.add(&wire.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
+		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
 	}
 }
 
 // applyRules returns this operator's objection to the payment, or nil if no rule matches.
-func (s *ShardSigner) applyRules(payment *ledger.Payment) *wire.Objection {
+func (s *ShardSigner) applyRules(payment *ledger.Payment) *peerproto.Objection {
 	evaluation := payment.Evaluation
 	rule := s.signer.config.Rules.FindMatch(evaluation.Request.Business, evaluation.Request.Wallet, &evaluation.Intent)
 	if rule == "" {
 		return nil
 	}
 	abort := s.signer.signObjection(payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
-	objection := &wire.Objection{Index: evaluation.Index, Abort: abort}
+	objection := &peerproto.Objection{Index: evaluation.Index, Abort: abort}
 	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
 	s.objections.add(objection)
 	return objection
@@ -77,12 +78,12 @@ func (s *ShardSigner) updateObjection(payment *ledger.Payment) {
 		delete(s.objections.byPayment, payment.ID)
 	case payment.Phase == ledger.PhaseSigning && known.Index != payment.Evaluation.Index:
 		//guard:effect I1 sim.TestObjectorObjectsAgainToANewEvaluation
-		s.objections.add(&wire.Objection{Index: payment.Evaluation.Index, Abort: known.Abort})
+		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: known.Abort})
 	}
 }
 
 // TakeNewObjections returns the objections that this replica has made or accepted since the last call.
-func (s *ShardSigner) TakeNewObjections() (added []*wire.Objection) {
+func (s *ShardSigner) TakeNewObjections() (added []*peerproto.Objection) {
 	added, s.objections.added = s.objections.added, nil
 	return added
 }
@@ -100,12 +101,12 @@ func (s *ShardSigner) processWaitingObjections(now time.Duration) {
 }
 
 // FindObjection returns an authentic objection to the current or an earlier evaluation of an unsealed payment, or nil.
-func (s *ShardSigner) FindObjection(id wire.PaymentID) *wire.Objection {
+func (s *ShardSigner) FindObjection(id logformat.PaymentID) *peerproto.Objection {
 	return s.objections.byPayment[id]
 }
 
 // ListObjections returns all results of FindObjection, in order of payment.
-func (s *ShardSigner) ListObjections() (objections []*wire.Objection) {
+func (s *ShardSigner) ListObjections() (objections []*peerproto.Objection) {
 	for _, id := range slices.Sorted(maps.Keys(s.objections.byPayment)) {
 		objections = append(objections, s.objections.byPayment[id])
 	}

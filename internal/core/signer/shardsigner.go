@@ -7,9 +7,10 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
@@ -43,17 +44,17 @@ type ShardSigner struct {
 
 // An earlyRound repeats the tag and the index of its request, so that a lookup follows no pointer.
 type earlyRound struct {
-	tag   wire.RequestTag
+	tag   peerproto.RequestTag
 	index uint64
 	round *Round
 }
 
-func hashTag(tag wire.RequestTag) hashtable.Hash {
+func hashTag(tag peerproto.RequestTag) hashtable.Hash {
 	return hashtable.HashWords(binary.LittleEndian.Uint64(tag[:]), 0)
 }
 
 // findEarlyRound returns nil if no waiting round has tag.
-func (s *ShardSigner) findEarlyRound(tag wire.RequestTag) *earlyRound {
+func (s *ShardSigner) findEarlyRound(tag peerproto.RequestTag) *earlyRound {
 	return s.early.Find(hashTag(tag), func(early earlyRound) bool { return early.tag == tag })
 }
 
@@ -64,12 +65,12 @@ func (s *ShardSigner) removeEarlyRound(round *Round) {
 
 // NewShardSigner returns the ShardSigner for a replica's ledger.
 func (s *Signer) NewShardSigner(shard cluster.Shard, state *ledger.Ledger) *ShardSigner {
-	return &ShardSigner{signer: s, shard: shard, ledger: state, objections: objectionStore{byPayment: make(map[wire.PaymentID]*wire.Objection)}}
+	return &ShardSigner{signer: s, shard: shard, ledger: state, objections: objectionStore{byPayment: make(map[logformat.PaymentID]*peerproto.Objection)}}
 }
 
 // HandleSignRequest queues a request for the next call to Process. It abstains from a round that a
 // banned operator coordinates or signs in.
-func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, request *wire.SignRequest) {
+func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, request *peerproto.SignRequest) {
 	round := &Round{Link: link, Shard: s.shard, Request: request, payment: request.Payment}
 	waitingCount := &s.waitingCounts[link.Peer.Operator()-1]
 	involvesBanned := request.Signers.With(link.Peer.Operator())&s.signer.config.Bans.Get() != 0
@@ -100,7 +101,7 @@ func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 	if s.early.Len() == 0 || payment.Phase != ledger.PhaseSigning {
 		return
 	}
-	switch early := s.findEarlyRound(payment.Evaluation.Request.GetTag()); {
+	switch early := s.findEarlyRound(peerproto.GetRequestTag(payment.Evaluation.Request)); {
 	case early == nil || early.index != payment.Evaluation.Index:
 	case early.round.payment == 0:
 		early.round.payment = payment.ID
@@ -171,23 +172,23 @@ func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 
 // DeriveMaskShare returns this operator's plain mask share for a payment whose one valid seal the replica
 // has applied (I3), and nil for any other.
-func (s *ShardSigner) DeriveMaskShare(payment *ledger.Payment) *wire.MaskShare {
+func (s *ShardSigner) DeriveMaskShare(payment *ledger.Payment) *peerproto.MaskShare {
 	//guard:reject I3 sim.TestLeaderOpensOnlyTheSealedRound
 	if payment == nil || payment.Phase != ledger.PhaseSealed {
 		return nil
 	}
 	id := scheme.GetByChain(payment.Evaluation.Chain)
 	share := s.signer.config.Secrets.Seeds.DeriveShare(id.GetGroup(), payment.Seal.Digest, id.GetNoncePoint(payment.Seal.R))
-	return &wire.MaskShare{Payment: payment.ID, Share: share}
+	return &peerproto.MaskShare{Payment: payment.ID, Share: share}
 }
 
 // DeriveFastShare is DeriveMaskShare for the fast share. head is the hash after the seal's entry.
-func (s *ShardSigner) DeriveFastShare(payment *ledger.Payment, head *[32]byte) *wire.MaskShare {
+func (s *ShardSigner) DeriveFastShare(payment *ledger.Payment, head *[32]byte) *peerproto.MaskShare {
 	//guard:reject I3 TestFastShareNeedsTheSealedPhase
 	if payment.Phase != ledger.PhaseSealed {
 		return nil
 	}
 	id := scheme.GetByChain(payment.Evaluation.Chain)
 	share := s.signer.config.Secrets.Seeds.DeriveFastShare(id.GetGroup(), payment.Seal.Digest, id.GetNoncePoint(payment.Seal.R), head)
-	return &wire.MaskShare{Payment: payment.ID, Share: share, IsFast: true}
+	return &peerproto.MaskShare{Payment: payment.ID, Share: share, IsFast: true}
 }

@@ -15,9 +15,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
@@ -73,13 +74,13 @@ type Round struct {
 	// Link is the connection to the round's coordinator.
 	Link       peers.Link
 	Shard      cluster.Shard
-	Request    *wire.SignRequest
+	Request    *peerproto.SignRequest
 	Evaluation *ledger.Evaluation
 	// Keys holds its dealings only if shares is nil.
 	Keys *ledger.KeyBatch
 
 	// payment is Request.Payment, or the payment that Request.Tag has been found in.
-	payment wire.PaymentID
+	payment logformat.PaymentID
 	// isVerified says that this node's coordinator has verified the agent's signature.
 	isVerified bool
 	// shares are this operator's shares of the keys in Keys.
@@ -141,19 +142,19 @@ func (s *Signer) HandleDisconnect(link peers.Link) {
 }
 
 // HandleNonceRequest queues a request. The coordinator repeats one that is dropped.
-func (s *Signer) HandleNonceRequest(link peers.Link, request *wire.NonceRequest) {
+func (s *Signer) HandleNonceRequest(link peers.Link, request *peerproto.NonceRequest) {
 	s.NonceRequests.Push(link.Peer.Operator(), nonceRequest{link: link, count: min(int(request.Count), MaxNoncesPerRequest), total: request.Total})
 }
 
 // signRounds verifies the agents' signatures (I1) and hands the rounds to their protocols.
 func (s *Signer) signRounds(rounds []*Round) {
-	var unverified []*wire.Request
+	var unverified []*logformat.Request
 	for _, round := range rounds {
 		if round.isVerified = round.Evaluation.Request.IsSamePayment(round.Request.Verified); !round.isVerified {
 			unverified = append(unverified, round.Evaluation.Request)
 		}
 	}
-	isValid := wire.VerifyRequests(s.config.ClusterID, unverified)
+	isValid := logformat.VerifyRequests(s.config.ClusterID, unverified)
 
 	var byScheme [scheme.Count][]*Round
 	for _, round := range rounds {
@@ -192,28 +193,28 @@ func (s *Signer) signRounds(rounds []*Round) {
 func (s *Signer) sendShare(round *Round, r []byte, share group.Scalar) {
 	id, digest := scheme.GetByChain(round.Evaluation.Chain), round.Evaluation.Digest
 	masked := s.config.Secrets.Seeds.Apply(id.GetGroup(), digest, id.GetNoncePoint(r), round.Request.Signers, share)
-	s.reply(round, &wire.SignReply{Verdict: wire.VerdictApprove, Digest: digest, R: r, Masked: masked})
+	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictApprove, Digest: digest, R: r, Masked: masked})
 }
 
 func (s *Signer) abstain(round *Round) {
-	s.reply(round, &wire.SignReply{Verdict: wire.VerdictAbstain})
+	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictAbstain})
 }
 
 // signObjection returns this operator's objection. Replicas apply an abort only with its objector's signature.
-func (s *Signer) signObjection(id wire.PaymentID, digest [32]byte, message string) wire.Abort {
-	message = message[:min(len(message), wire.MaxObjectionSize)]
-	return wire.Abort{
+func (s *Signer) signObjection(id logformat.PaymentID, digest [32]byte, message string) logformat.Abort {
+	message = message[:min(len(message), peerproto.MaxObjectionSize)]
+	return logformat.Abort{
 		Payment: id, Digest: digest, Objector: s.config.Self.Operator(), Message: message,
-		Signature: wire.SignObjection(s.config.Secrets.Identity, digest, message),
+		Signature: logformat.SignObjection(s.config.Secrets.Identity, digest, message),
 	}
 }
 
 func (s *Signer) object(round *Round, message string) {
 	objection := s.signObjection(round.payment, round.Evaluation.Digest, message)
-	s.reply(round, &wire.SignReply{Verdict: wire.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature})
+	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature})
 }
 
-func (s *Signer) reply(round *Round, reply *wire.SignReply) {
+func (s *Signer) reply(round *Round, reply *peerproto.SignReply) {
 	reply.Payment, reply.Round = round.Request.Payment, round.Request.Round
 	s.config.Network.Send(round.Link.Peer, round.Shard, reply)
 }

@@ -6,15 +6,16 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 func TestSharesThatDoNotLoadRaiseAnAlarm(t *testing.T) {
 	signer, abstentions := newStalledSigner()
 	signer.config.Alarms = alarm.NewList(slog.New(slog.DiscardHandler))
-	request := &wire.Request{Kind: wire.PutPayment}
+	request := &logformat.Request{Kind: logformat.PutPayment}
 	signer.signRounds([]*Round{{
-		Link: testLink, Request: &wire.SignRequest{Verified: request}, Evaluation: &ledger.Evaluation{Request: request}, Keys: new(ledger.KeyBatch),
+		Link: testLink, Request: &peerproto.SignRequest{Verified: request}, Evaluation: &ledger.Evaluation{Request: request}, Keys: new(ledger.KeyBatch),
 	}})
 	if raised := signer.config.Alarms.GetAll(); abstentions.count != 1 || len(raised) != 1 || raised[0].Kind != alarm.BadKeyShare {
 		t.Errorf("%d abstentions and alarms %v, expected one abstention and %s", abstentions.count, raised, alarm.BadKeyShare)

@@ -15,24 +15,26 @@ const retryBurstTime = 4 * time.Second
 // retrySchedule spaces the retries of shed calls. If all came back after the same delay, their rate would grow
 // with the clients' backlog, until shedding them took the capacity that should drain it.
 type retrySchedule struct {
-	// epoch is retryBurstTime before the creation of the queue.
-	epoch time.Time
-	// lastRetryAt is a duration since epoch.
+	// baseTime is retryBurstTime before the creation of the queue.
+	baseTime time.Time
+	// lastRetryAt is a duration since baseTime.
 	lastRetryAt atomic.Int64
 }
 
-func newRetrySchedule() *retrySchedule { return &retrySchedule{epoch: time.Now().Add(-retryBurstTime)} }
+func newRetrySchedule() *retrySchedule {
+	return &retrySchedule{baseTime: time.Now().Add(-retryBurstTime)}
+}
 
 // addRetry schedules a retry at interval after the last one. It must not run concurrently with itself.
 func (s *retrySchedule) addRetry(now time.Time, interval time.Duration) {
-	elapsed := now.Sub(s.epoch)
+	elapsed := now.Sub(s.baseTime)
 	next := max(time.Duration(s.lastRetryAt.Load()), elapsed-retryBurstTime) + interval
 	s.lastRetryAt.Store(int64(min(next, elapsed+MaxRetryDelay)))
 }
 
 // getDelay bounds its result again, because now may precede a concurrent addRetry.
 func (s *retrySchedule) getDelay(now time.Time) time.Duration {
-	return min(max(time.Duration(s.lastRetryAt.Load())-now.Sub(s.epoch), 0), MaxRetryDelay)
+	return min(max(time.Duration(s.lastRetryAt.Load())-now.Sub(s.baseTime), 0), MaxRetryDelay)
 }
 
 // GetRetryDelay returns how long the caller of a call that was just shed should wait. It takes no lock.

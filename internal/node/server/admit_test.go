@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
@@ -69,7 +69,7 @@ func TestForgedCallsDoNotEnterTheQueue(t *testing.T) {
 func stallPayment(f *fixture, requestID string) *atomic.Int64 {
 	count := new(atomic.Int64)
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			if request.RequestID != requestID {
 				return submit(ctx, request)
 			}

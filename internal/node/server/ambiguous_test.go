@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -22,7 +22,7 @@ func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
 			f := newFixture(t, entryIndex)
 			var hasApplied atomic.Bool
 			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-				return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+				return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 					outcome, err := submit(ctx, request)
 					if hasApplied.Swap(true) {
 						return outcome, err
@@ -48,7 +48,7 @@ func TestAnswerAboveTheMessageSizeIsForwarded(t *testing.T) {
 	f := newSerialFixture(t, 1)
 	large := &api.Change{Kind: api.ChangeCloseWallet, Wallet: strings.Repeat("0123456", transport.MaxMessageSize/6)}
 	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(context.Context, *wire.Request) (ledger.Outcome, error) {
+		return func(context.Context, *logformat.Request) (ledger.Outcome, error) {
 			return ledger.Outcome{Pending: large}, nil
 		}
 	})
@@ -95,7 +95,7 @@ func TestEditThatTookEffectIsNotReportedAsUnsubmitted(t *testing.T) {
 			f := newFixture(t, entryIndex)
 			defer f.Nodes[4].Server.FillEdits()()
 			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-				return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+				return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 					must(submit(ctx, request))
 					f.SetLeader(f.Nodes[4])
 					return ledger.Outcome{}, server.ErrNotLeader

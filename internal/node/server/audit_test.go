@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
@@ -26,9 +26,9 @@ func TestLaggingReplicaAttestsNothingForARemovedAdmin(t *testing.T) {
 		Manifest: manifest, State: memorydisk.New().State(), Observer: silentObserver{}, CacheBudget: ledger.NewCacheBudget(1 << 20),
 	}))
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			if request.BusinessPolicy.Version == 1 {
-				must(0, lagging.Apply(1, wire.EncodeEntry(request.Timestamp, wire.AppendRequest(nil, request))))
+				must(0, lagging.Apply(1, logformat.EncodeEntry(request.Timestamp, logformat.AppendRequest(nil, request))))
 			}
 			return submit(ctx, request)
 		}

@@ -15,9 +15,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/http2server"
@@ -180,7 +180,7 @@ func TestForwardedBurstShedsNoOtherWallet(t *testing.T) {
 			return c
 		}
 		forwardCall := func(c *call) *call {
-			decoder, received := wire.NewDecoder(appendCall(nil, 1, false, callTimeout, c)), new(call)
+			decoder, received := codec.NewDecoder(appendCall(nil, 1, false, callTimeout, c)), new(call)
 			readMessageHeader(&decoder)
 			if readCall(&decoder, received); received.sender != c.sender {
 				t.Fatalf("the forwarded sender is %d, expected %d", received.sender, c.sender)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
@@ -64,7 +64,7 @@ func (s *Server) verifyInBatch(c *call) bool {
 
 // isVerifiedInBatch reports whether verifyInBatch has verified the signing text of request, which is c parsed.
 // The other replicas rebuild that text from the request's fields, so the call's own bytes do not suffice.
-func (s *Server) isVerifiedInBatch(c *call, request *wire.Request) bool {
+func (s *Server) isVerifiedInBatch(c *call, request *logformat.Request) bool {
 	//guard:reject I1 TestOnlyTheVerifiedRequestSkipsVerification only=isVerified
 	if !c.isVerified || c.routeIndex != paymentRoute {
 		return false

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestOnlyTheVerifiedRequestSkipsVerification(t *testing.T) {
@@ -22,7 +22,7 @@ func TestOnlyTheVerifiedRequestSkipsVerification(t *testing.T) {
 		expected                        bool
 	}{{1, 1, true}, {2, 2, false}, {1, 2, false}} {
 		c := &call{method: "PUT", target: target, key: api.Key(key.Public().(ed25519.PublicKey)), timestamp: test.callTimestamp, signature: signature, body: body}
-		request, err := wire.ParseRequest(c.method, c.target, c.key, test.requestTimestamp, c.signature, c.body)
+		request, err := logformat.ParseRequest(c.method, c.target, c.key, test.requestTimestamp, c.signature, c.body)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
@@ -40,7 +40,7 @@ func BenchmarkPayment(b *testing.B) {
 func newBurstSubmitter() servertest.SubmitFunc {
 	const burstInterval = 5 * time.Millisecond
 	signed := newSignedPayment()
-	return func(context.Context, *wire.Request) (ledger.Outcome, error) {
+	return func(context.Context, *logformat.Request) (ledger.Outcome, error) {
 		time.Sleep(time.Until(time.Now().Truncate(burstInterval).Add(burstInterval)))
 		return ledger.Outcome{Payment: signed}, nil
 	}

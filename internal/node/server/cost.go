@@ -7,7 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // The costs of calls are microseconds of CPU time, summed over the five replicas. They are estimates for
@@ -77,7 +77,7 @@ func isLargeResult(result any) bool {
 // hasBasePayee looks at the first character of a payment's payee, which is never a zero on Solana.
 // It decodes only a body that does not start as the SDKs write it.
 func hasBasePayee(body []byte) bool {
-	if payee, isCanonical := wire.CutCanonicalPayee(body); isCanonical && payee[0] != '\\' {
+	if payee, isCanonical := logformat.CutCanonicalPayee(body); isCanonical && payee[0] != '\\' {
 		return payee[0] == '0'
 	}
 	var payment struct {

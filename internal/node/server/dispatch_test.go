@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
@@ -40,7 +40,7 @@ func TestForwardingSurvivesFaults(t *testing.T) {
 		"the leader steps down after applying": func(f *fixture) {
 			var hasSteppedDown atomic.Bool
 			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-				return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+				return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 					outcome, err := submit(ctx, request)
 					if !hasSteppedDown.Swap(true) {
 						f.SetLeader(f.Nodes[4])
@@ -63,7 +63,7 @@ func TestForwardingSurvivesFaults(t *testing.T) {
 func TestUnavailableWithoutQuorum(t *testing.T) {
 	f := newFixture(t, 1)
 	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, _ *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, _ *logformat.Request) (ledger.Outcome, error) {
 			<-ctx.Done()
 			return ledger.Outcome{}, ctx.Err()
 		}
@@ -102,7 +102,7 @@ func TestNoFinalAnswerRestsOnOneClock(t *testing.T) {
 func TestWalletCreationOutlastsCallTimeout(t *testing.T) {
 	f := newFixture(t, 1)
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			select {
 			case <-ctx.Done():
 				return ledger.Outcome{}, ctx.Err()

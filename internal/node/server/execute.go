@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // minChangeTime is the time that a paced change has left when its turn comes. One that timed out after its turn
@@ -40,7 +40,7 @@ func (s *Server) markAsOwn(answer response) response {
 
 // parseCommand checks the signature and the role first, wherever the parsing could cost more than they do.
 // A payment is cheap to parse, and the backend verifies its signature in a batch.
-func (s *Server) parseCommand(c *call) (*wire.Request, error) {
+func (s *Server) parseCommand(c *call) (*logformat.Request, error) {
 	if c.routeIndex != paymentRoute && !s.isAuthentic(c) {
 		return nil, ErrBadSignature
 	}
@@ -54,7 +54,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 			return nil, err
 		}
 		if !hasRole { // The ledger gives the answer, as it does to a small body.
-			return wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+			return logformat.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 		}
 		c.ticket.Release()
 		penalty := computeEditPenalty(len(c.body))
@@ -65,7 +65,7 @@ func (s *Server) parseCommand(c *call) (*wire.Request, error) {
 		s.admittedChanges.Add(hashSignature(c))
 		defer func() { c.editPenalty = ticket.ReleaseWithPenalty(penalty) }()
 	}
-	return wire.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+	return logformat.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 }
 
 // checkClientDeadline returns a problem if the caller has abandoned c. Its transaction may have expired since, and

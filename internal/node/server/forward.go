@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // maxPeerCalls bounds the forwarded calls that this node executes, and those that it relays.
@@ -141,14 +141,14 @@ func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) { s.forwards.disconne
 // HandlePeerMessage takes a forwarded call or a reply to one. It does not block, it retains message,
 // and it drops a malformed message.
 func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
-	decoder := wire.NewDecoder(message)
+	decoder := codec.NewDecoder(message)
 	kind, id := readMessageHeader(&decoder)
 	if kind == messageFragment {
 		part := readFragment(&decoder)
 		if decoder.Finish() != nil {
 			return
 		}
-		decoder = wire.NewDecoder(slices.Concat(s.forwards.addFragment(from, id, part)...))
+		decoder = codec.NewDecoder(slices.Concat(s.forwards.addFragment(from, id, part)...))
 		if kind, id = readMessageHeader(&decoder); kind != messageReply {
 			return
 		}

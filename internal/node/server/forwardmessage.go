@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/node/admission"
 )
 
@@ -25,7 +25,7 @@ func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
 	return binary.AppendUvarint(append(message, messageVersion, kind), id)
 }
 
-func readMessageHeader(d *wire.Decoder) (kind uint8, id uint64) {
+func readMessageHeader(d *codec.Decoder) (kind uint8, id uint64) {
 	version, kind := d.ReadUint8(), d.ReadUint8()
 	if version != messageVersion || kind < messageCall || kind > messageFragment {
 		d.Fail("unknown message version or kind")
@@ -38,22 +38,22 @@ func appendDuration(message []byte, duration time.Duration) []byte {
 	return binary.AppendUvarint(message, uint64(max(duration+time.Millisecond-1, 0).Milliseconds()))
 }
 
-func readDuration(d *wire.Decoder, limit time.Duration) time.Duration {
+func readDuration(d *codec.Decoder, limit time.Duration) time.Duration {
 	return time.Duration(min(d.ReadUvarint(), uint64(limit.Milliseconds()))) * time.Millisecond
 }
 
 // appendCall encodes c as its caller signed it. mayRelay lets a receiver that is not the leader pass
 // it on, once.
 func appendCall(message []byte, id uint64, mayRelay bool, timeout time.Duration, c *call) []byte {
-	message = wire.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
-	message = binary.AppendUvarint(wire.AppendBool(message, c.requiresReceipt), uint64(c.sender))
+	message = codec.AppendBool(appendMessageHeader(message, messageCall, id), mayRelay)
+	message = binary.AppendUvarint(codec.AppendBool(message, c.requiresReceipt), uint64(c.sender))
 	message = binary.AppendVarint(appendDuration(appendDuration(message, timeout), c.hold), c.clientDeadline)
-	message = wire.AppendBytes(wire.AppendBytes(message, c.method), c.target)
+	message = codec.AppendBytes(codec.AppendBytes(message, c.method), c.target)
 	message = append(append(message, c.key[:]...), c.signature[:]...)
-	return wire.AppendBytes(binary.AppendVarint(message, c.timestamp), c.body)
+	return codec.AppendBytes(binary.AppendVarint(message, c.timestamp), c.body)
 }
 
-func readCall(d *wire.Decoder, c *call) (mayRelay bool) {
+func readCall(d *codec.Decoder, c *call) (mayRelay bool) {
 	mayRelay, c.requiresReceipt, c.sender = d.ReadBool(), d.ReadBool(), admission.Sender(d.ReadUvarint())
 	c.deadline = time.Now().Add(readDuration(d, max(keyGenerationTimeout, max(maxHold, maxTransferTime)+callTimeout)))
 	c.hold, c.clientDeadline = readDuration(d, maxHold), d.ReadVarint()
@@ -68,11 +68,11 @@ func appendReply(message []byte, id uint64, answer *response) []byte {
 	message = binary.AppendUvarint(appendMessageHeader(message, messageReply, id), uint64(answer.status))
 	message = appendDuration(binary.AppendUvarint(message, uint64(answer.leader)), answer.wait)
 	message = appendDuration(message, answer.retryAfter)
-	message = wire.AppendBool(message, answer.isUndelivered)
-	return wire.AppendBytes(wire.AppendBytes(message, answer.receipt), answer.body)
+	message = codec.AppendBool(message, answer.isUndelivered)
+	return codec.AppendBytes(codec.AppendBytes(message, answer.receipt), answer.body)
 }
 
-func readReply(d *wire.Decoder) response {
+func readReply(d *codec.Decoder) response {
 	status := d.ReadUvarint()
 	if status != statusNotLeader && (status < http.StatusOK || status > maxStatus) {
 		d.Fail("invalid HTTP status")
@@ -87,9 +87,9 @@ func readReply(d *wire.Decoder) response {
 
 func appendFragment(message []byte, id uint64, part fragment) []byte {
 	message = binary.AppendUvarint(appendMessageHeader(message, messageFragment, id), part.transferID)
-	return wire.AppendBytes(wire.AppendBool(binary.AppendUvarint(message, part.offset), part.isLast), part.data)
+	return codec.AppendBytes(codec.AppendBool(binary.AppendUvarint(message, part.offset), part.isLast), part.data)
 }
 
-func readFragment(d *wire.Decoder) fragment {
+func readFragment(d *codec.Decoder) fragment {
 	return fragment{transferID: d.ReadUvarint(), offset: d.ReadUvarint(), isLast: d.ReadBool(), data: d.ReadBytes()}
 }

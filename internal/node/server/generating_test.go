@@ -6,16 +6,16 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
 func TestListIncludesWalletsInKeyGenerationOnRequest(t *testing.T) {
 	f := newFixture(t, 0)
 	f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			return ledger.Outcome{AwaitsKeys: true}, f.entry.Read(ctx, 0, func(l *ledger.Ledger) {
-				must(0, l.Apply(l.GetHead().Index+1, wire.EncodeEntry(request.Timestamp, l.AppendRequest(nil, request))))
+				must(0, l.Apply(l.GetHead().Index+1, logformat.EncodeEntry(request.Timestamp, l.AppendRequest(nil, request))))
 			})
 		}
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/node/admission"
 )
@@ -29,7 +29,7 @@ const (
 )
 
 // submitPaced passes request to the backend. A costly admin change first waits for its business's turn.
-func (s *Server) submitPaced(c *call, request *wire.Request) (ledger.Outcome, error) {
+func (s *Server) submitPaced(c *call, request *logformat.Request) (ledger.Outcome, error) {
 	cost, err := s.estimateChangeCost(c, request)
 	switch {
 	case err != nil:
@@ -59,9 +59,9 @@ func (s *Server) submitPaced(c *call, request *wire.Request) (ledger.Outcome, er
 
 // estimateChangeCost returns at most rotationShare, so that small changes share a commit. It returns zero if the
 // size of request's body accounts for its work.
-func (s *Server) estimateChangeCost(c *call, request *wire.Request) (int, error) {
+func (s *Server) estimateChangeCost(c *call, request *logformat.Request) (int, error) {
 	switch request.Kind {
-	case wire.PutBusiness, wire.PutWalletPolicy, wire.CreateWallets, wire.PutWithdrawal, wire.CloseWallet, wire.RotateAgent:
+	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent:
 	default:
 		return 0, nil
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server"
 )
 
@@ -33,7 +33,7 @@ func newLargeRotation(f *fixture) api.AgentRotation {
 func TestSmallRotationsRunConcurrently(t *testing.T) {
 	f := newFixture(t, 0)
 	const rotationCount = 20
-	runningCount, resume := blockSubmissions(f, func(*wire.Request) bool { return true })
+	runningCount, resume := blockSubmissions(f, func(*logformat.Request) bool { return true })
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer resume()
@@ -48,7 +48,7 @@ func TestRevocationPrecedesItsSendersWaitingRotations(t *testing.T) {
 	f := newFixture(t, 0)
 	const path = businessPath + "/agent-rotations"
 	replacement, release := newLargeRotation(f), f.entry.Server.FillRotations()
-	_, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Rotation.NewKey != nil })
+	_, resume := blockSubmissions(f, func(request *logformat.Request) bool { return request.Rotation.NewKey != nil })
 	var calls sync.WaitGroup
 	calls.Go(func() { f.send(f.newRequest(admin, "POST", path, replacement)) })
 	waitUntil(t, "the replacement waits", func() bool { return f.entry.Server.GetWaitingRotationCost() == server.RotationShare })
@@ -68,7 +68,7 @@ func TestBusinessRunsOneLargeRotationAtATime(t *testing.T) {
 	const path = "/agent-rotations"
 	rotation := api.AgentRotation{OldKey: listPublicKeys(agent)[0], Wallets: []string{"travel"}}
 	largeRotation := newLargeRotation(f)
-	runningCount, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
+	runningCount, resume := blockSubmissions(f, func(request *logformat.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
 	var calls sync.WaitGroup
 	calls.Go(func() { f.send(f.newRequest(secondAdmin, "POST", businessPath+path, largeRotation)) })
 	waitUntil(t, "the first rotation runs", func() bool { return runningCount.Load() == 1 })
@@ -84,7 +84,7 @@ func TestBusinessRunsOneLargeRotationAtATime(t *testing.T) {
 func TestBusinessHasBoundedUnfinishedCreations(t *testing.T) {
 	f := newFixture(t, 0)
 	f.expect(200, f.PlatformKey, "PUT", otherBusinessPath, newBusinessPolicy(1))
-	runningCount, resume := blockSubmissions(f, func(request *wire.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
+	runningCount, resume := blockSubmissions(f, func(request *logformat.Request) bool { return request.Key == listPublicKeys(secondAdmin)[0] })
 	var calls sync.WaitGroup
 	for i := range server.KeyBatchShare {
 		calls.Go(func() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // FuzzTarget checks that the server routes a command to the IDs that the ledger will apply it to,
@@ -19,7 +19,7 @@ func FuzzTarget(f *testing.F) {
 	f.Fuzz(func(t *testing.T, method, target string) {
 		c := &call{method: method, target: target}
 		isValid := c.resolve(&cluster.Manifest{ShardCount: 1}) == nil && c.routeIndex != unknownRoute
-		request, err := wire.ParseRequest(method, target, api.Key{}, 0, [64]byte{}, nil)
+		request, err := logformat.ParseRequest(method, target, api.Key{}, 0, [64]byte{}, nil)
 		if err == nil && (!isValid || request.Business != c.business || request.Wallet != c.wallet || request.RequestID != c.requestID) {
 			t.Fatalf("the server reads %s %q as %+v, and the ledger as %+v", method, target, c, request)
 		}

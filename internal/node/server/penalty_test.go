@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -20,7 +20,7 @@ func TestRetryOfAFailedLargeEditDoesNotWaitForItsPenalty(t *testing.T) {
 	f := newSerialFixture(t, 0)
 	var hasFailed atomic.Bool
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			if !hasFailed.Swap(true) {
 				return ledger.Outcome{}, context.DeadlineExceeded
 			}
@@ -50,7 +50,7 @@ func TestOnlyALateFreezeConflictKeepsItsPenalty(t *testing.T) {
 	for isLate, expectedStatus := range map[bool]int{false: http.StatusConflict, true: http.StatusTooManyRequests} {
 		f := newSerialFixture(t, 0)
 		f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-			return func(context.Context, *wire.Request) (ledger.Outcome, error) {
+			return func(context.Context, *logformat.Request) (ledger.Outcome, error) {
 				conflict := api.NewProblem(api.ProblemVersionConflict, "injected")
 				conflict.FreezeID = api.Hash{1}
 				return ledger.Outcome{Problem: conflict, IsLateFreezeConflict: isLate}, nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
@@ -69,9 +69,9 @@ func (s *Server) answerRequest(c *call, request *httpRequest) response {
 			"header %s %.40q must be Unix time in milliseconds", api.HeaderDeadline, string(request.deadline)))
 	case idErr != nil:
 		return s.rejectUnverified(c, newInvalidRequest(idErr))
-	case len(c.target) > wire.MaxTargetSize:
+	case len(c.target) > logformat.MaxTargetSize:
 		return s.rejectUnverified(c, api.NewProblem(api.ProblemInvalidRequest,
-			"path and query have %d bytes, and the maximum is %d", len(c.target), wire.MaxTargetSize))
+			"path and query have %d bytes, and the maximum is %d", len(c.target), logformat.MaxTargetSize))
 	case c.hasLargeBody() && !s.isAuthentic(c): // It would delay other calls on the link to the leader.
 		return s.newErrorResponse(c, ErrBadSignature)
 	case c.getRoute().isLocal:

@@ -6,7 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // describeProblem answers an authentic command on its leader. A proxy may have sent the same request before, unknown
@@ -44,9 +44,9 @@ func (s *Server) mayHaveSubmittedCopy(c *call) bool {
 
 // findEarlierCopy runs lookUp on the ledger that read passes.
 func (s *Server) findEarlierCopy(
-	c *call, read func(context.Context, cluster.Shard, func(*ledger.Ledger)) error, lookUp func(*ledger.Ledger, *wire.Request) (bool, error),
+	c *call, read func(context.Context, cluster.Shard, func(*ledger.Ledger)) error, lookUp func(*ledger.Ledger, *logformat.Request) (bool, error),
 ) (bool, error) {
-	request, err := wire.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
+	request, err := logformat.NewUnparsedRequest(s.clusterID, c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 	if err != nil {
 		return false, err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const executedField = `"executed":true`
@@ -137,7 +137,7 @@ func TestResentTransactionIsNotReportedAsUnsubmittedAfterItsDeadline(t *testing.
 	}
 	for _, request := range requests {
 		request.Header.Set(api.HeaderDeadline, strconv.FormatInt(time.Now().Add(time.Hour).UnixMilli(), 10))
-		runningCount, resume := blockSubmissions(f, func(*wire.Request) bool { return true })
+		runningCount, resume := blockSubmissions(f, func(*logformat.Request) bool { return true })
 		var firstCopy sync.WaitGroup
 		firstCopy.Go(func() { f.send(f.copyRequest(request)) })
 		waitUntil(t, "the first copy is submitted", func() bool { return runningCount.Load() > 0 })

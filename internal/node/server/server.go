@@ -16,8 +16,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node/admission"
 	"github.com/cuvane/cuvane/internal/node/http2server"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -53,7 +53,7 @@ type Backend interface {
 	// Submit verifies the request's signature, unless isVerified, and runs it on the local leader. It returns when the
 	// outcome has neither Open nor AwaitsKeys set, or at ctx's end. The same request may be submitted
 	// several times, also concurrently.
-	Submit(ctx context.Context, shard cluster.Shard, request *wire.Request, isVerified bool) (ledger.Outcome, error)
+	Submit(ctx context.Context, shard cluster.Shard, request *logformat.Request, isVerified bool) (ledger.Outcome, error)
 	// CollectReceipt returns the operators' signatures on a verdict that Submit or Read has given.
 	CollectReceipt(ctx context.Context, shard cluster.Shard, verdict receipt.VerdictLeaf) (*api.Receipt, error)
 	// Read calls read on the shard's goroutine after a linearizable barrier, and returns nil after

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
@@ -35,7 +35,7 @@ func TestShutdownOutlastsEverySnapshot(t *testing.T) {
 
 func TestShutdownWaitsForForwardedCalls(t *testing.T) {
 	f := newFixture(t, 1)
-	submitCount, resume := blockSubmissions(f, func(*wire.Request) bool { return true })
+	submitCount, resume := blockSubmissions(f, func(*logformat.Request) bool { return true })
 	var calls sync.WaitGroup
 	calls.Go(func() {
 		f.send(f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar)))
@@ -54,11 +54,11 @@ func TestShutdownWaitsForForwardedCalls(t *testing.T) {
 }
 
 // blockSubmissions makes the submissions for which shouldBlock is true wait until resume is called, and counts them.
-func blockSubmissions(f *fixture, shouldBlock func(*wire.Request) bool) (count *atomic.Int64, resume func()) {
+func blockSubmissions(f *fixture, shouldBlock func(*logformat.Request) bool) (count *atomic.Int64, resume func()) {
 	count = new(atomic.Int64)
 	resumed, resume := context.WithCancel(f.t.Context())
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			if shouldBlock(request) {
 				count.Add(1)
 				<-resumed.Done()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
@@ -51,7 +51,7 @@ func TestForwardingOverASlowLink(t *testing.T) {
 				entry.config.Self, entry.config.Backend, entry.config.Peers, leader.config.Peers = entryNode, followerBackend{}, calls, replies
 				entry.forwards.initialize(1)
 				go func() {
-					decoder := wire.NewDecoder(<-calls)
+					decoder := codec.NewDecoder(<-calls)
 					_, id := readMessageHeader(&decoder)
 					time.Sleep(time.Duration(test.bodySize) * timePerByte)
 					leader.reply(entryNode, id, acquireCall(), response{status: http.StatusOK, body: make([]byte, test.replySize)})

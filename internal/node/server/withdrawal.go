@@ -3,12 +3,12 @@ package server
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func prepareCheckWithdrawal(c *call, _ *query) (reader, error) {
 	var body api.WithdrawalTransaction
 	err := api.Decode(c.body, &body)
-	request := &wire.Request{Key: c.key, Timestamp: c.timestamp, Business: c.business, Wallet: c.wallet, RequestID: c.requestID, Transaction: body.Transaction}
+	request := &logformat.Request{Key: c.key, Timestamp: c.timestamp, Business: c.business, Wallet: c.wallet, RequestID: c.requestID, Transaction: body.Transaction}
 	return reader{get: func(l *ledger.Ledger, now int64) (any, error) { return l.CheckWithdrawalTransaction(request, now) }}, err
 }

@@ -30,7 +30,7 @@ type testNode struct {
 	tb testing.TB
 
 	mutex sync.Mutex
-	// openLinks maps a Link with a zero Epoch to the epoch of the open connection.
+	// openLinks maps a Link with a zero ConnectionID to the connection ID of the open connection.
 	openLinks map[Link]uint64
 	messages  map[Link][][]byte
 }
@@ -78,10 +78,10 @@ func (n *testNode) HandleConnect(link Link) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	key := Link{Peer: link.Peer, Lane: link.Lane}
-	if epoch := n.openLinks[key]; epoch != 0 {
-		n.tb.Errorf("%+v connected while epoch %d was open", link, epoch)
+	if connectionID := n.openLinks[key]; connectionID != 0 {
+		n.tb.Errorf("%+v connected while connection ID %d was open", link, connectionID)
 	}
-	n.openLinks[key] = link.Epoch
+	n.openLinks[key] = link.ConnectionID
 }
 
 func (n *testNode) HandleDisconnect(link Link) {
@@ -101,14 +101,14 @@ func (n *testNode) HandleMessages(link Link, messages [][]byte) {
 
 func (n *testNode) checkOpen(link Link) Link {
 	key := Link{Peer: link.Peer, Lane: link.Lane}
-	if epoch := n.openLinks[key]; epoch != link.Epoch {
-		n.tb.Errorf("event of %+v while epoch %d is open", link, epoch)
+	if connectionID := n.openLinks[key]; connectionID != link.ConnectionID {
+		n.tb.Errorf("event of %+v while connection ID %d is open", link, connectionID)
 	}
 	return key
 }
 
-// getEpoch returns 0 if the lane is not connected.
-func (n *testNode) getEpoch(peer cluster.NodeID, lane Lane) uint64 {
+// getConnectionID returns 0 if the lane is not connected.
+func (n *testNode) getConnectionID(peer cluster.NodeID, lane Lane) uint64 {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.openLinks[Link{Peer: peer, Lane: lane}]

@@ -23,7 +23,7 @@ var (
 	errMemoryExhausted = fmt.Errorf("the links to this operator hold more than %d bytes", maxOperatorMemory)
 )
 
-var lastEpoch atomic.Uint64
+var lastConnectionID atomic.Uint64
 
 // link is one established connection, with a reader and a writer goroutine.
 type link struct {
@@ -69,7 +69,7 @@ func (t *Transport) runLink(c connection, peer cluster.NodeID, lane Lane) {
 		<-previous.finished
 	}
 	c.socket.enableBuffering()
-	l.id = Link{Peer: peer, Lane: lane, Epoch: lastEpoch.Add(1)}
+	l.id = Link{Peer: peer, Lane: lane, ConnectionID: lastConnectionID.Add(1)}
 	var writer sync.WaitGroup
 	writer.Go(func() { t.writeFrames(l) })
 

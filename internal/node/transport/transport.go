@@ -41,8 +41,8 @@ const (
 type Link struct {
 	Peer cluster.NodeID
 	Lane Lane
-	// Epoch is unique among the connections of this process, and rises with each new one.
-	Epoch uint64
+	// ConnectionID is unique among the connections of this process, and rises with each new one.
+	ConnectionID uint64
 }
 
 // Handler receives a link's events on that link's reader goroutine: connect, then messages in

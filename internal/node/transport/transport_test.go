@@ -61,7 +61,7 @@ func TestLargeMessagesAreNotOverwritten(t *testing.T) {
 
 func TestMessageSizeLimit(t *testing.T) {
 	acceptor, dialer := startPair(t, nil)
-	epoch := acceptor.getEpoch(dialerID, LaneBulk)
+	connectionID := acceptor.getConnectionID(dialerID, LaneBulk)
 	largest := bytes.Repeat([]byte{7}, MaxMessageSize)
 	acceptor.Send(dialerID, LaneBulk, largest)
 	acceptor.Flush()
@@ -71,7 +71,7 @@ func TestMessageSizeLimit(t *testing.T) {
 	if acceptor.Send(dialerID, LaneBulk, append(largest, 0)) {
 		t.Error("Send accepted a message above MaxMessageSize")
 	}
-	waitUntil(t, "the link is replaced", func() bool { return acceptor.getEpoch(dialerID, LaneBulk) > epoch })
+	waitUntil(t, "the link is replaced", func() bool { return acceptor.getConnectionID(dialerID, LaneBulk) > connectionID })
 }
 
 func TestSendWithoutConnection(t *testing.T) {
@@ -91,14 +91,14 @@ func TestFullQueueClosesLinkAndReleasesMemory(t *testing.T) {
 	unblock := make(chan struct{})
 	defer close(unblock)
 	_, dialer := startPair(t, func(config *Config) { config.Handler = messageHandler(func([][]byte) { <-unblock }) })
-	epoch, message := dialer.getEpoch(acceptorID, LaneBulk), make([]byte, 1<<20)
+	connectionID, message := dialer.getConnectionID(acceptorID, LaneBulk), make([]byte, 1<<20)
 	for size := 0; dialer.Send(acceptorID, LaneBulk, message); size += len(message) {
 		if dialer.Flush(); size > 3*maxQueueSize {
 			t.Fatalf("Send accepted %d bytes for a peer that reads nothing", size)
 		}
 	}
 	waitUntil(t, "the link has ended and its memory is released", func() bool {
-		return dialer.getEpoch(acceptorID, LaneBulk) != epoch && dialer.getMemoryQuota(acceptorID).used.Load() == 0
+		return dialer.getConnectionID(acceptorID, LaneBulk) != connectionID && dialer.getMemoryQuota(acceptorID).used.Load() == 0
 	})
 }
 
@@ -110,11 +110,11 @@ func TestOperatorMemoryBoundsBothDirections(t *testing.T) {
 	if acceptor.Send(dialerID, LaneForward, large) {
 		t.Error("Send exceeded the operator's memory")
 	}
-	epoch := acceptor.getEpoch(dialerID, LaneBulk)
+	connectionID := acceptor.getConnectionID(dialerID, LaneBulk)
 	dialer.Send(acceptorID, LaneBulk, large)
 	dialer.Send(acceptorID, LaneConsensus, []byte("heartbeat"))
 	dialer.Flush()
-	waitUntil(t, "the bulk link is replaced", func() bool { return acceptor.getEpoch(dialerID, LaneBulk) > epoch })
+	waitUntil(t, "the bulk link is replaced", func() bool { return acceptor.getConnectionID(dialerID, LaneBulk) > connectionID })
 	acceptor.waitForMessages(dialerID, LaneConsensus, 1)
 	if messages := acceptor.waitForMessages(dialerID, LaneBulk, 0); len(messages) != 0 {
 		t.Error("a frame was read beyond the operator's memory")
@@ -157,24 +157,24 @@ func TestSilentLinkClosesAndHeals(t *testing.T) {
 func TestKeepalivesPreserveIdleLink(t *testing.T) {
 	t.Parallel()
 	acceptor, _ := startPair(t, nil)
-	epoch := acceptor.getEpoch(dialerID, LaneForward)
+	connectionID := acceptor.getConnectionID(dialerID, LaneForward)
 	time.Sleep(idleTimeout + 2*keepaliveInterval)
-	if actual := acceptor.getEpoch(dialerID, LaneForward); actual != epoch {
-		t.Errorf("epoch = %d, expected %d", actual, epoch)
+	if actual := acceptor.getConnectionID(dialerID, LaneForward); actual != connectionID {
+		t.Errorf("connection ID = %d, expected %d", actual, connectionID)
 	}
 }
 
 func TestNewConnectionReplacesHalfOpenOne(t *testing.T) {
 	t.Parallel()
 	acceptor, dialer := startPair(t, nil)
-	epoch := acceptor.getEpoch(dialerID, LaneConsensus)
+	connectionID := acceptor.getConnectionID(dialerID, LaneConsensus)
 	c, err := dialer.dialOnce(t.Context(), acceptorID, hello{Purpose: purposeLink, Lane: LaneConsensus})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.socket.Close()
 	// The handler of testNode fails the test unless each disconnect precedes the next connect.
-	waitUntil(t, "the link is replaced", func() bool { return acceptor.getEpoch(dialerID, LaneConsensus) > epoch })
+	waitUntil(t, "the link is replaced", func() bool { return acceptor.getConnectionID(dialerID, LaneConsensus) > connectionID })
 }
 
 func TestNodesFormFullMeshFromOneAddress(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
@@ -199,16 +199,16 @@ func (p *Participant) buildFreezeEntry(store Store, plan *signedPlan) (disk.Entr
 	if err != nil {
 		return disk.Entry{}, err
 	}
-	freeze := wire.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
+	freeze := logformat.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
 	var command []byte
-	if renumbering := wire.Renumbering(freeze); plan.Fork != nil && !plan.Fork.MayLosePayments {
+	if renumbering := logformat.Renumbering(freeze); plan.Fork != nil && !plan.Fork.MayLosePayments {
 		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
-		command = wire.AppendRenumbering(nil, renumbering)
+		command = logformat.AppendRenumbering(nil, renumbering)
 	} else {
 		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-		command = wire.AppendFreezeAll(nil, freeze)
+		command = logformat.AppendFreezeAll(nil, freeze)
 	}
 	divergence := plan.buildDivergence()
 	divergence.Signatures = plan.divergenceSignatures
-	return disk.Entry{Index: divergence.Index, Term: plan.Term, Data: wire.EncodeEntry(0, wire.AppendDivergence(command, divergence))}, nil
+	return disk.Entry{Index: divergence.Index, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendDivergence(command, divergence))}, nil
 }

@@ -113,7 +113,7 @@ func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error
 
 // isCopyOfPlannedLog reports whether copied has the plan's recovery, or its state at appliedIndex leads to one of plan.CopyHeads.
 func (p *Participant) isCopyOfPlannedLog(copied Store, plan Plan, stored replica.Survivor, appliedIndex uint64) (bool, error) {
-	if stored.EpochTime == plan.Time {
+	if stored.RecoveryTime == plan.Time {
 		return true, nil
 	}
 	applied, err := p.openLedger(copied, plan.Shard)

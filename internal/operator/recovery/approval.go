@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // maxNewestReportAge bounds how far a plan's time, which orders recoveries, is behind the clock of each approver.
@@ -24,7 +24,7 @@ type Approval struct {
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
 	Signatures [][]byte         `json:"signatures"`
-	// DivergenceSignatures holds a signature on the wire.Divergence of each plan.
+	// DivergenceSignatures holds a signature on the logformat.Divergence of each plan.
 	DivergenceSignatures [][]byte `json:"divergence_signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
@@ -49,7 +49,7 @@ type Plan struct {
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
 	Time   uint64        `json:"time"`
-	// LossTime and RefusalTime are those of a wire.Divergence.
+	// LossTime and RefusalTime are those of a logformat.Divergence.
 	LossTime    uint64 `json:"loss_time,omitempty"`
 	RefusalTime uint64 `json:"refusal_time,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
@@ -89,8 +89,8 @@ func (p Plan) convert() replica.RecoveryPlan {
 }
 
 // buildDivergence returns the command without its signatures.
-func (p Plan) buildDivergence() *wire.Divergence {
-	return &wire.Divergence{Index: p.Index + 1, LossTime: p.LossTime, RefusalTime: p.RefusalTime}
+func (p Plan) buildDivergence() *logformat.Divergence {
+	return &logformat.Divergence{Index: p.Index + 1, LossTime: p.LossTime, RefusalTime: p.RefusalTime}
 }
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
@@ -236,7 +236,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	for i := range logs {
 		// After a fork, the other logs only raise the plan's term and time.
 		if survivors[i] = logs[i].convert(); isForked && source != &logs[i] {
-			survivors[i] = replica.Survivor{Term: logs[i].Term, EpochTime: logs[i].EpochTime}
+			survivors[i] = replica.Survivor{Term: logs[i].Term, RecoveryTime: logs[i].RecoveryTime}
 		}
 	}
 	chosen, err := replica.PlanRecovery(survivors, reportTime)
@@ -247,7 +247,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	source = findSourceLog(logs, plan)
 	missed, withMissed := source.selectMissedPlans(previous), slices.Clone(survivors)
 	for _, earlier := range missed {
-		withMissed = append(withMissed, replica.Survivor{Term: earlier.Term, EpochTime: earlier.Time})
+		withMissed = append(withMissed, replica.Survivor{Term: earlier.Term, RecoveryTime: earlier.Time})
 	}
 	if chosen, err = replica.PlanRecovery(withMissed, reportTime); err != nil {
 		return Plan{}, err
@@ -270,7 +270,7 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	return plan, nil
 }
 
-// findDivergenceTimes returns the times of a wire.Divergence for source's committed entries that a log with
+// findDivergenceTimes returns the times of a logformat.Divergence for source's committed entries that a log with
 // signatures may lack, or zeros if there are none. forkPlan may be nil.
 func findDivergenceTimes(source *Log, survivors []replica.Survivor, forkPlan *ForkPlan, banned cluster.OperatorSet) (lossTime, refusalTime uint64) {
 	switch {

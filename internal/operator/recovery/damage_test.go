@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -34,7 +34,7 @@ func TestCommittedEntriesOutrankAShorterLogWithALaterTerm(t *testing.T) {
 func TestCommittedEntriesOutrankALongerLogOfReplacedOnes(t *testing.T) {
 	p, store := newParticipants(), newMemoryStore(1, "ab")
 	for index := uint64(3); index <= 9; index++ {
-		store.stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 2, Data: wire.EncodeEntry(int64(100*index), nil)}}}, func(error) {})
+		store.stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 2, Data: logformat.EncodeEntry(int64(100*index), nil)}}}, func(error) {})
 	}
 	store.stored.Sync()
 	longer, err := p[0].InspectStore(store, nil)
@@ -99,8 +99,8 @@ func TestApplyNamesShardsWhoseDroppedPaymentsMayBeUnlisted(t *testing.T) {
 func TestFalseReportLeavesAShardRecoverable(t *testing.T) {
 	p := newParticipants()
 	for name, modifyLog := range map[string]func(*Log){
-		"term":       func(log *Log) { log.Term = maxLogTerm - 1 },
-		"epoch time": func(log *Log) { log.EpochTime = maxLogTerm - 1 },
+		"term":          func(log *Log) { log.Term = maxLogTerm - 1 },
+		"recovery time": func(log *Log) { log.RecoveryTime = maxLogTerm - 1 },
 	} {
 		report := newReport(p[4], 5)
 		modifyLog(&report.Logs[0])

@@ -10,8 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/node"
 )
 
@@ -35,7 +35,7 @@ type Head struct {
 type ComparedHead struct {
 	Head
 	IsOnLog bool `json:"on_log"`
-	// IsIncomparable says that the log has no hash of that index: it is shorter, or the entry is of wire.EntryVersion1.
+	// IsIncomparable says that the log has no hash of that index: it is shorter, or the entry is of logformat.EntryVersion1.
 	IsIncomparable bool `json:"incomparable,omitempty"`
 }
 
@@ -66,7 +66,7 @@ func (l *Log) mayConflictWith(other Log) bool {
 	if compared := l.findComparison(other.getHead()); compared != nil {
 		return !compared.IsOnLog && !compared.IsIncomparable
 	}
-	return other.convert().LacksRecoveryOf(l.convert()) && (other.isRestored || other.CommitIndex >= l.Epoch)
+	return other.convert().LacksRecoveryOf(l.convert()) && (other.isRestored || other.CommitIndex >= l.RecoveryIndex)
 }
 
 // detectFork reports whether a shard needs a ForkPlan, or the comparisons that would show that.
@@ -86,7 +86,7 @@ type appliedLog struct {
 // readHead returns the zero Head if the ledger has no hash of index.
 func (a *appliedLog) readHead(index uint64) Head {
 	head := Head{Index: index, Hash: bytes.Clone(a.GetStoredHash(index))}
-	// Under wire.EntryVersion1 only the last hash is stored. A ledger without a time has applied no command.
+	// Under logformat.EntryVersion1 only the last hash is stored. A ledger without a time has applied no command.
 	if last := a.GetHead(); head.Hash == nil && index == last.Index && last.Time != 0 {
 		head.Hash = last.Hash[:]
 	}
@@ -121,7 +121,7 @@ func (a *appliedLog) readPayload(index uint64) []byte {
 
 // readStamp returns the stamp of the stored entry at index, or zero if it has none.
 func (a *appliedLog) readStamp(index uint64) uint64 {
-	stamp, _ := wire.ReadStamp(a.readPayload(index))
+	stamp, _ := logformat.ReadStamp(a.readPayload(index))
 	return uint64(stamp)
 }
 
@@ -236,7 +236,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	if err != nil {
 		return err
 	}
-	// Under wire.EntryVersion1 a seal opened without a certificate.
+	// Under logformat.EntryVersion1 a seal opened without a certificate.
 	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index

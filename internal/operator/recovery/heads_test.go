@@ -9,8 +9,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // memoryStore holds shard 0.
@@ -31,9 +31,9 @@ func newMemoryStore(operator cluster.Operator, description string) memoryStore {
 	write := shard.Bootstrap(operator)
 	for _, character := range description {
 		write.HardState.Commit++
-		entry := disk.Entry{Index: write.HardState.Commit, Term: 1, Data: wire.EncodeEntry(int64(character), nil)}
+		entry := disk.Entry{Index: write.HardState.Commit, Term: 1, Data: logformat.EncodeEntry(int64(character), nil)}
 		if unicode.IsUpper(character) {
-			entry.Data[0] = byte(wire.EntryVersion1)
+			entry.Data[0] = byte(logformat.EntryVersion1)
 		} else if unicode.IsDigit(character) {
 			entry.Term, entry.Data = uint64(character-'0'), nil
 		}
@@ -86,7 +86,7 @@ func TestForkPlanDivergesAtTheLastCommonHead(t *testing.T) {
 func TestLossTimeIsThatOfTheLastCommittedEntryUnlessAnOperatorIsBanned(t *testing.T) {
 	p, store := newParticipants()[0], newMemoryStore(1, "ab")
 	stored, loadErr := store.stored.Log().Load()
-	store.stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: stored.LastIndex + 1, Term: 1, Data: wire.EncodeEntry('z', nil)}}}, func(error) {})
+	store.stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: stored.LastIndex + 1, Term: 1, Data: logformat.EncodeEntry('z', nil)}}}, func(error) {})
 	store.stored.Sync()
 	report, err := p.InspectStore(store, nil)
 	if err := cmp.Or(loadErr, err); err != nil {

@@ -48,18 +48,18 @@ type RefusalBound struct {
 // Origin identifies the committed log that a plan continues.
 type Origin struct {
 	// Index and Hash are those of the last applied head.
-	Index     uint64 `json:"index,omitempty"`
-	Hash      []byte `json:"hash,omitempty"`
-	Epoch     uint64 `json:"epoch,omitempty"`
-	EpochTime uint64 `json:"epoch_time,omitempty"`
+	Index         uint64 `json:"index,omitempty"`
+	Hash          []byte `json:"hash,omitempty"`
+	RecoveryIndex uint64 `json:"epoch,omitempty"`
+	RecoveryTime  uint64 `json:"epoch_time,omitempty"`
 }
 
 func (l *Log) getOrigin() Origin {
-	return Origin{l.getHead().Index, l.getHead().Hash, l.Epoch, l.EpochTime}
+	return Origin{l.getHead().Index, l.getHead().Hash, l.RecoveryIndex, l.RecoveryTime}
 }
 
-func compareEpochs(a, b Origin) int {
-	return cmp.Or(cmp.Compare(a.EpochTime, b.EpochTime), cmp.Compare(a.Epoch, b.Epoch))
+func compareRecoveries(a, b Origin) int {
+	return cmp.Or(cmp.Compare(a.RecoveryTime, b.RecoveryTime), cmp.Compare(a.RecoveryIndex, b.RecoveryIndex))
 }
 
 func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
@@ -84,14 +84,14 @@ func listPreviousPlans(approvals []*Approval) (plans []PreviousPlan) {
 func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan) {
 	for _, plan := range previous {
 		//guard:reject I3 sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment expect=reads as refused
-		if plan.Shard == l.Shard && plan.Time > l.EpochTime {
+		if plan.Shard == l.Shard && plan.Time > l.RecoveryTime {
 			missed = append(missed, plan)
 		}
 	}
 	return missed
 }
 
-// selectSeparatingPlans returns the plans that lead from their last common epoch to l and to the origins of missed.
+// selectSeparatingPlans returns the plans that lead from their last common recovery to l and to the origins of missed.
 // isComplete is false if previous lacks one of them.
 func (l *Log) selectSeparatingPlans(missed, previous []PreviousPlan) (separating []PreviousPlan, isComplete bool) {
 	origins := []Origin{l.getOrigin()}
@@ -99,26 +99,26 @@ func (l *Log) selectSeparatingPlans(missed, previous []PreviousPlan) (separating
 		origins = append(origins, plan.Origin)
 	}
 	for {
-		slices.SortFunc(origins, func(a, b Origin) int { return compareEpochs(b, a) })
-		if origins = slices.CompactFunc(origins, func(a, b Origin) bool { return compareEpochs(a, b) == 0 }); len(origins) == 1 {
+		slices.SortFunc(origins, func(a, b Origin) int { return compareRecoveries(b, a) })
+		if origins = slices.CompactFunc(origins, func(a, b Origin) bool { return compareRecoveries(a, b) == 0 }); len(origins) == 1 {
 			return separating, true
 		}
-		latestTime, previousCount := origins[0].EpochTime, len(separating)
+		latestTime, previousCount := origins[0].RecoveryTime, len(separating)
 		for _, plan := range previous {
-			if plan.Shard == l.Shard && plan.Time == latestTime && plan.Origin.EpochTime < latestTime {
+			if plan.Shard == l.Shard && plan.Time == latestTime && plan.Origin.RecoveryTime < latestTime {
 				separating, origins = append(separating, plan), append(origins, plan.Origin)
 			}
 		}
-		// If two epochs have one time, a plan with that time may be of either.
+		// If two recoveries have one time, a plan with that time may be of either.
 		//guard:reject I3 TestLossStartsAtTheFirstMissedRecovery
-		if len(separating) == previousCount || origins[1].EpochTime == latestTime {
+		if len(separating) == previousCount || origins[1].RecoveryTime == latestTime {
 			return nil, false
 		}
 		origins = origins[1:]
 	}
 }
 
-// findMissedTimes returns the times of a wire.Divergence between l and the logs that the missed plans have
+// findMissedTimes returns the times of a logformat.Divergence between l and the logs that the missed plans have
 // recovered or replaced, or zeros if missed is empty. previous holds all known plans.
 func (l *Log) findMissedTimes(missed, previous []PreviousPlan) (lossTime, refusalTime uint64) {
 	separating, isComplete := l.selectSeparatingPlans(missed, previous)

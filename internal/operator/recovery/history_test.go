@@ -126,23 +126,23 @@ func TestRemovedApprovalHasNoEffect(t *testing.T) {
 // The second recovery continues the first one's log, and the third the original log.
 func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 	p := newParticipants()
-	newEpochReport := func(description string, epoch Plan) *Report {
+	newRecoveredReport := func(description string, plan Plan) *Report {
 		report := inspectLogs(t, p, description, nil)[0]
-		report.Logs[0].Epoch, report.Logs[0].EpochTime = epoch.Index, epoch.Time
+		report.Logs[0].RecoveryIndex, report.Logs[0].RecoveryTime = plan.Index, plan.Time
 		return signReport(p[0], report)
 	}
-	first := approve(t, p[0], newEpochReport("ab", Plan{}))
-	second := approve(t, p[0], newEpochReport("abm", first.Plans[0]))
-	third, err := p[0].Approve([]*Report{newEpochReport("abcd", Plan{})}, 0, first, second)
+	first := approve(t, p[0], newRecoveredReport("ab", Plan{}))
+	second := approve(t, p[0], newRecoveredReport("abm", first.Plans[0]))
+	third, err := p[0].Approve([]*Report{newRecoveredReport("abcd", Plan{})}, 0, first, second)
 	if err != nil {
 		t.Fatal(err)
 	}
 	// This recovery of the original log is planned without the earlier ones.
 	p[0].now = func() time.Time { return time.Now().Add(time.Minute) }
-	independent := approve(t, p[0], newEpochReport("abcd", Plan{}))
+	independent := approve(t, p[0], newRecoveredReport("abcd", Plan{}))
 	for _, test := range []struct {
 		log      string
-		epoch    Plan
+		plan     Plan
 		previous []*Approval
 		expected [2]uint64
 	}{
@@ -158,7 +158,7 @@ func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 		{"abmx", second.Plans[0], []*Approval{second, third}, [2]uint64{earliestLogTime, earliestLogTime}},
 		{"abmx", second.Plans[0], []*Approval{first, third}, [2]uint64{earliestLogTime, earliestLogTime}},
 	} {
-		approval, err := p[0].Approve([]*Report{newEpochReport(test.log, test.epoch)}, 0, test.previous...)
+		approval, err := p[0].Approve([]*Report{newRecoveredReport(test.log, test.plan)}, 0, test.previous...)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -5,9 +5,9 @@
 // carries out a plan that three operators signed.
 //
 // The most up-to-date survivor of each shard becomes its only voter. The write that does this also
-// appends a wire.FreezeAll, so the freeze precedes every later entry: the lost replicas may have
+// appends a logformat.FreezeAll, so the freeze precedes every later entry: the lost replicas may have
 // committed payments and policy changes that no survivor has. They may also have replaced the source's last entries,
-// which a wire.Divergence marks.
+// which a logformat.Divergence marks.
 //
 // After a fork, Inspect runs a second time, and compares the node's log with the heads of all first reports.
 // The source is then a log that holds all that can have been opened, and no freeze is needed. If there is no

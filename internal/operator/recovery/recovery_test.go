@@ -74,15 +74,15 @@ func TestPlansCoverOnlyShardsWithoutQuorum(t *testing.T) {
 
 func TestPlanTimeFollowsReportsAndEarlierRecoveries(t *testing.T) {
 	p, now, hour := newParticipants()[0], uint64(time.Now().UnixMilli()), uint64(time.Hour.Milliseconds())
-	newTimedReport := func(reportTime, epochTime uint64) *Report {
+	newTimedReport := func(reportTime, recoveryTime uint64) *Report {
 		report := newReport(p, 9)
-		report.Time, report.Logs[0].EpochTime = reportTime, epochTime
+		report.Time, report.Logs[0].RecoveryTime = reportTime, recoveryTime
 		report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
 		return report
 	}
-	for epochTime, expected := range map[uint64]uint64{now - hour: now, now + hour: now + hour + 1} {
-		if actual := approve(t, p, newTimedReport(now, epochTime)).Plans[0].Time; actual != expected {
-			t.Errorf("the plan after epoch time %d has time %d, expected %d", epochTime, actual, expected)
+	for recoveryTime, expected := range map[uint64]uint64{now - hour: now, now + hour: now + hour + 1} {
+		if actual := approve(t, p, newTimedReport(now, recoveryTime)).Plans[0].Time; actual != expected {
+			t.Errorf("the plan after recovery time %d has time %d, expected %d", recoveryTime, actual, expected)
 		}
 	}
 	if _, err := p.Approve([]*Report{newTimedReport(now+hour, 0)}, 0); err == nil || !strings.Contains(err.Error(), "correct the clocks") {

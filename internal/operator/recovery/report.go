@@ -43,15 +43,15 @@ type Report struct {
 
 // Log is a replica.Survivor with its shard and its heads.
 type Log struct {
-	Shard     cluster.Shard `json:"shard"`
-	Replica   uint64        `json:"replica,string"`
-	IsMember  bool          `json:"voter"`
-	Term      uint64        `json:"term"`
-	BaseIndex uint64        `json:"base_index"`
-	LastIndex uint64        `json:"last_index"`
-	LastTerm  uint64        `json:"last_term"`
-	Epoch     uint64        `json:"epoch"`
-	EpochTime uint64        `json:"epoch_time,omitempty"`
+	Shard         cluster.Shard `json:"shard"`
+	Replica       uint64        `json:"replica,string"`
+	IsMember      bool          `json:"voter"`
+	Term          uint64        `json:"term"`
+	BaseIndex     uint64        `json:"base_index"`
+	LastIndex     uint64        `json:"last_index"`
+	LastTerm      uint64        `json:"last_term"`
+	RecoveryIndex uint64        `json:"epoch"`
+	RecoveryTime  uint64        `json:"epoch_time,omitempty"`
 	// IsRecoveryUnfinished is that of replica.Survivor.
 	IsRecoveryUnfinished bool `json:"recovery_unfinished,omitempty"`
 	// IsIncomplete is that of disk.LogState.
@@ -100,7 +100,7 @@ func (r *Report) buildStatement() []byte {
 func (l *Log) convert() replica.Survivor {
 	return replica.Survivor{
 		ID: replica.ID(l.Replica), IsMember: l.IsMember, Term: l.Term, BaseIndex: l.BaseIndex, LastIndex: l.LastIndex, LastTerm: l.LastTerm,
-		Epoch: l.Epoch, EpochTime: l.EpochTime, IsIncomplete: l.IsIncomplete, CommitTime: l.CommitTime, LastTime: l.LastTime,
+		RecoveryIndex: l.RecoveryIndex, RecoveryTime: l.RecoveryTime, IsIncomplete: l.IsIncomplete, CommitTime: l.CommitTime, LastTime: l.LastTime,
 	}
 }
 
@@ -150,7 +150,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	}
 	described := Log{
 		Shard: shard, Replica: uint64(stored.GetIDOnNode(p.node)), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
-		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, Epoch: stored.Epoch, EpochTime: stored.EpochTime,
+		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm, RecoveryIndex: stored.RecoveryIndex, RecoveryTime: stored.RecoveryTime,
 		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
 	}
 	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)

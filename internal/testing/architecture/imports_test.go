@@ -112,7 +112,7 @@ func TestLayersHaveNoCycle(t *testing.T) {
 
 func TestWrongImportsAreRejected(t *testing.T) {
 	for importer, imported := range map[string]string{
-		"api": "core/wire", "client": "core/ledger", "crypto/frost": "core/wire", "core/shard": "node/storage", "node": "client",
+		"api": "core/logformat", "client": "core/ledger", "crypto/frost": "core/logformat", "core/shard": "node/storage", "node": "client",
 		"operator/health": "business/cli/display", "cmd/cuvane": "testing/bench", "node/server": "node/server/servertest", "unlisted": "api",
 	} {
 		if isImportAllowed(importer, imported) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -59,7 +59,7 @@ func TestSlowBaseRoundIsNotHedgedIfPeersBansLeaveNoOtherSigner(t *testing.T) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
 		for _, n := range followers[2:] {
 			n.isDishonest = true
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *wire.NodeStatus) {
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *peerproto.NodeStatus) {
 				status.Banned = cluster.AllOperators.Without(n.id.Operator())
 			})
 		}

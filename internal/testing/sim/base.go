@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
@@ -32,7 +32,7 @@ func (baseModel) identifyNonce(share *sentShare) string {
 }
 
 // checkCorrelation requires each end to use a correlation once, across all its sessions and processes (I6).
-func (m *monitor) checkCorrelation(sender cluster.NodeID, message *wire.ECDSAMessage) {
+func (m *monitor) checkCorrelation(sender cluster.NodeID, message *peerproto.ECDSAMessage) {
 	fingerprint := string(dkls.IdentifyCorrelation(message.Data))
 	if fingerprint == "" {
 		return

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -58,8 +58,8 @@ func TestLostBaseRoundIsRepeatedWithItsOwnSigners(t *testing.T) {
 		_, followers := w.startThreeBaseSigners()
 		isLost := false
 		followers[0].rewrite = func(sent *packet) []*packet {
-			_, message, _ := wire.DecodeMessage(sent.data)
-			if _, isECDSA := message.(*wire.ECDSAMessage); isECDSA && !sent.isBulk && !isLost {
+			_, message, _ := peerproto.DecodeMessage(sent.data)
+			if _, isECDSA := message.(*peerproto.ECDSAMessage); isECDSA && !sent.isBulk && !isLost {
 				isLost = true
 				return nil
 			}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // A signer that lacks the payment's entry holds up the other two, so none of the three replies.
@@ -19,13 +19,13 @@ func TestBaseRoundsAvoidSignersWhoseLogIsStuck(t *testing.T) {
 		}
 		w.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 		hasOmittedLeader := false
-		inspectRounds := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+		inspectRounds := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
 			hasOmittedLeader = hasOmittedLeader || !request.Signers.Contains(leader.id.Operator())
 		})
 		for _, n := range w.nodes {
 			n.rewrite = func(sent *packet) []*packet {
 				if sent.to == followers[0].id || sent.to == followers[1].id {
-					return dropMessages[*wire.ReplicaMessage](sent)
+					return dropMessages[*peerproto.ReplicaMessage](sent)
 				}
 				return inspectRounds(sent)
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -17,8 +17,8 @@ import (
 func (w *world) blockOT() {
 	for _, n := range w.nodes {
 		n.rewrite = func(sent *packet) []*packet {
-			_, message, _ := wire.DecodeMessage(sent.data)
-			if message, isECDSA := message.(*wire.ECDSAMessage); isECDSA && sent.isBulk && !supply.IsMessage(message.Data) {
+			_, message, _ := peerproto.DecodeMessage(sent.data)
+			if message, isECDSA := message.(*peerproto.ECDSAMessage); isECDSA && sent.isBulk && !supply.IsMessage(message.Data) {
 				return nil
 			}
 			return []*packet{sent}
@@ -133,7 +133,7 @@ func TestSignersThatCannotFinishGetFewRounds(t *testing.T) {
 	}{
 		"broken link": {func(w *world, _ *node, followers []*node) { w.network.partition(followers[:1], followers[1:]) }, 0},
 		"abstaining signer": {func(_ *world, leader *node, _ []*node) {
-			leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) { request.Parameters = nil })
+			leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) { request.Parameters = nil })
 		}, 2*paymentCount + 10*faultSeconds},
 	} {
 		t.Run(name, func(t *testing.T) {

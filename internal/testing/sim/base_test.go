@@ -11,8 +11,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -86,7 +86,7 @@ func TestSolanaPaymentsCauseNoECDSAMessages(t *testing.T) {
 	runScenario(t, 1, func(w *world) {
 		w.startBaseCluster(api.ChainSolana)
 		for _, n := range w.nodes {
-			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, _ *wire.ECDSAMessage) {
+			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, _ *peerproto.ECDSAMessage) {
 				w.fail("node %v sent an ECDSA message to node %v", n.id, to)
 			})
 			n.kill()
@@ -107,17 +107,17 @@ func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
 		isReplicationBlocked := true
 		for _, n := range w.nodes {
 			n.rewrite = func(sent *packet) []*packet {
-				_, message, _ := wire.DecodeMessage(sent.data)
+				_, message, _ := peerproto.DecodeMessage(sent.data)
 				switch message := message.(type) {
-				case *wire.ReplicaMessage:
+				case *peerproto.ReplicaMessage:
 					if n == leader && isReplicationBlocked {
 						return nil
 					}
-				case *wire.SignRequest:
+				case *peerproto.SignRequest:
 					if message.Payment == 0 {
 						entryIndex = message.Index
 					}
-				case *wire.ECDSAMessage:
+				case *peerproto.ECDSAMessage:
 					if !sent.isBulk {
 						senders = senders.With(n.id.Operator())
 					}
@@ -182,8 +182,8 @@ func TestStuckBaseRoundsAreReplacedInTime(t *testing.T) {
 		// As when a connection between two signers is replaced, which the coordinator does not see.
 		"lost session messages": func(w *world, signer *node) {
 			signer.rewrite = func(sent *packet) []*packet {
-				_, message, _ := wire.DecodeMessage(sent.data)
-				if _, isECDSA := message.(*wire.ECDSAMessage); isECDSA && !sent.isBulk {
+				_, message, _ := peerproto.DecodeMessage(sent.data)
+				if _, isECDSA := message.(*peerproto.ECDSAMessage); isECDSA && !sent.isBulk {
 					return nil
 				}
 				return []*packet{sent}
@@ -211,7 +211,7 @@ func checkStuckRounds(t *testing.T, stockBytes int, allowsHedges bool, injectFau
 			w.runFor(time.Second)
 		}
 		var injection sync.Once
-		leader.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.SignRequest) {
+		leader.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.SignRequest) {
 			injection.Do(func() {
 				for _, signer := range followers[:2] {
 					w.schedule(0, func() { injectFault(w, signer) })
@@ -234,7 +234,7 @@ func checkStuckRounds(t *testing.T, stockBytes int, allowsHedges bool, injectFau
 
 func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
 	t.Run("OT", func(t *testing.T) {
-		checkDurableBan(t, 0, func(message *wire.ECDSAMessage) {
+		checkDurableBan(t, 0, func(message *peerproto.ECDSAMessage) {
 			if len(message.Data) > 500_000 { // a batch of VOLE messages
 				message.Data[len(message.Data)-1] ^= 1
 			}
@@ -242,7 +242,7 @@ func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
 	})
 	t.Run("signing from the stock", func(t *testing.T) {
 		const kindReveal, psiSize = 7, 32
-		checkDurableBan(t, maxStockBytes, func(message *wire.ECDSAMessage) {
+		checkDurableBan(t, maxStockBytes, func(message *peerproto.ECDSAMessage) {
 			if !supply.IsMessage(message.Data) && message.Data[1] == kindReveal {
 				message.Data[len(message.Data)-psiSize-1] ^= 1 // the input offset of the key share
 			}
@@ -251,13 +251,13 @@ func TestFailedECDSACheckBansThePeerDurably(t *testing.T) {
 }
 
 // checkDurableBan applies corrupt to the ECDSA messages of one of the three running nodes.
-func checkDurableBan(t *testing.T, stockBytes int, corrupt func(*wire.ECDSAMessage)) {
+func checkDurableBan(t *testing.T, stockBytes int, corrupt func(*peerproto.ECDSAMessage)) {
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startClusterWithStock(api.ChainBase, stockBytes)
 		cheater, absent := followers[0], followers[2:]
 		cheater.isDishonest = true
-		cheater.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message *wire.ECDSAMessage) { corrupt(message) })
+		cheater.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message *peerproto.ECDSAMessage) { corrupt(message) })
 		for _, n := range absent {
 			n.kill()
 		}
@@ -270,7 +270,7 @@ func checkDurableBan(t *testing.T, stockBytes int, corrupt func(*wire.ECDSAMessa
 			}
 			n.kill()
 			n.start()
-			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, _ *wire.ECDSAMessage) {
+			n.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, _ *peerproto.ECDSAMessage) {
 				if to == cheater.id {
 					w.fail("node %v sent an ECDSA message to a banned node", n.id)
 				}

@@ -8,8 +8,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -42,7 +42,7 @@ type call struct {
 }
 
 // submit sends a command, and passes every answer to handle.
-func (w *world) submit(request *wire.Request, handle func(response)) {
+func (w *world) submit(request *logformat.Request, handle func(response)) {
 	id := w.credentials.manifest.LocateShard(request.Business)
 	w.startCall(id, handle, func(set *shard.Set, done func(ledger.Outcome, error)) { w.submitWithReceipt(set, request, done) })
 }

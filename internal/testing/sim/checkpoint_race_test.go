@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // archivePastNode isolates lagging, the last node, and makes the leader archive entries that it lacks.
@@ -24,7 +24,7 @@ func TestReplicaThatAppliesEntriesDuringAFetchFetchesAgain(t *testing.T) {
 		lagging.storage.isSyncScheduled = true // No sync starts, so the replica cannot apply the payments.
 		s.require(s.spend(s.nodes[:1]) == dailyCap, "the cluster did not spend the cap")
 		s.archivePastNode(lagging)
-		release := holdMessages[*wire.Chunk](s)
+		release := holdMessages[*peerproto.Chunk](s)
 		s.network.heal()
 		s.waitUntil(recoveryTimeout, "the transfer has begun", func() bool { return s.coverage["held message"] > 0 })
 		applied, fetchCount := lagging.getStatus(0).Applied, s.coverage["checkpoint fetch"]

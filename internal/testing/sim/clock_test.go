@@ -9,8 +9,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -79,7 +79,7 @@ func TestCorrectedClockExpiresNoPayment(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.nodes[2].clockOffset = -4 * time.Minute
 		s.restartAfterOutage(s.nodes[:cluster.Threshold])
-		p, release := s.newValidPayment(), holdMessages[*wire.SignReply](s)
+		p, release := s.newValidPayment(), holdMessages[*peerproto.SignReply](s)
 		s.putPayment(p, nil)
 		s.waitUntil(history.MaxWait, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 		s.nodes[2].clockOffset = 0
@@ -235,7 +235,7 @@ func TestShardServesAfterAStartWithClocksAhead(t *testing.T) {
 func TestSlowClockDrawsNoRepeatedEntries(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		slow, sentBytes := s.nodes[4], 0
-		s.nodes[0].rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, message *wire.ReplicaMessage) {
+		s.nodes[0].rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, message *peerproto.ReplicaMessage) {
 			if to == slow.id {
 				sentBytes += len(message.Data)
 			}

@@ -9,9 +9,10 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -22,7 +23,7 @@ type directAnswer struct {
 }
 
 // submitTo gives request to n alone, and returns the answer that it has after a second, or the zero value.
-func (s *scenario) submitTo(n *node, request *wire.Request) (answer directAnswer) {
+func (s *scenario) submitTo(n *node, request *logformat.Request) (answer directAnswer) {
 	n.process.set.Submit(0, request, func(outcome ledger.Outcome, err error) { answer = directAnswer{outcome, err} })
 	s.runFor(time.Second)
 	return answer
@@ -42,16 +43,16 @@ func TestLeaderAppendsNoForgedRequest(t *testing.T) {
 // A seal cannot be undone, so one from replies that do not fit together would fail a valid payment.
 func TestUnusableReplyIsNotSealed(t *testing.T) {
 	t.Parallel()
-	for name, corrupt := range map[string]func(*wire.SignReply){
-		"other nonce point":   func(reply *wire.SignReply) { reply.R[0]++; corruptScalar(&reply.Masked) },
-		"non-canonical share": func(reply *wire.SignReply) { reply.Masked[len(reply.Masked)-1] = 0xff },
-		"abstention":          func(reply *wire.SignReply) { reply.Verdict = wire.VerdictAbstain },
+	for name, corrupt := range map[string]func(*peerproto.SignReply){
+		"other nonce point":   func(reply *peerproto.SignReply) { reply.R[0]++; corruptScalar(&reply.Masked) },
+		"non-canonical share": func(reply *peerproto.SignReply) { reply.Masked[len(reply.Masked)-1] = 0xff },
+		"abstention":          func(reply *peerproto.SignReply) { reply.Verdict = peerproto.VerdictAbstain },
 	} {
 		for sender := 1; sender < cluster.Threshold; sender++ {
 			t.Run(name, func(t *testing.T) {
 				runScript(t, func(s *scenario) {
 					s.connectSides(s.nodes[:3])
-					s.nodes[sender].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) {
+					s.nodes[sender].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
 						corrupt(reply)
 						s.nodes[sender].rewrite = nil
 					})
@@ -69,22 +70,22 @@ func TestRoundTakesOnlyTheFirstReplyOfEachSigner(t *testing.T) {
 		t.Run(fmt.Sprint("delaysCommit=", delaysCommit), func(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				leader := s.nodes[0].process
-				deliverReply := func(delay time.Duration, sender *node, reply wire.SignReply) {
+				deliverReply := func(delay time.Duration, sender *node, reply peerproto.SignReply) {
 					leader.schedule(delay, func() { leader.set.HandleMessage(peers.Link{Peer: sender.id}, 0, &reply) })
 				}
 				s.connectSides(s.nodes[:3])
 				if delaysCommit {
 					s.network.impair(s.nodes[2:3], s.nodes[:1], impairment{delay: 20 * time.Millisecond})
 				} else {
-					deliverLater := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) {
+					deliverLater := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
 						deliverReply(20*time.Millisecond, s.nodes[2], *reply)
 					})
 					s.nodes[2].rewrite = func(sent *packet) []*packet {
 						deliverLater(sent)
-						return dropMessages[*wire.SignReply](sent)
+						return dropMessages[*peerproto.SignReply](sent)
 					}
 				}
-				s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) {
+				s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
 					conflicting := *reply
 					conflicting.Digest[0]++
 					for _, sender := range []*node{s.nodes[1], s.nodes[4]} {
@@ -121,7 +122,7 @@ func TestDeposedLeaderDoesNotAnswerFromItsOldState(t *testing.T) {
 		s.require(deposed.getStatus(0).IsLeader, "the old leader has resigned")
 
 		// The precheck answers a copy of the original request. A retry with a later timestamp needs a log entry.
-		for _, retry := range []*wire.Request{original, s.signPayment(p)} {
+		for _, retry := range []*logformat.Request{original, s.signPayment(p)} {
 			shown := s.submitTo(deposed, retry).Payment
 			s.require(shown == nil, "the old leader shows the canceled payment as %+v", shown)
 		}
@@ -191,11 +192,11 @@ func TestReadAfterASignatureShowsIt(t *testing.T) {
 }
 
 // holdMessages keeps back all messages of type M, until the returned function is called.
-func holdMessages[M wire.Message](s *scenario) (release func()) {
+func holdMessages[M peerproto.Message](s *scenario) (release func()) {
 	var deliveries []func()
 	for _, n := range s.nodes {
 		n.rewrite = func(sent *packet) []*packet {
-			_, message, _ := wire.DecodeMessage(sent.data)
+			_, message, _ := peerproto.DecodeMessage(sent.data)
 			if _, isHeld := message.(M); !isHeld {
 				return []*packet{sent}
 			}
@@ -216,7 +217,7 @@ func holdMessages[M wire.Message](s *scenario) (release func()) {
 
 func TestCancellationOfASealedPaymentShowsItsSignature(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		p, release := s.newValidPayment(), holdMessages[*wire.MaskShare](s)
+		p, release := s.newValidPayment(), holdMessages[*peerproto.MaskShare](s)
 		s.putPayment(p, nil)
 		s.waitUntil(time.Second, "the payment is sealed", func() bool { return s.coverage["held message"] > 0 })
 		s.schedule(stepDuration, release)
@@ -230,7 +231,7 @@ func TestReplicaThatOvertakesItsCheckpointDoesNotInstallIt(t *testing.T) {
 		side, lagging := s.nodes[:4], s.nodes[4]
 		s.connectSides(side)
 		s.forceCheckpoint(side, lagging)
-		release := holdMessages[*wire.Chunk](s)
+		release := holdMessages[*peerproto.Chunk](s)
 		s.network.heal()
 		s.waitUntil(recoveryTimeout, "the transfer has begun", func() bool { return s.coverage["held message"] > 0 })
 		side[0].process.set.BeginShutdown() // Every other leader has the whole log.

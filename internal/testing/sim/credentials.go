@@ -7,8 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/signer"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
@@ -60,15 +60,15 @@ func newCredentials(source *rand.ChaCha8, shardCount int) *credentials {
 }
 
 // signRequest returns a call as the HTTP server would parse it. A nil value means an empty body.
-func (w *world) signRequest(caller actor, method, target string, value any) *wire.Request {
+func (w *world) signRequest(caller actor, method, target string, value any) *logformat.Request {
 	return w.signRequestAt(w.getUnixMilli(), caller, method, target, value)
 }
 
-func (w *world) signRequestAt(timestamp int64, caller actor, method, target string, value any) *wire.Request {
+func (w *world) signRequestAt(timestamp int64, caller actor, method, target string, value any) *logformat.Request {
 	var body []byte
 	if value != nil {
 		body = must(api.Encode(value))
 	}
 	text := api.AppendSigningText(nil, api.Hash(w.credentials.clusterID), method, target, timestamp, body)
-	return must(wire.ParseRequest(method, target, caller.key, timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
+	return must(logformat.ParseRequest(method, target, caller.key, timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
 }

@@ -3,7 +3,8 @@ package sim
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 )
 
@@ -12,10 +13,10 @@ func (n *node) corruptDealings(victims cluster.OperatorSet) {
 	w := n.world
 	var corruptPacket func(*packet) []*packet
 	corruptPacket = func(sent *packet) []*packet {
-		id, message, err := wire.DecodeMessage(sent.data)
+		id, message, err := peerproto.DecodeMessage(sent.data)
 		mustSucceed(err)
-		proposal, isProposal := message.(*wire.KeyProposal)
-		if !isProposal || proposal.Kind != wire.KeyDealing {
+		proposal, isProposal := message.(*peerproto.KeyProposal)
+		if !isProposal || proposal.Kind != logformat.KeyDealing {
 			return []*packet{sent}
 		}
 		batch, sender := w.monitor.references[id].batches[proposal.Batch], n.process
@@ -28,27 +29,27 @@ func (n *node) corruptDealings(victims cluster.OperatorSet) {
 			return nil
 		}
 		proposal.KeyMessage = w.signBadDealing(id, batch, proposal.Operator, victims)
-		sent.data = wire.AppendMessage(nil, id, proposal)
+		sent.data = peerproto.AppendMessage(nil, id, proposal)
 		return []*packet{sent}
 	}
 	n.rewrite = corruptPacket
 }
 
 // rewriteMessages returns a node.rewrite function that applies edit to each message of type M.
-func rewriteMessages[M wire.Message](edit func(to cluster.NodeID, id cluster.Shard, message M)) func(*packet) []*packet {
+func rewriteMessages[M peerproto.Message](edit func(to cluster.NodeID, id cluster.Shard, message M)) func(*packet) []*packet {
 	return func(sent *packet) []*packet {
-		id, message, err := wire.DecodeMessage(sent.data)
+		id, message, err := peerproto.DecodeMessage(sent.data)
 		mustSucceed(err)
 		if matched, isMatch := message.(M); isMatch {
 			edit(sent.to, id, matched)
-			sent.data = wire.AppendMessage(nil, id, matched)
+			sent.data = peerproto.AppendMessage(nil, id, matched)
 		}
 		return []*packet{sent}
 	}
 }
 
 // signBadDealing returns a dealing that passes all public checks, with wrong ciphertexts for victims.
-func (w *world) signBadDealing(id cluster.Shard, keys *ledger.KeyBatch, dealer cluster.Operator, victims cluster.OperatorSet) wire.KeyMessage {
+func (w *world) signBadDealing(id cluster.Shard, keys *ledger.KeyBatch, dealer cluster.Operator, victims cluster.OperatorSet) logformat.KeyMessage {
 	dealing := must(dkgtest.DealBadShares(w.source, keys.Batch, dealer, victims))
-	return keys.SignMessage(w.credentials.clusterID, id, w.credentials.secrets[dealer-1].Identity, dealer, wire.KeyDealing, dealing)
+	return keys.SignMessage(w.credentials.clusterID, id, w.credentials.secrets[dealer-1].Identity, dealer, logformat.KeyDealing, dealing)
 }

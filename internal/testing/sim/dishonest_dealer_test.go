@@ -9,7 +9,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 func (s *scenario) getUnconfirmedOperators() []int {
@@ -41,9 +42,9 @@ func (s *scenario) runDishonestDealers(chain api.Chain, dealers cluster.Operator
 	for _, n := range s.listNodes(dealers) {
 		n.isDishonest = true
 		n.corruptDealings(cluster.NewOperatorSet(4, 5))
-		n.interceptKeyMessages(wire.KeyRepair)
+		n.interceptKeyMessages(logformat.KeyRepair)
 		if withholdsVerdicts {
-			n.interceptKeyMessages(wire.KeyAcceptance, wire.KeyConfirmation)
+			n.interceptKeyMessages(logformat.KeyAcceptance, logformat.KeyConfirmation)
 			expectedUnconfirmed = dealers.ListNumbers()
 		}
 	}
@@ -67,15 +68,15 @@ func TestLeaderCannotSkipTheVerdictsUnnoticed(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.nodes[1].corruptDealings(cluster.NewOperatorSet(4, 5))
 		for _, victim := range s.nodes[3:] {
-			victim.rewrite = dropMessages[*wire.DealingComplaint]
-			victim.interceptKeyMessages(wire.KeyDealing, wire.KeyComplaint, wire.KeyRepairRequest)
+			victim.rewrite = dropMessages[*peerproto.DealingComplaint]
+			victim.interceptKeyMessages(logformat.KeyDealing, logformat.KeyComplaint, logformat.KeyRepairRequest)
 		}
 		s.createWallets(s.businesses[0], api.ChainSolana, 1, api.WalletPolicy{PerPaymentLimit: paymentAmount, DailyCap: dailyCap})
 		s.runFor(500 * time.Millisecond)
 		for _, n := range s.nodes[1:3] {
 			operator := n.id.Operator()
-			timeout := s.getAddedBatch().SignMessage(s.credentials.clusterID, 0, s.credentials.secrets[operator-1].Identity, operator, wire.KeyTimeout, nil)
-			n.process.Send(s.nodes[0].id, 0, &wire.KeyProposal{KeyMessage: timeout})
+			timeout := s.getAddedBatch().SignMessage(s.credentials.clusterID, 0, s.credentials.secrets[operator-1].Identity, operator, logformat.KeyTimeout, nil)
+			n.process.Send(s.nodes[0].id, 0, &peerproto.KeyProposal{KeyMessage: timeout})
 		}
 		s.runFor(2 * time.Second)
 		batch := s.getAddedBatch()
@@ -91,7 +92,7 @@ func TestWalletIsUnconfirmedUntilAllOperatorsHoldShares(t *testing.T) {
 		s.require(s.wallet.unconfirmed == nil, "operators %v are unconfirmed on a healthy cluster", s.wallet.unconfirmed)
 		dealer, start := s.nodes[1], s.now
 		dealer.corruptDealings(cluster.NewOperatorSet(4, 5))
-		dealer.interceptKeyMessages(wire.KeyRepair)
+		dealer.interceptKeyMessages(logformat.KeyRepair)
 		s.addWalletWhileTwoAreDown()
 		s.require(s.now-start < time.Second, "the creation took %v, so it waited for operators that are down", s.now-start)
 		s.runFor(10 * time.Second)
@@ -105,13 +106,13 @@ func TestWalletIsUnconfirmedUntilAllOperatorsHoldShares(t *testing.T) {
 // only that of operator 3 is missing.
 func TestDishonestLeaderCannotHideBadDealing(t *testing.T) {
 	t.Parallel()
-	for name, isDropped := range map[string]func(from, to cluster.Operator, message wire.Message) bool{
-		"drops the complaints": func(_, to cluster.Operator, message wire.Message) bool {
-			proposal, isProposal := message.(*wire.KeyProposal)
-			return isProposal && proposal.Kind == wire.KeyComplaint && to <= 2
+	for name, isDropped := range map[string]func(from, to cluster.Operator, message peerproto.Message) bool{
+		"drops the complaints": func(_, to cluster.Operator, message peerproto.Message) bool {
+			proposal, isProposal := message.(*peerproto.KeyProposal)
+			return isProposal && proposal.Kind == logformat.KeyComplaint && to <= 2
 		},
-		"withholds the log": func(from, to cluster.Operator, message wire.Message) bool {
-			_, isReplication := message.(*wire.ReplicaMessage)
+		"withholds the log": func(from, to cluster.Operator, message peerproto.Message) bool {
+			_, isReplication := message.(*peerproto.ReplicaMessage)
 			return isReplication && from <= 2 && to >= 4
 		},
 	} {
@@ -123,8 +124,8 @@ func TestDishonestLeaderCannotHideBadDealing(t *testing.T) {
 					earlier := n.rewrite
 					n.isDishonest = n.id.Operator() <= 2
 					n.rewrite = func(sent *packet) []*packet {
-						_, message, _ := wire.DecodeMessage(sent.data)
-						if _, isForwarded := message.(*wire.ForwardedDealing); isForwarded && n.isDishonest || isDropped(n.id.Operator(), sent.to.Operator(), message) {
+						_, message, _ := peerproto.DecodeMessage(sent.data)
+						if _, isForwarded := message.(*peerproto.ForwardedDealing); isForwarded && n.isDishonest || isDropped(n.id.Operator(), sent.to.Operator(), message) {
 							return nil
 						} else if earlier != nil {
 							return earlier(sent)

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -24,19 +24,19 @@ func runRogue(t *testing.T, attack func(*rogue)) {
 }
 
 // replaceBody returns request with another body under the original signature.
-func replaceBody(request *wire.Request, body any) *wire.Request {
+func replaceBody(request *logformat.Request, body any) *logformat.Request {
 	call := request.GetSignedCall()
 	call.Body = must(api.Encode(body))
 	return must(call.Parse())
 }
 
-func (r *rogue) signPolicy(caller actor, version uint64, payees ...api.Address) *wire.Request {
+func (r *rogue) signPolicy(caller actor, version uint64, payees ...api.Address) *logformat.Request {
 	policy := *r.wallet.policy
 	policy.Version, policy.Payees = version, payees
 	return r.signRequest(caller, "PUT", r.wallet.getPath()+"/policy", &policy)
 }
 
-func (r *rogue) signPaymentTo(payee api.Address) *wire.Request {
+func (r *rogue) signPaymentTo(payee api.Address) *logformat.Request {
 	return r.signPayment(r.newPayment(r.wallet, history.Request{Payee: payee, Amount: 1}))
 }
 
@@ -107,11 +107,11 @@ func TestLeaderOpensOnlyTheSealedRound(t *testing.T) {
 		open := r.appendRequest(r.signPayment(r.newValidPayment()))
 		first, second := r.runRound(open), r.runRound(open)
 		r.require(!r.canOpen(first), "opened a round before its seal")
-		r.appendEntry(0, wire.AppendSeal(wire.AppendSeal(nil, *first), *second))
+		r.appendEntry(0, logformat.AppendSeal(logformat.AppendSeal(nil, *first), *second))
 		r.require(r.canOpen(first) && !r.canOpen(second), "expected only the first of two seals to open")
 
 		released := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
-		r.appendEntry(0, wire.AppendSeal(wire.AppendAbort(nil, r.signAbort(released.Payment, released.Digest, 1)), *released))
+		r.appendEntry(0, logformat.AppendSeal(logformat.AppendAbort(nil, r.signAbort(released.Payment, released.Digest, 1)), *released))
 		r.require(!r.canOpen(released), "opened a round whose reservation was released")
 	})
 }
@@ -135,15 +135,15 @@ func TestLeaderCannotAdvanceLogTime(t *testing.T) {
 func TestLeaderCannotMisreportSealedPayment(t *testing.T) {
 	runRogue(t, func(r *rogue) {
 		seal := r.committed.ledger.ListOpenPayments()[0].Seal
-		failure := &wire.Failure{Payment: seal.Payment}
+		failure := &logformat.Failure{Payment: seal.Payment}
 		failure.Holders = cluster.AllOperators
 		for i, secrets := range r.credentials.secrets {
 			failure.Shares[i] = secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R)
-			failure.Signatures[i] = wire.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
+			failure.Signatures[i] = logformat.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
 		}
-		r.appendEntry(0, wire.AppendFailure(nil, failure))
-		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: seal.Payment}))
-		r.appendEntry(0, wire.AppendRecord(nil, wire.Record{Payment: seal.Payment, Signature: seal.Masked[:], OmitsR: true}))
+		r.appendEntry(0, logformat.AppendFailure(nil, failure))
+		r.appendEntry(0, logformat.AppendRecord(nil, logformat.Record{Payment: seal.Payment}))
+		r.appendEntry(0, logformat.AppendRecord(nil, logformat.Record{Payment: seal.Payment, Signature: seal.Masked[:], OmitsR: true}))
 		r.require(r.committed.ledger.GetOpenPayment(seal.Payment) != nil, "a forged record ended the payment")
 		r.require(r.hasAlarm(alarm.ForgedRecord, r.nodes...), "no honest replica raised an alarm")
 
@@ -162,7 +162,7 @@ func TestLeaderHoldsSignatureOfPaymentThatProvablyFailed(t *testing.T) {
 		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
 		corrupted := *correct
 		corruptScalar(&corrupted.Masked)
-		r.appendEntry(0, wire.AppendSeal(nil, corrupted))
+		r.appendEntry(0, logformat.AppendSeal(nil, corrupted))
 		r.require(!r.canOpen(&corrupted) && r.canOpen(correct), "expected a signature from the leader's own sum, and none from the log's seal")
 	})
 }

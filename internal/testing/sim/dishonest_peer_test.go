@@ -13,7 +13,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -27,7 +28,7 @@ func TestBadShareFailsPaymentAndBansSigner(t *testing.T) {
 		var expectedBans cluster.OperatorSet
 		for _, n := range dishonest {
 			expectedBans = expectedBans.With(n.id.Operator())
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { corruptScalar(&reply.Masked) })
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { corruptScalar(&reply.Masked) })
 		}
 		s.wallet = s.addWallet(100 * paymentAmount)
 		failureCount := 0
@@ -47,7 +48,7 @@ func TestBadShareFailsPaymentAndBansSigner(t *testing.T) {
 func TestBadMaskShareDoesNotStopPayments(t *testing.T) {
 	runWithDishonest(t, 2, func(s *scenario, dishonest []*node) {
 		for _, n := range dishonest {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *wire.MaskShare) { corruptScalar(&share.Share) })
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *peerproto.MaskShare) { corruptScalar(&share.Share) })
 		}
 		// The wrong shares arrive first.
 		s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 10 * time.Millisecond})
@@ -81,21 +82,21 @@ func TestBadDealingIsRepaired(t *testing.T) {
 }
 
 func TestForgedCheckpointIsNotInstalled(t *testing.T) {
-	forged := wire.AppendBytes(wire.AppendBytes(nil, "key"), "value")
-	for name, forge := range map[string]func(*scenario, *node, wire.Message){
-		"signed offer": func(s *scenario, n *node, message wire.Message) {
+	forged := codec.AppendBytes(codec.AppendBytes(nil, "key"), "value")
+	for name, forge := range map[string]func(*scenario, *node, peerproto.Message){
+		"signed offer": func(s *scenario, n *node, message peerproto.Message) {
 			switch message := message.(type) {
-			case *wire.CheckpointOffer:
+			case *peerproto.CheckpointOffer:
 				message.Size, message.Digest, message.IsSigned = uint64(len(forged)), sha256.Sum256(forged), true
 				statement := message.AppendStatement(nil, s.credentials.clusterID, 0)
 				message.Signature = [64]byte(ed25519.Sign(s.credentials.secrets[n.id.Operator()-1].Identity, statement))
 				s.coverage["forgery"]++
-			case *wire.Chunk:
+			case *peerproto.Chunk:
 				message.Data = forged
 			}
 		},
-		"stream": func(s *scenario, _ *node, message wire.Message) {
-			if chunk, isChunk := message.(*wire.Chunk); isChunk {
+		"stream": func(s *scenario, _ *node, message peerproto.Message) {
+			if chunk, isChunk := message.(*peerproto.Chunk); isChunk {
 				chunk.Data[len(chunk.Data)-1] ^= 1
 				s.coverage["forgery"]++
 			}
@@ -104,7 +105,7 @@ func TestForgedCheckpointIsNotInstalled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithDishonest(t, 2, func(s *scenario, dishonest []*node) {
 				for _, n := range dishonest {
-					n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) { forge(s, n, message) })
+					n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) { forge(s, n, message) })
 				}
 				s.pay(s.newValidPayment(), api.StatusSigned)
 				for victim := s.nodes[4]; s.coverage["forgery"] < 3; s.runFor(3 * time.Second) {

@@ -9,7 +9,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
@@ -19,11 +20,11 @@ func TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		dishonest := s.nodes[1]
 		dishonest.isDishonest = true
-		dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
+		dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
 			switch message := message.(type) {
-			case *wire.SignReply:
+			case *peerproto.SignReply:
 				corruptScalar(&message.Masked)
-			case *wire.MaskShare:
+			case *peerproto.MaskShare:
 				message.Signature = new([64]byte)
 			}
 		})
@@ -40,14 +41,14 @@ func TestTwoOperatorsCannotFailAGoodSeal(t *testing.T) {
 		r := s.startRogue(s.nodes[:2])
 		s.require(r.canSign(s.signPayment(s.newValidPayment())), "the dishonest leader cannot sign a valid payment")
 		seal := r.committed.ledger.ListOpenPayments()[0].Seal
-		failure := &wire.Failure{Payment: seal.Payment}
+		failure := &logformat.Failure{Payment: seal.Payment}
 		failure.Holders = cluster.AllOperators.Without(5)
 		for i, secrets := range s.credentials.secrets[:4] {
 			offset := group.Ed25519.ConvertInteger((i - 2) * (i - 3)).Encode()
 			failure.Shares[i] = must(group.Ed25519.Add(secrets.Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R), offset))
-			failure.Signatures[i] = wire.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
+			failure.Signatures[i] = logformat.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
 		}
-		r.appendEntry(0, wire.AppendFailure(nil, failure))
+		r.appendEntry(0, logformat.AppendFailure(nil, failure))
 		var violation error
 		if r.committed.ledger.GetOpenPayment(seal.Payment) == nil {
 			violation = errors.New("a payment whose seal opens to a valid signature is failed")
@@ -61,7 +62,7 @@ func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
 	runScenario(t, 1, func(w *world) {
 		leader, followers := w.startBaseCluster(api.ChainBase)
 		followers[0].isDishonest = true
-		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { reply.Masked[16] ^= 1 })
+		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
 		w.network.impair(followers[2:], w.nodes, impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
 		w.runFor(time.Second)
 		if w.checkPaymentIsSigned(w.wallets[0]) == nil {
@@ -80,7 +81,7 @@ func TestLeaderThatSpoilsASealHoldsNoSignature(t *testing.T) {
 		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
 		corrupted := *correct
 		corruptScalar(&corrupted.Masked)
-		r.appendEntry(0, wire.AppendSeal(nil, corrupted))
+		r.appendEntry(0, logformat.AppendSeal(nil, corrupted))
 		var violation error
 		if !r.canOpen(&corrupted) && r.canOpen(correct) {
 			violation = errors.New("the leader has a signature, although the log's seal opens to none")
@@ -93,7 +94,7 @@ func TestLeaderCannotAbortAnAllowedPayment(t *testing.T) {
 	runRogue(t, func(r *rogue) {
 		open := r.appendRequest(r.signPayment(r.newValidPayment()))
 		paymentID := open.ID
-		r.appendEntry(0, wire.AppendAbort(nil, r.signAbort(paymentID, open.Evaluation.Digest, 1)))
+		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(paymentID, open.Evaluation.Digest, 1)))
 		var violation error
 		if r.committed.ledger.GetOpenPayment(paymentID) == nil {
 			violation = errors.New("one operator's abort has refused an allowed payment")

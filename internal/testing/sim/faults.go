@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
@@ -21,9 +21,9 @@ const (
 )
 
 // crashMessages holds one message of each type before which a node can crash.
-var crashMessages = []wire.Message{
-	&wire.ReplicaMessage{}, &wire.Commitments{}, &wire.SignRequest{}, &wire.SignReply{}, &wire.MaskShare{}, &wire.OpenRequest{},
-	&wire.Heads{}, &wire.KeyProposal{}, &wire.MoveRequest{}, &wire.CheckpointRequest{}, &wire.CheckpointOffer{}, &wire.ChunkRequest{}, &wire.Chunk{},
+var crashMessages = []peerproto.Message{
+	&peerproto.ReplicaMessage{}, &peerproto.Commitments{}, &peerproto.SignRequest{}, &peerproto.SignReply{}, &peerproto.MaskShare{}, &peerproto.OpenRequest{},
+	&peerproto.Heads{}, &peerproto.KeyProposal{}, &peerproto.MoveRequest{}, &peerproto.CheckpointRequest{}, &peerproto.CheckpointOffer{}, &peerproto.ChunkRequest{}, &peerproto.Chunk{},
 }
 
 // injector draws faults within what the design tolerates: at most two operators have lost data and not
@@ -151,7 +151,7 @@ func (f *injector) crashAtMessage(n *node) {
 	kind, skipCount := reflect.TypeOf(drawItem(f.world, crashMessages...)), f.random.IntN(4)
 	f.logFault("crash point", n, "message", kind)
 	n.process.onCrash = drawItem(f.world, n.kill, n.cutPower)
-	n.process.crashPoint = func(message wire.Message) bool {
+	n.process.crashPoint = func(message peerproto.Message) bool {
 		if reflect.TypeOf(message) == kind {
 			skipCount--
 		}

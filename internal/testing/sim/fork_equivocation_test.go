@@ -12,9 +12,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
@@ -30,7 +31,7 @@ type equivocator struct {
 	sides  []*forkSide
 	sideOf map[cluster.NodeID]*forkSide
 	// forgeHead, if set, changes a head before a dishonest operator signs it.
-	forgeHead func(*wire.SignedHead)
+	forgeHead func(*peerproto.SignedHead)
 }
 
 // forkSide is one of the logs.
@@ -38,7 +39,7 @@ type forkSide struct {
 	*reference
 	// proposed holds the entries that replace those of the first side, in order.
 	proposed [][]byte
-	seal     wire.Seal
+	seal     logformat.Seal
 	// shares is indexed by MaskShare.IsFast.
 	shares map[bool]*[cluster.OperatorCount]group.Scalar
 }
@@ -65,7 +66,7 @@ func startEquivocator(s *forkScenario) *equivocator {
 		e.sideOf[cluster.NewNodeID(operator, 2)] = e.sides[(i+1)%usedSideCount]
 	}
 	for _, accomplice := range s.listNodes(s.dishonestOperators)[1:] {
-		accomplice.rewrite = dropMessages[*wire.Heads]
+		accomplice.rewrite = dropMessages[*peerproto.Heads]
 	}
 	return e
 }
@@ -84,7 +85,7 @@ func (e *equivocator) rewritePacket(sent *packet) []*packet {
 func (e *equivocator) proposeToEach(buildCommands func(*forkSide) []byte) {
 	const entrySize = 1500
 	for _, side := range e.sides {
-		entry := wire.EncodeEntry(e.getUnixMilli(), buildCommands(side))
+		entry := logformat.EncodeEntry(e.getUnixMilli(), buildCommands(side))
 		entry = append(entry, make([]byte, entrySize-len(entry))...)
 		side.proposed = append(side.proposed, entry)
 		side.apply(disk.Entry{Index: uint64(len(side.entries)) + 1, Data: entry})
@@ -94,7 +95,7 @@ func (e *equivocator) proposeToEach(buildCommands func(*forkSide) []byte) {
 
 func (e *equivocator) padLog() {
 	for range paddingEntryCount {
-		entry := wire.EncodeEntry(e.getUnixMilli(), nil)
+		entry := logformat.EncodeEntry(e.getUnixMilli(), nil)
 		for _, side := range e.sides {
 			side.apply(disk.Entry{Index: uint64(len(side.entries)) + 1, Data: entry})
 		}
@@ -104,21 +105,21 @@ func (e *equivocator) padLog() {
 
 // sealOnEachSide reserves and seals a different payment in each log.
 func (e *equivocator) sealOnEachSide(isPadded bool) {
-	e.proposeToEach(func(*forkSide) []byte { return wire.AppendRequest(nil, e.signPayment(e.newValidPayment())) })
+	e.proposeToEach(func(*forkSide) []byte { return logformat.AppendRequest(nil, e.signPayment(e.newValidPayment())) })
 	if isPadded {
 		e.padLog()
 	}
 	e.proposeToEach(func(side *forkSide) []byte {
 		open := side.ledger.ListOpenPayments()[0]
-		side.seal = wire.Seal{Payment: open.ID, Digest: open.Evaluation.Digest, Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}}
-		return wire.AppendSeal(nil, side.seal)
+		side.seal = logformat.Seal{Payment: open.ID, Digest: open.Evaluation.Digest, Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}}
+		return logformat.AppendSeal(nil, side.seal)
 	})
 	e.require(e.sides[1].ledger.ListOpenPayments()[0].Phase == ledger.PhaseSealed, "the seal had no effect")
 	e.advance()
 }
 
 // sendHeads tells a node, in the name of each dishonest operator, that it is at the node's own head.
-func (e *equivocator) sendHeads(to cluster.NodeID, received *wire.Heads) {
+func (e *equivocator) sendHeads(to cluster.NodeID, received *peerproto.Heads) {
 	for _, n := range e.listNodes(e.dishonest) {
 		head := received.Head
 		if head.Operator = n.id.Operator(); e.forgeHead != nil {
@@ -126,27 +127,27 @@ func (e *equivocator) sendHeads(to cluster.NodeID, received *wire.Heads) {
 		}
 		statement := head.AppendStatement(nil, e.credentials.clusterID, 0)
 		head.Signature = [64]byte(ed25519.Sign(e.credentials.secrets[head.Operator-1].Identity, statement))
-		e.network.send(n.process, &packet{to: to, data: wire.AppendMessage(nil, 0, &wire.Heads{Head: head, Answer: received.Query})})
+		e.network.send(n.process, &packet{to: to, data: peerproto.AppendMessage(nil, 0, &peerproto.Heads{Head: head, Answer: received.Query})})
 	}
 }
 
-func (e *equivocator) HandleMessage(link peers.Link, id cluster.Shard, message wire.Message) {
+func (e *equivocator) HandleMessage(link peers.Link, id cluster.Shard, message peerproto.Message) {
 	side := e.sideOf[link.Peer]
 	switch message := message.(type) {
-	case *wire.Heads:
+	case *peerproto.Heads:
 		e.sendHeads(link.Peer, message)
-	case *wire.MaskShare:
+	case *peerproto.MaskShare:
 		if operator := link.Peer.Operator(); side != nil {
 			side.shares[message.IsFast][operator-1] = message.Share
 		}
-	case *wire.NodeStatus:
+	case *peerproto.NodeStatus:
 		// A node joins a shard only if its leader reports the voters.
 		status := e.replica.GetStatus()
-		reported := wire.ShardStatus{Term: status.Term, Leader: status.Leader, IsCaughtUp: true, Applied: status.Applied}
+		reported := peerproto.ShardStatus{Term: status.Term, Leader: status.Leader, IsCaughtUp: true, Applied: status.Applied}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()
 		}
-		e.process.Send(link.Peer, 0, &wire.NodeStatus{WallTime: e.getUnixMilli(), Shards: []wire.ShardStatus{reported}, Responsive: message.Responsive})
+		e.process.Send(link.Peer, 0, &peerproto.NodeStatus{WallTime: e.getUnixMilli(), Shards: []peerproto.ShardStatus{reported}, Responsive: message.Responsive})
 	default:
 		e.rogue.HandleMessage(link, id, message)
 	}
@@ -180,9 +181,9 @@ func runEquivocation(s *forkScenario) {
 	leader, honest := e.process.node, s.listNodes(s.honestOperators)
 	leader.rewrite = e.rewritePacket
 	e.forgeHead = drawItem(s.world, nil, nil, nil, nil,
-		func(head *wire.SignedHead) { head.Index += uint64(s.random.IntN(2)) << 40 },
-		func(head *wire.SignedHead) { head.Hash[0] += byte(s.random.IntN(2)) },
-		func(head *wire.SignedHead) { head.Epoch += uint64(s.random.IntN(2)) })
+		func(head *peerproto.SignedHead) { head.Index += uint64(s.random.IntN(2)) << 40 },
+		func(head *peerproto.SignedHead) { head.Hash[0] += byte(s.random.IntN(2)) },
+		func(head *peerproto.SignedHead) { head.RecoveryIndex += uint64(s.random.IntN(2)) })
 	s.impairHonestLinks()
 	maxDelay := drawItem(s.world, 0, 100*time.Millisecond)
 	for _, n := range honest {
@@ -196,7 +197,7 @@ func runEquivocation(s *forkScenario) {
 	maxDelay = drawItem(s.world, 0, 0, 1500*time.Millisecond)
 	for _, n := range honest {
 		for delay := s.drawDuration(maxDelay); delay < 3*time.Second; delay += 250 * time.Millisecond {
-			s.schedule(delay, func() { e.process.Send(n.id, 0, &wire.OpenRequest{Payment: e.sideOf[n.id].seal.Payment}) })
+			s.schedule(delay, func() { e.process.Send(n.id, 0, &peerproto.OpenRequest{Payment: e.sideOf[n.id].seal.Payment}) })
 		}
 	}
 	s.runFor(4 * time.Second)

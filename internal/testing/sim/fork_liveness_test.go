@@ -11,8 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/fork"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 var historySeedCount = flag.Uint64("history-seeds", limitUnderRace(4), "number of seeds of TestRandomFaultsAfterUpgradeAndRecovery")
@@ -26,8 +26,8 @@ func appendDurably(stored *memorydisk.Disk, write disk.LogWrite) {
 func (w *world) writeVersion1Logs() {
 	var entries []disk.Entry
 	for index := range uint64(1 + w.random.IntN(300)) {
-		entry := wire.EncodeEntry(w.getUnixMilli(), nil)
-		entry[0] = byte(wire.EntryVersion1)
+		entry := logformat.EncodeEntry(w.getUnixMilli(), nil)
+		entry[0] = byte(logformat.EntryVersion1)
 		entries = append(entries, disk.Entry{Index: 2 + index, Term: 1, Data: entry})
 	}
 	lagging := w.drawOperators(cluster.AllOperators, maxDamagedOperators)
@@ -42,7 +42,7 @@ func (w *world) writeVersion1Logs() {
 	}
 }
 
-// recoverShards stops all nodes, and restarts each shard from its longest log in a new epoch.
+// recoverShards stops all nodes, and restarts each shard from its longest log under a new recovery ID.
 func (w *world) recoverShards() {
 	for _, n := range w.nodes {
 		n.kill()

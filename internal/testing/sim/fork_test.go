@@ -12,7 +12,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -39,8 +40,8 @@ func (s *scenario) connectSides(sides ...[]*node) {
 }
 
 // dropMessages is a node's rewrite function that loses the messages of one type.
-func dropMessages[T wire.Message](sent *packet) []*packet {
-	_, message, _ := wire.DecodeMessage(sent.data)
+func dropMessages[T peerproto.Message](sent *packet) []*packet {
+	_, message, _ := peerproto.DecodeMessage(sent.data)
 	if _, isDropped := message.(T); isDropped {
 		return nil
 	}
@@ -190,7 +191,7 @@ func TestCheckpointOfAnotherForkIsNotInstalled(t *testing.T) {
 				s.forceCheckpoint(unspent, lagging[0])
 				// The other side's heads would block the lagging replicas before they fetch anything.
 				for _, n := range s.nodes {
-					n.rewrite = dropMessages[*wire.Heads]
+					n.rewrite = dropMessages[*peerproto.Heads]
 				}
 				s.connectSides(slices.Concat(unspent, lagging))
 				for _, n := range lagging {
@@ -267,9 +268,9 @@ func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
 					releasedIndex = uint64(len(committed.entries))
 					n.cutPower()
 				}
-				n.process.crashPoint = func(message wire.Message) bool {
-					_, isShare := message.(*wire.MaskShare)
-					_, isReceipt := message.(*wire.ReceiptReply)
+				n.process.crashPoint = func(message peerproto.Message) bool {
+					_, isShare := message.(*peerproto.MaskShare)
+					_, isReceipt := message.(*peerproto.ReceiptReply)
 					return isShare || isReceipt
 				}
 				s.putPayment(s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: amount}), nil)
@@ -282,7 +283,7 @@ func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
 }
 
 // submitOnSide returns the outcome of request from the leader among side.
-func (s *scenario) submitOnSide(side []*node, request *wire.Request) (outcome ledger.Outcome) {
+func (s *scenario) submitOnSide(side []*node, request *logformat.Request) (outcome ledger.Outcome) {
 	index := slices.IndexFunc(side, func(n *node) bool { return n.getStatus(0).IsLeader })
 	s.require(index >= 0, "the side has no leader")
 	side[index].process.set.Submit(0, request, func(result ledger.Outcome, err error) { outcome = must(result, err) })

@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // twins is an attack in which each dishonest operator runs one copy of its node for each side. The copies
@@ -46,7 +46,7 @@ func (a *twins) assignSides() {
 			}
 			n.rewrite = func(sent *packet) []*packet {
 				if side, isHonest := a.sideOf[sent.to]; isHonest && side != a.sideOf[n.id] {
-					return dropMessages[*wire.ReplicaMessage](sent)
+					return dropMessages[*peerproto.ReplicaMessage](sent)
 				}
 				return []*packet{sent}
 			}
@@ -160,7 +160,7 @@ func (s *forkScenario) swapSuffix(victims []*node, useFirstSide func(side []*nod
 			isToCopy := copies[0].process != nil && s.dishonestOperators.Contains(sent.to.Operator())
 			mayRevealCommit := isVictim(sent.to) && n != s.nodes[0] // Followers send each other their acknowledgements.
 			if mayRevealCommit || isVictim(n.id) != isVictim(sent.to) && !isToCopy && victims[0].getStatus(0).LastIndex > common.LastIndex {
-				return dropMessages[*wire.ReplicaMessage](sent)
+				return dropMessages[*peerproto.ReplicaMessage](sent)
 			}
 			return []*packet{sent}
 		}

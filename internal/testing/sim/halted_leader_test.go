@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -22,7 +22,7 @@ func TestHaltedReplicaDoesNotKeepTheOthersFromSigning(t *testing.T) {
 		s.connectSides(others, side)
 		// The payment is only reserved, because opening it would make a certificate that halts the others too.
 		for _, n := range side {
-			n.rewrite = dropMessages[*wire.SignRequest]
+			n.rewrite = dropMessages[*peerproto.SignRequest]
 		}
 		halted.process.set.Submit(0, s.signPayment(s.newValidPayment()), func(ledger.Outcome, error) {})
 		s.runFor(time.Second)

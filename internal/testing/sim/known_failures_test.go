@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -44,7 +44,7 @@ func TestPaymentSurvivesLeaderCrashAtEveryMessage(t *testing.T) {
 			runScript(t, func(s *scenario) {
 				leader := s.nodes[0]
 				leader.process.onCrash = leader.cutPower
-				leader.process.crashPoint = func(wire.Message) bool { sentCount--; return sentCount < 0 }
+				leader.process.crashPoint = func(peerproto.Message) bool { sentCount--; return sentCount < 0 }
 				s.pay(s.newValidPayment(), api.StatusSigned)
 				s.waitUntil(time.Second, "the leader has crashed", func() bool { return leader.process == nil })
 				s.finish()
@@ -102,8 +102,8 @@ func TestRestoredBackupRevivesNoNonce(t *testing.T) {
 		leader, restored := s.nodes[0], s.nodes[1]
 		s.network.partition(s.nodes[:3], s.nodes[3:])
 		backup := restored.storage.disks.clone()
-		var used *wire.SignRequest
-		leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+		var used *peerproto.SignRequest
+		leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
 			if to == restored.id {
 				used = request
 			}
@@ -117,11 +117,11 @@ func TestRestoredBackupRevivesNoNonce(t *testing.T) {
 		// The restored signer is asked for the used nonce before each genuine request.
 		s.network.partition(s.nodes[:3], s.nodes[3:])
 		leader.rewrite = func(sent *packet) []*packet {
-			_, message, _ := wire.DecodeMessage(sent.data)
-			if request, isRequest := message.(*wire.SignRequest); isRequest && sent.to == restored.id {
+			_, message, _ := peerproto.DecodeMessage(sent.data)
+			if request, isRequest := message.(*peerproto.SignRequest); isRequest && sent.to == restored.id {
 				request.Round, request.NonceID, request.Parameters, request.Signers = 0, used.NonceID, used.Parameters, used.Signers
 				s.coverage["replay"]++
-				return []*packet{{to: sent.to, data: wire.AppendMessage(nil, 0, request)}, sent}
+				return []*packet{{to: sent.to, data: peerproto.AppendMessage(nil, 0, request)}, sent}
 			}
 			return []*packet{sent}
 		}

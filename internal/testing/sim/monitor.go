@@ -9,8 +9,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
@@ -29,7 +30,7 @@ type monitor struct {
 	// usedCorrelations holds a fingerprint of each half of an ECDSA correlation that has been used.
 	usedCorrelations map[string]bool
 	// requests holds the delivered requests that no share has been attributed to.
-	requests map[roundKey][]*wire.SignRequest
+	requests map[roundKey][]*peerproto.SignRequest
 	shares   []*sentShare
 	// maskShares holds those that were sent since the last call to inspectReplicas.
 	maskShares []sentMaskShare
@@ -39,7 +40,7 @@ type monitor struct {
 type roundKey struct {
 	coordinator, signer cluster.NodeID
 	shard               cluster.Shard
-	payment             wire.PaymentID
+	payment             logformat.PaymentID
 	round               uint64
 }
 
@@ -47,19 +48,19 @@ type roundKey struct {
 type sentShare struct {
 	signer, coordinator cluster.Operator
 	shard               cluster.Shard
-	request             *wire.SignRequest
-	reply               wire.SignReply
+	request             *peerproto.SignRequest
+	reply               peerproto.SignReply
 }
 
 type sentMaskShare struct {
 	operator cluster.Operator
 	shard    cluster.Shard
-	wire.MaskShare
+	peerproto.MaskShare
 }
 
 func newMonitor(w *world) *monitor {
 	m := &monitor{
-		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]*wire.SignRequest{},
+		world: w, commitments: map[frost.Commitment]bool{}, usedNonces: map[string]bool{}, requests: map[roundKey][]*peerproto.SignRequest{},
 		usedCorrelations: map[string]bool{},
 	}
 	for id := range cluster.Shard(w.shardCount) {
@@ -68,32 +69,32 @@ func newMonitor(w *world) *monitor {
 	return m
 }
 
-func (m *monitor) noteDelivery(from, to cluster.NodeID, id cluster.Shard, message wire.Message) {
-	if request, isRequest := message.(*wire.SignRequest); isRequest {
+func (m *monitor) noteDelivery(from, to cluster.NodeID, id cluster.Shard, message peerproto.Message) {
+	if request, isRequest := message.(*peerproto.SignRequest); isRequest {
 		key := roundKey{from, to, id, request.Payment, request.Round}
 		m.requests[key] = append(m.requests[key], request)
 	}
 }
 
-func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, message wire.Message) {
+func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, message peerproto.Message) {
 	if from.isDishonest || m.references == nil {
 		return
 	}
 	switch message := message.(type) {
-	case *wire.Commitments:
+	case *peerproto.Commitments:
 		for _, commitment := range message.Commitments {
 			if m.commitments[commitment] {
 				m.world.fail("nonce reuse: node %v published commitment %x twice", from.id, commitment)
 			}
 			m.commitments[commitment] = true
 		}
-	case *wire.ECDSAMessage:
+	case *peerproto.ECDSAMessage:
 		m.checkCorrelation(from.id, message)
-	case *wire.SignReply:
-		if message.Verdict == wire.VerdictApprove {
+	case *peerproto.SignReply:
+		if message.Verdict == peerproto.VerdictApprove {
 			m.checkShare(roundKey{to, from.id, id, message.Payment, message.Round}, message)
 		}
-	case *wire.MaskShare:
+	case *peerproto.MaskShare:
 		// The replica sends this while it applies the seal, before the reference has seen the entry.
 		m.maskShares = append(m.maskShares, sentMaskShare{from.id.Operator(), id, *message})
 	}
@@ -101,7 +102,7 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 
 // checkShare requires a share to be for a committed evaluation that the agent signed (I1), and to
 // use a nonce that no other share has used (I6).
-func (m *monitor) checkShare(key roundKey, reply *wire.SignReply) {
+func (m *monitor) checkShare(key roundKey, reply *peerproto.SignReply) {
 	w, evaluation := m.world, m.references[key.shard].evaluations[reply.Digest]
 	if evaluation == nil {
 		w.fail("node %v sent a share for digest %x, which no committed evaluation has", key.signer, reply.Digest)
@@ -249,7 +250,7 @@ func (m *monitor) checkStates() {
 // trackedEvaluation is a committed evaluation.
 type trackedEvaluation struct {
 	*ledger.Evaluation
-	payment wire.PaymentID
+	payment logformat.PaymentID
 	// isAuthentic says that the monitor has verified the agent's signature.
 	isAuthentic bool
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -92,7 +92,7 @@ func TestReplicaStaysUntilItsSuccessorCanServe(t *testing.T) {
 				s.require(!successor.getStatus(0).IsHosted, "a move to node %v has begun", successor.id)
 
 				// This request stands for a move that began before the fault.
-				successor.process.set.HandleMessage(peers.Link{Peer: holder.id}, 0, &wire.MoveRequest{})
+				successor.process.set.HandleMessage(peers.Link{Peer: holder.id}, 0, &peerproto.MoveRequest{})
 				s.runFor(3 * time.Second)
 				s.require(successor.getStatus(0).IsHosted && !successor.getStatus(0).IsVoter, "expected node %v to be a learner", successor.id)
 				s.pay(s.newValidPayment(), api.StatusSigned)
@@ -194,7 +194,7 @@ func TestBalancingMoveWithTwoOperatorsDownAfterTheLeadersCheckpoint(t *testing.T
 		target.setDraining(false)
 		s.runFor(time.Second)
 		// This request stands for that of the balancer.
-		target.process.set.HandleMessage(peers.Link{Peer: leader.id}, 0, &wire.MoveRequest{})
+		target.process.set.HandleMessage(peers.Link{Peer: leader.id}, 0, &peerproto.MoveRequest{})
 		s.waitUntil(recoveryTimeout, "the move has begun", func() bool { return target.getStatus(0).IsHosted })
 		s.runFor(45 * time.Second)
 		var violation error

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 const (
@@ -126,8 +126,8 @@ func (p *process) openLink(to *node) *link {
 			replaced.close()
 		}
 	}
-	p.lastEpoch++
-	l := &link{Link: peers.Link{Peer: to.id, Epoch: p.lastEpoch}, owner: p, aliveAt: p.world.now}
+	p.lastConnectionID++
+	l := &link{Link: peers.Link{Peer: to.id, ConnectionID: p.lastConnectionID}, owner: p, aliveAt: p.world.now}
 	p.links[to] = l
 	p.schedule(0, func() {
 		p.program.HandleConnect(l.Link)
@@ -212,7 +212,7 @@ func (n *network) deliver(receiver *link, received *packet) {
 	binary.LittleEndian.PutUint64(record[8:], uint64(sender.id)<<48|uint64(received.to)<<32|uint64(len(received.data)))
 	w.trace.Write(record[:])
 
-	id, message, err := wire.DecodeMessage(received.data)
+	id, message, err := peerproto.DecodeMessage(received.data)
 	if err != nil {
 		if !sender.isDishonest {
 			w.fail("node %v sent a message that does not decode: %v", sender.id, err)

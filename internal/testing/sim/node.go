@@ -9,9 +9,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -27,8 +27,8 @@ type node struct {
 	passDelay  time.Duration
 	bans       cluster.OperatorSet
 	isDraining bool
-	// appliedEpochTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
-	appliedEpochTimes map[cluster.Shard]uint64
+	// appliedRecoveryTimes stands for the applied approvals beside the key file. If it is nil, the node stores none.
+	appliedRecoveryTimes map[cluster.Shard]uint64
 	// denyRule, if set, names a local rule that denies every payment.
 	denyRule string
 
@@ -49,7 +49,7 @@ func (w *world) addNode(id cluster.NodeID) *node {
 type program interface {
 	HandleConnect(peers.Link)
 	HandleDisconnect(peers.Link)
-	HandleMessage(peers.Link, cluster.Shard, wire.Message)
+	HandleMessage(peers.Link, cluster.Shard, peerproto.Message)
 	Tick()
 }
 
@@ -58,11 +58,11 @@ type process struct {
 	*node
 	program program
 	// set is nil unless it is the program.
-	set       *shard.Set
-	chains    map[api.Chain]chain.Chain
-	startedAt time.Duration
-	links     map[*node]*link
-	lastEpoch uint64
+	set              *shard.Set
+	chains           map[api.Chain]chain.Chain
+	startedAt        time.Duration
+	links            map[*node]*link
+	lastConnectionID uint64
 
 	isStopped, hasFailed, isStopping, isWorkScheduled bool
 	// lastPassAt is when a shard last ran. If hasFailed is set, the disk failed in that pass.
@@ -72,7 +72,7 @@ type process struct {
 	pausedUntil time.Duration
 	// crashPoint, if set, sees each message that the process sends, and stops it before the one for
 	// which it returns true. onCrash then runs after the current event.
-	crashPoint func(wire.Message) bool
+	crashPoint func(peerproto.Message) bool
 	onCrash    func()
 	// appliedIndexes holds, for each shard, the index up to which the monitor has seen this replica.
 	appliedIndexes []uint64
@@ -92,7 +92,7 @@ func (n *node) start() {
 		Self: n.id, Manifest: w.credentials.manifest, Secrets: w.credentials.secrets[n.id.Operator()-1], Rules: n,
 		Chains: p.chains, Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
-		AppliedEpochTimes: n.appliedEpochTimes,
+		AppliedRecoveryTimes: n.appliedRecoveryTimes,
 	})
 	p.set.SetDraining(n.isDraining)
 	p.program = p.set
@@ -184,7 +184,7 @@ func (p *process) GetMonotonicTime() time.Duration {
 func (p *process) GetWallTime() int64 { return p.world.getUnixMilli() + p.clockOffset.Milliseconds() }
 
 // Send implements peers.Network.
-func (p *process) Send(to cluster.NodeID, id cluster.Shard, message wire.Message) {
+func (p *process) Send(to cluster.NodeID, id cluster.Shard, message peerproto.Message) {
 	if !p.isStopped && p.crashPoint != nil && p.crashPoint(message) {
 		p.isStopped = true
 		p.world.schedule(0, func() {
@@ -196,8 +196,8 @@ func (p *process) Send(to cluster.NodeID, id cluster.Shard, message wire.Message
 	if p.isStopped {
 		return
 	}
-	sent := &packet{to: to, isBulk: wire.IsBulk(message), data: wire.AppendMessage(nil, id, message)}
-	_, isECDSA := message.(*wire.ECDSAMessage)
+	sent := &packet{to: to, isBulk: peerproto.IsBulk(message), data: peerproto.AppendMessage(nil, id, message)}
+	_, isECDSA := message.(*peerproto.ECDSAMessage)
 	sent.needsStream = isECDSA && sent.isBulk
 	p.world.monitor.noteSend(p.node, to, id, message)
 	if p.rewrite == nil {

@@ -6,15 +6,16 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
 // signAbort returns an abort that names objector and has the dishonest leader's own signature.
-func (r *rogue) signAbort(id wire.PaymentID, digest [32]byte, objector cluster.Operator) wire.Abort {
+func (r *rogue) signAbort(id logformat.PaymentID, digest [32]byte, objector cluster.Operator) logformat.Abort {
 	identity := r.credentials.secrets[r.process.id.Operator()-1].Identity
-	return wire.Abort{Payment: id, Digest: digest, Objector: objector, Signature: wire.SignObjection(identity, digest, "")}
+	return logformat.Abort{Payment: id, Digest: digest, Objector: objector, Signature: logformat.SignObjection(identity, digest, "")}
 }
 
 // getCommittedPayment returns p as the committed log has it.
@@ -27,25 +28,25 @@ func TestLeaderCannotAbortInAnotherOperatorsName(t *testing.T) {
 		p := r.newValidPayment()
 		open := r.appendRequest(r.signPayment(p))
 		id, digest := open.ID, open.Evaluation.Digest
-		r.appendEntry(0, wire.AppendAbort(wire.AppendAbort(nil, r.signAbort(id, digest, 5)), wire.Abort{Payment: id, Digest: digest, Objector: 5}))
+		r.appendEntry(0, logformat.AppendAbort(logformat.AppendAbort(nil, r.signAbort(id, digest, 5)), logformat.Abort{Payment: id, Digest: digest, Objector: 5}))
 		r.require(r.getCommittedPayment(p).Status == api.StatusSigning, "an abort that operator 5 did not sign took effect")
-		r.appendEntry(0, wire.AppendAbort(nil, r.signAbort(id, digest, 1)))
+		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(id, digest, 1)))
 		reason := r.getCommittedPayment(p).Reason
 		r.require(reason != nil && reason.Objector == 1, "the leader's own abort gave reason %+v, expected objector 1", reason)
 	})
 }
 
 // runWithObjector makes operator 2 a signer of every round, and turns each of its replies into an objection.
-func runWithObjector(t *testing.T, edit func(*wire.SignReply), script func(*scenario)) {
+func runWithObjector(t *testing.T, edit func(*peerproto.SignReply), script func(*scenario)) {
 	t.Helper()
 	runScript(t, func(s *scenario) {
 		s.nodes[3].kill()
 		s.nodes[4].kill()
 		s.nodes[1].isDishonest = true
-		s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) {
-			if reply.Verdict == wire.VerdictApprove {
-				reply.Verdict, reply.Objection = wire.VerdictObject, "denied"
-				reply.Signature = new(wire.SignObjection(s.credentials.secrets[1].Identity, reply.Digest, reply.Objection))
+		s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
+			if reply.Verdict == peerproto.VerdictApprove {
+				reply.Verdict, reply.Objection = peerproto.VerdictObject, "denied"
+				reply.Signature = new(logformat.SignObjection(s.credentials.secrets[1].Identity, reply.Digest, reply.Objection))
 				edit(reply)
 			}
 		})
@@ -54,14 +55,14 @@ func runWithObjector(t *testing.T, edit func(*wire.SignReply), script func(*scen
 }
 
 func TestSignedObjectionRefusesPayment(t *testing.T) {
-	runWithObjector(t, func(*wire.SignReply) {}, func(s *scenario) {
+	runWithObjector(t, func(*peerproto.SignReply) {}, func(s *scenario) {
 		reason := s.pay(s.newValidPayment(), api.StatusRefused).Reason
 		s.require(reason.Objector == 2, "reason is %+v, expected objector 2", reason)
 	})
 }
 
 func TestOtherDigestIsTheCoordinatorsOwnObjection(t *testing.T) {
-	runWithObjector(t, func(reply *wire.SignReply) { reply.Digest[0]++ }, func(s *scenario) {
+	runWithObjector(t, func(reply *peerproto.SignReply) { reply.Digest[0]++ }, func(s *scenario) {
 		reason := s.pay(s.newValidPayment(), api.StatusRefused).Reason
 		s.require(reason.Objector == 1, "reason is %+v, expected objector 1", reason)
 	})
@@ -69,7 +70,7 @@ func TestOtherDigestIsTheCoordinatorsOwnObjection(t *testing.T) {
 
 func TestObjectionWithInvalidSignatureIsAnAbstention(t *testing.T) {
 	objectionCount := 0
-	runWithObjector(t, func(reply *wire.SignReply) { reply.Signature[0]++; objectionCount++ }, func(s *scenario) {
+	runWithObjector(t, func(reply *peerproto.SignReply) { reply.Signature[0]++; objectionCount++ }, func(s *scenario) {
 		p := s.newValidPayment()
 		s.putPayment(p, nil)
 		s.waitUntil(setupTimeout, "operator 2 has objected", func() bool { return objectionCount > 0 })
@@ -117,8 +118,8 @@ func runWithDenyRule(t *testing.T, script func(*objectionScenario)) {
 func (s *objectionScenario) waitForObjection(isDelivered func(*packet) bool) {
 	hasObjected := false
 	s.objector.rewrite = func(sent *packet) []*packet {
-		switch _, message, _ := wire.DecodeMessage(sent.data); message.(type) {
-		case *wire.SignReply, *wire.Objection:
+		switch _, message, _ := peerproto.DecodeMessage(sent.data); message.(type) {
+		case *peerproto.SignReply, *peerproto.Objection:
 			if hasObjected = true; !isDelivered(sent) {
 				return nil
 			}
@@ -139,7 +140,7 @@ func (s *objectionScenario) replaceObjector() {
 func TestObjectionAfterAnAbstentionRefusesPayment(t *testing.T) {
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.network.impair([]*node{s.objector}, s.nodes, impairment{delay: 40 * time.Millisecond})
-		s.leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+		s.leader.rewrite = rewriteMessages(func(to cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
 			if to == s.follower.id {
 				request.Index = 0 // The follower abstains at once.
 			}
@@ -154,7 +155,7 @@ func TestObjectionAfterAnAbstentionRefusesPayment(t *testing.T) {
 func TestObjectionOutlivesItsLeaderAndItsObjector(t *testing.T) {
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.waitForObjection(func(sent *packet) bool {
-			s.leader.rewrite = dropMessages[*wire.ReplicaMessage]
+			s.leader.rewrite = dropMessages[*peerproto.ReplicaMessage]
 			return sent.to == s.leader.id
 		})
 		s.runFor(30 * time.Millisecond)
@@ -166,7 +167,7 @@ func TestObjectionOutlivesItsLeaderAndItsObjector(t *testing.T) {
 func TestLostObjectionIsRepeated(t *testing.T) {
 	runWithDenyRule(t, func(s *objectionScenario) {
 		s.waitForObjection(func(*packet) bool { return false })
-		s.leader.rewrite = dropMessages[*wire.SignRequest]
+		s.leader.rewrite = dropMessages[*peerproto.SignRequest]
 		s.runFor(time.Second)
 		s.objector.rewrite = nil
 	})
@@ -186,20 +187,20 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 					leader.start()
 					s.forceLeader(s.nodes[1:], func() bool { return leader.getStatus(0).IsLeader })
 				}
-				release := holdMessages[*wire.SignReply](s)
+				release := holdMessages[*peerproto.SignReply](s)
 				s.putPayment(p, nil)
 				s.waitUntil(setupTimeout, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 				open := s.monitor.references[0].ledger.ListOpenPayments()[0]
 				digest := s.monitor.references[0].ledger.ComputeObjectionDigest(open)
-				abort, identity := wire.Abort{Payment: open.ID, Digest: digest, Objector: 5}, s.credentials.secrets[4].Identity
+				abort, identity := logformat.Abort{Payment: open.ID, Digest: digest, Objector: 5}, s.credentials.secrets[4].Identity
 				switch name {
 				case "other key":
 					abort.Objector = 4
 				case "other digest":
 					abort.Digest[0]++
 				}
-				abort.Signature = wire.SignObjection(identity, abort.Digest, "")
-				sender.process.Send(s.nodes[1].id, 0, &wire.Objection{Index: open.Evaluation.Index, Abort: abort})
+				abort.Signature = logformat.SignObjection(identity, abort.Digest, "")
+				sender.process.Send(s.nodes[1].id, 0, &peerproto.Objection{Index: open.Evaluation.Index, Abort: abort})
 				s.runFor(stepDuration)
 				release()
 				s.waitForCalls(setupTimeout)
@@ -213,12 +214,12 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 func TestObjectionBindsALaterEvaluation(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		leader, p, policy := s.nodes[0], s.newValidPayment(), *s.wallet.policy
-		release := holdMessages[*wire.SignReply](s)
+		release := holdMessages[*peerproto.SignReply](s)
 		s.putPayment(p, nil)
 		s.waitUntil(time.Second, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 		open := s.monitor.references[0].ledger.ListOpenPayments()[0]
-		objection := &wire.Objection{Abort: wire.Abort{Payment: open.ID, Digest: s.monitor.references[0].ledger.ComputeObjectionDigest(open), Objector: 5}}
-		objection.Signature = wire.SignObjection(s.credentials.secrets[4].Identity, objection.Digest, "")
+		objection := &peerproto.Objection{Abort: logformat.Abort{Payment: open.ID, Digest: s.monitor.references[0].ledger.ComputeObjectionDigest(open), Objector: 5}}
+		objection.Signature = logformat.SignObjection(s.credentials.secrets[4].Identity, objection.Digest, "")
 		policy.Version++
 		s.submitTo(leader, s.signRequest(s.credentials.admin, "PUT", s.wallet.getPath()+"/policy", &policy))
 		editIndex := leader.getStatus(0).LastIndex
@@ -237,11 +238,11 @@ func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
 		seal, policy := r.runRound(open), *r.wallet.policy
 		follower.denyRule = "deny.payees"
 		r.require(!r.obtainsShare(follower, open.ID, open.Evaluation.Index), "a share for a denied payment")
-		var latest wire.Objection
-		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *wire.Objection) { latest = *objection })
+		var latest peerproto.Objection
+		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *peerproto.Objection) { latest = *objection })
 		policy.Version++
 		r.appendRequest(r.signRequest(r.credentials.admin, "PUT", r.wallet.getPath()+"/policy", &policy))
-		r.appendEntry(0, wire.AppendSeal(nil, *seal))
+		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
 		r.require(open.Evaluation.Digest != seal.Digest, "the payment was not evaluated again")
 		r.require(latest.Index == open.Evaluation.Index && latest.Digest == r.committed.ledger.ComputeObjectionDigest(open),
 			"the latest objection is %+v, expected index %d and the objection digest", latest, open.Evaluation.Index)
@@ -251,7 +252,7 @@ func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
 func TestEveryReplicaCountsALeadersAborts(t *testing.T) {
 	runRogue(t, func(r *rogue) {
 		open := r.appendRequest(r.signPayment(r.newValidPayment()))
-		r.appendEntry(0, wire.AppendAbort(nil, r.signAbort(open.ID, open.Evaluation.Digest, 1)))
+		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(open.ID, open.Evaluation.Digest, 1)))
 		for _, n := range r.listNodes(cluster.AllOperators &^ r.dishonest) {
 			count := n.process.set.CountObjections(1)
 			r.require(count == 1, "node %v counts %d objections of operator 1, expected 1", n.id, count)

@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -135,7 +135,7 @@ func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
 	runScenario(t, 1, func(w *world) {
 		_, followers := w.startBaseCluster(api.ChainBase)
 		followers[0].isDishonest = true
-		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { reply.Masked[16] ^= 1 })
+		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
 		w.network.impair(followers[2:], w.nodes, impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
 		var failures []error
 		for i := 0; i < 20 && len(failures) < 2; i++ {

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -49,7 +49,7 @@ func (w *world) newPayment(paying *wallet, request history.Request) *payment {
 	return p
 }
 
-func (w *world) signPayment(p *payment) *wire.Request {
+func (w *world) signPayment(p *payment) *logformat.Request {
 	return w.signRequest(w.credentials.agent, "PUT", p.getPath(), &p.body)
 }
 

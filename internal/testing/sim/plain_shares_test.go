@@ -6,7 +6,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -15,7 +16,7 @@ import (
 func TestNewVoterSendsPlainSharesWithoutARepeatedRequest(t *testing.T) {
 	t.Parallel()
 	for name, delayPayment := range map[string]func(*packet) []*packet{
-		"move before the seal": dropMessages[*wire.SignReply], "move after the seal": dropMessages[*wire.MaskShare],
+		"move before the seal": dropMessages[*peerproto.SignReply], "move after the seal": dropMessages[*peerproto.MaskShare],
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -31,7 +32,7 @@ func TestNewVoterSendsPlainSharesWithoutARepeatedRequest(t *testing.T) {
 				s.runFor(stepDuration)
 				s.require(p.answer == nil, "the payment has an answer without operator 2")
 
-				leader.rewrite = dropMessages[*wire.OpenRequest]
+				leader.rewrite = dropMessages[*peerproto.OpenRequest]
 				previous.setDraining(true)
 				s.waitForCalls(history.MaxWait)
 				s.require(p.answer.Status == api.StatusSigned && s.findLeader(0) == leader, "expected a signature from the same leader")
@@ -40,22 +41,22 @@ func TestNewVoterSendsPlainSharesWithoutARepeatedRequest(t *testing.T) {
 	}
 }
 
-func (r *rogue) obtainsPlainShare(n *node, seal *wire.Seal) bool {
-	share, isShare := r.ask(n.id.Operator(), &wire.OpenRequest{Payment: seal.Payment}).(*wire.MaskShare)
+func (r *rogue) obtainsPlainShare(n *node, seal *logformat.Seal) bool {
+	share, isShare := r.ask(n.id.Operator(), &peerproto.OpenRequest{Payment: seal.Payment}).(*peerproto.MaskShare)
 	return isShare && !share.IsFast && share.Payment == seal.Payment
 }
 
 func TestPlainShareWaitsForClearingOfExactlyItsSeal(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
 		first, second := r.runRound(r.reserveValidPayment()), r.runRound(r.reserveValidPayment())
-		r.appendEntry(0, wire.AppendSeal(nil, *first))
+		r.appendEntry(0, logformat.AppendSeal(nil, *first))
 		r.require(r.obtainsPlainShare(follower, first), "no plain share, although heads arrive")
 
 		// No further index can be cleared.
 		for _, n := range r.nodes {
-			n.rewrite = dropMessages[*wire.Heads]
+			n.rewrite = dropMessages[*peerproto.Heads]
 		}
-		r.appendEntry(0, wire.AppendSeal(nil, *second))
+		r.appendEntry(0, logformat.AppendSeal(nil, *second))
 		r.require(r.obtainsPlainShare(follower, first), "no plain share for a cleared seal after a later entry")
 		r.require(!r.obtainsPlainShare(follower, second), "a plain share for the seal that follows the cleared index")
 

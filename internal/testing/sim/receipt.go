@@ -3,14 +3,14 @@ package sim
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // submitWithReceipt is set.Submit, except that it passes on a refusal or an admin acknowledgement only
 // once that has a receipt, as the HTTP server does. It verifies the receipt as an SDK does.
-func (w *world) submitWithReceipt(set *shard.Set, request *wire.Request, done func(ledger.Outcome, error)) {
+func (w *world) submitWithReceipt(set *shard.Set, request *logformat.Request, done func(ledger.Outcome, error)) {
 	c := w.credentials
 	id := c.manifest.LocateShard(request.Business)
 	set.Submit(id, request, func(outcome ledger.Outcome, err error) {

@@ -9,9 +9,10 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -29,13 +30,13 @@ func (s *scenario) canProveAtLevel(claim receipt.VerdictLeaf, level api.ReceiptL
 			addSignature(ed25519.Sign(c.secrets[n.id.Operator()-1].Identity, statement))
 			continue
 		}
-		n.process.crashPoint = func(sent wire.Message) bool { // It only observes.
-			if reply, isReply := sent.(*wire.ReceiptReply); isReply && reply.Level == level {
+		n.process.crashPoint = func(sent peerproto.Message) bool { // It only observes.
+			if reply, isReply := sent.(*peerproto.ReceiptReply); isReply && reply.Level == level {
 				addSignature(reply.Signature[:])
 			}
 			return false
 		}
-		n.process.set.HandleMessage(peers.Link{Peer: s.nodes[0].id}, 0, &wire.ReceiptRequest{Level: level, Keys: []wire.VerdictKey{claim.Key}})
+		n.process.set.HandleMessage(peers.Link{Peer: s.nodes[0].id}, 0, &peerproto.ReceiptRequest{Level: level, Keys: []peerproto.VerdictKey{claim.Key}})
 	}
 	s.runFor(time.Second)
 	return receipt.Verify(c.manifest, c.clusterID, 0, claim.Leaf, forged) == nil
@@ -69,10 +70,10 @@ func TestLeaderCannotFakeRefusal(t *testing.T) {
 
 func TestLeaderCannotFakeFreezeAcknowledgement(t *testing.T) {
 	runRogue(t, func(r *rogue) {
-		canAcknowledge := func(request *wire.Request) bool {
+		canAcknowledge := func(request *logformat.Request) bool {
 			return r.canProve(receipt.NewAcknowledgementLeaf(request.Key, request.Signature))
 		}
-		signFreeze := func(caller actor) *wire.Request {
+		signFreeze := func(caller actor) *logformat.Request {
 			return r.signRequest(caller, "POST", r.wallet.getPath()+"/freeze", nil)
 		}
 		admin := r.credentials.admin
@@ -87,7 +88,7 @@ func TestLeaderCannotFakeFreezeAcknowledgement(t *testing.T) {
 }
 
 // submitToSide returns the outcome that the leader among side gives to request, without a receipt.
-func (s *scenario) submitToSide(side []*node, request *wire.Request) (result *ledger.Outcome) {
+func (s *scenario) submitToSide(side []*node, request *logformat.Request) (result *ledger.Outcome) {
 	for _, n := range side {
 		n.process.set.Submit(0, request, func(outcome ledger.Outcome, err error) {
 			if err == nil {
@@ -114,7 +115,7 @@ func TestVerdictsOfAForkGetNoReceipt(t *testing.T) {
 		s.require(signed.Status == api.StatusSigned && refused.Status == api.StatusRefused, "the sides gave %s and %s", signed.Status, refused.Status)
 
 		for _, n := range honest {
-			n.rewrite = dropMessages[*wire.ReplicaMessage]
+			n.rewrite = dropMessages[*peerproto.ReplicaMessage]
 		}
 		s.connectSides(honest)
 		s.require(!s.canProve(receipt.NewRefusalLeaf(s.wallet.business.name, refused)), "a signed payment has the receipt of a refusal")
@@ -125,7 +126,7 @@ func TestVerdictsOfAForkGetNoReceipt(t *testing.T) {
 func TestClearedReceiptNeedsOtherOperatorsHeads(t *testing.T) {
 	runRogue(t, func(r *rogue) {
 		for _, n := range r.nodes {
-			n.rewrite = dropMessages[*wire.Heads]
+			n.rewrite = dropMessages[*peerproto.Heads]
 		}
 		freeze := r.signRequest(r.credentials.admin, "POST", r.wallet.getPath()+"/freeze", nil)
 		r.appendRequest(freeze)
@@ -142,7 +143,7 @@ func TestClearedReceiptNeedsOtherOperatorsHeads(t *testing.T) {
 func TestInvalidReceiptSignaturesDoNotStopRefusals(t *testing.T) {
 	runWithDishonest(t, 2, func(s *scenario, dishonest []*node) {
 		for _, n := range dishonest {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.ReceiptReply) { reply.Signature[40]++ })
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.ReceiptReply) { reply.Signature[40]++ })
 		}
 		s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 5 * time.Millisecond}) // The invalid ones arrive first.
 		s.pay(s.newOverLimitPayment(), api.StatusRefused)

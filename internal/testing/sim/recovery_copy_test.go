@@ -9,8 +9,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -110,7 +110,7 @@ func TestRecoveryImportsNoCopyThatOmitsAPayment(t *testing.T) {
 		log, _, err := stoppedStore{source.storage}.OpenShard(0)
 		stored := must(must(log, err).Load())
 		stored.HardState.Commit = stored.LastIndex + 1
-		entry := disk.Entry{Index: stored.LastIndex + 1, Term: stored.HardState.Term, Data: wire.EncodeEntry(int64(signedTime)+500, nil)}
+		entry := disk.Entry{Index: stored.LastIndex + 1, Term: stored.HardState.Term, Data: logformat.EncodeEntry(int64(signedTime)+500, nil)}
 		log.Append(disk.LogWrite{Entries: []disk.Entry{entry}, HardState: stored.HardState}, mustSucceed)
 		approvals := s.approvePlans(s.inspectNodes(nil))
 		_, err = importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, approvals)

@@ -149,7 +149,7 @@ func (s *scenario) returnVotersAfterALostRecovery(returnedCount, unawareCount in
 			n.storage.disks, n.storage.trust = images[i], trust
 		}
 		if i < unawareCount {
-			n.appliedEpochTimes = nil
+			n.appliedRecoveryTimes = nil
 		}
 	}
 }

@@ -59,16 +59,16 @@ func (n *node) newParticipantAt(dataDirectory string) *recovery.Participant {
 
 func (w *world) enableStoredApprovals() {
 	for _, n := range w.nodes {
-		n.appliedEpochTimes = map[cluster.Shard]uint64{}
+		n.appliedRecoveryTimes = map[cluster.Shard]uint64{}
 	}
 }
 
 func (n *node) storeApproval(applied *recovery.Approval) {
-	if n.appliedEpochTimes == nil {
+	if n.appliedRecoveryTimes == nil {
 		return
 	}
 	for _, plan := range applied.Plans {
-		n.appliedEpochTimes[plan.Shard] = plan.Time
+		n.appliedRecoveryTimes[plan.Shard] = plan.Time
 	}
 }
 

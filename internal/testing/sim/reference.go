@@ -2,10 +2,11 @@ package sim
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // reference is one shard's committed log, and a ledger that applies each entry as soon as any replica
@@ -20,17 +21,17 @@ type reference struct {
 	ledger      *ledger.Ledger
 
 	evaluations map[[32]byte]*trackedEvaluation
-	seals       map[wire.PaymentID]*wire.Seal
+	seals       map[logformat.PaymentID]*logformat.Seal
 	// sealHeads holds the hash after each seal's entry, and newSeals the seals of the entry being applied.
-	sealHeads map[wire.PaymentID][32]byte
-	newSeals  []wire.PaymentID
-	batches   map[wire.KeyBatchID]*ledger.KeyBatch
+	sealHeads map[logformat.PaymentID][32]byte
+	newSeals  []logformat.PaymentID
+	batches   map[logformat.KeyBatchID]*ledger.KeyBatch
 }
 
 func newReference(w *world, id cluster.Shard) *reference {
 	r := &reference{
 		world: w, shard: id, state: memorydisk.New().State(), evaluations: map[[32]byte]*trackedEvaluation{},
-		seals: map[wire.PaymentID]*wire.Seal{}, sealHeads: map[wire.PaymentID][32]byte{}, batches: map[wire.KeyBatchID]*ledger.KeyBatch{},
+		seals: map[logformat.PaymentID]*logformat.Seal{}, sealHeads: map[logformat.PaymentID][32]byte{}, batches: map[logformat.KeyBatchID]*ledger.KeyBatch{},
 	}
 	r.ledger = must(ledger.Open(ledger.Config{
 		Manifest: w.credentials.manifest, Shard: id, State: r.state, Chains: w.newChains(), Observer: r,
@@ -77,7 +78,7 @@ func (r *reference) findLastMatch(log disk.Log) uint64 {
 	return index
 }
 
-func (r *reference) getKeys(id wire.KeyBatchID) *ledger.KeyBatch {
+func (r *reference) getKeys(id logformat.KeyBatchID) *ledger.KeyBatch {
 	return must(r.ledger.GetKeyBatch(id))
 }
 
@@ -98,7 +99,7 @@ func (r *reference) encodeState() []byte {
 
 func encodeState(state disk.Reader) (stream []byte) {
 	mustSucceed(state.Scan(nil, nil, false, func(key, value []byte) bool {
-		stream = wire.AppendBytes(wire.AppendBytes(stream, key), value)
+		stream = codec.AppendBytes(codec.AppendBytes(stream, key), value)
 		return true
 	}))
 	return stream
@@ -138,4 +139,4 @@ func (*reference) AwaitsRequest(*[64]byte) bool            { return false }
 func (*reference) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*reference) HandleEvent(string)                      {}
 func (*reference) HandleKeyRemoval(ledger.Topic)           {}
-func (*reference) HandleCheckpoint(wire.Checkpoint)        {}
+func (*reference) HandleCheckpoint(logformat.Checkpoint)   {}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestRejectionOutlivesItsLeader(t *testing.T) {
@@ -44,7 +44,7 @@ func TestRequestFromTheFutureNeverTakesEffect(t *testing.T) {
 		admin, target := s.credentials.admin, s.wallet.getPath()+"/freeze"
 		timestamp := s.getUnixMilli() + (api.MaxClockSkew + excess).Milliseconds()
 		text := api.AppendSigningText(nil, api.Hash(s.credentials.clusterID), "POST", target, timestamp, nil)
-		request := must(wire.ParseRequest("POST", target, admin.key, timestamp, [64]byte(ed25519.Sign(admin.private, text)), nil))
+		request := must(logformat.ParseRequest("POST", target, admin.key, timestamp, [64]byte(ed25519.Sign(admin.private, text)), nil))
 		for _, expectedDetail := range []string{"from the cluster's time", "was rejected before"} {
 			s.submit(request, func(answer response) {
 				s.require(answer.Problem != nil && answer.Problem.Code == api.ProblemUnauthenticated, "the answer is %+v, expected a 401", answer)

@@ -8,17 +8,18 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // interceptKeyMessages makes n drop its key messages of some kinds, before any earlier rewrite applies.
 // It returns a pointer to the last one dropped.
-func (n *node) interceptKeyMessages(kinds ...wire.KeyMessageKind) *wire.KeyProposal {
-	last, earlier := new(wire.KeyProposal), n.rewrite
+func (n *node) interceptKeyMessages(kinds ...logformat.KeyMessageKind) *peerproto.KeyProposal {
+	last, earlier := new(peerproto.KeyProposal), n.rewrite
 	n.rewrite = func(sent *packet) []*packet {
-		_, message, err := wire.DecodeMessage(sent.data)
+		_, message, err := peerproto.DecodeMessage(sent.data)
 		mustSucceed(err)
-		if proposal, isProposal := message.(*wire.KeyProposal); isProposal && slices.Contains(kinds, proposal.Kind) {
+		if proposal, isProposal := message.(*peerproto.KeyProposal); isProposal && slices.Contains(kinds, proposal.Kind) {
 			*last = *proposal
 			return nil
 		}
@@ -47,11 +48,11 @@ func TestLateRepairRequestKeepsTheRepairedShare(t *testing.T) {
 		helper, victim := s.nodes[2], s.nodes[4]
 		s.nodes[1].corruptDealings(cluster.NewOperatorSet(5))
 		s.addWalletWhileTwoAreDown()
-		helper.interceptKeyMessages(wire.KeyRepair)
+		helper.interceptKeyMessages(logformat.KeyRepair)
 		s.waitUntil(setupTimeout, "the victim requests a repair", func() bool { return s.getAddedBatch().GetRepair(5) != nil })
-		retry := victim.interceptKeyMessages(wire.KeyRepairRequest)
+		retry := victim.interceptKeyMessages(logformat.KeyRepairRequest)
 		s.runFor(time.Second)
-		*retry = wire.KeyProposal{} // This discards any repeat of the first request.
+		*retry = peerproto.KeyProposal{} // This discards any repeat of the first request.
 		s.waitUntil(setupTimeout, "the repair times out", func() bool { return retry.Kind != 0 })
 		helper.rewrite = nil
 		s.waitUntil(setupTimeout, "the victim confirms", func() bool { return s.getAddedBatch().Confirmed.Contains(5) })

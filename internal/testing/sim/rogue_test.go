@@ -8,9 +8,10 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/core/wire"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -30,14 +31,14 @@ type rogue struct {
 	replica   *replica.Replica
 	committed *reference
 	// inbox holds the latest message from each operator, other than statuses, heads and Raft's.
-	inbox map[cluster.Operator]wire.Message
+	inbox map[cluster.Operator]peerproto.Message
 }
 
 // startRogue replaces the first dishonest node's program, and makes it the leader.
 func (s *scenario) startRogue(dishonest []*node) *rogue {
 	n, c := dishonest[0], s.credentials
 	n.kill()
-	r := &rogue{scenario: s, process: n.startProcess(), committed: s.monitor.references[0], inbox: map[cluster.Operator]wire.Message{}}
+	r := &rogue{scenario: s, process: n.startProcess(), committed: s.monitor.references[0], inbox: map[cluster.Operator]peerproto.Message{}}
 	for _, accomplice := range dishonest {
 		r.dishonest = r.dishonest.With(accomplice.id.Operator())
 	}
@@ -71,18 +72,18 @@ func (r *rogue) Tick() {
 	r.advance()
 }
 
-func (r *rogue) HandleMessage(link peers.Link, _ cluster.Shard, message wire.Message) {
+func (r *rogue) HandleMessage(link peers.Link, _ cluster.Shard, message peerproto.Message) {
 	switch message := message.(type) {
-	case *wire.ReplicaMessage:
+	case *peerproto.ReplicaMessage:
 		mustSucceed(r.replica.Step(r.process.GetMonotonicTime(), link.Peer, message.Data))
 		r.advance()
-	case *wire.Commitments, *wire.SignReply, *wire.MaskShare:
+	case *peerproto.Commitments, *peerproto.SignReply, *peerproto.MaskShare:
 		r.inbox[link.Peer.Operator()] = message
 	}
 }
 
 func (r *rogue) Send(to cluster.NodeID, message []byte, isBulk bool) {
-	r.process.Send(to, 0, &wire.ReplicaMessage{Data: message, IsBulk: isBulk})
+	r.process.Send(to, 0, &peerproto.ReplicaMessage{Data: message, IsBulk: isBulk})
 }
 
 func (r *rogue) Persist(write disk.LogWrite) {
@@ -96,14 +97,14 @@ func (r *rogue) Persist(write disk.LogWrite) {
 
 // appendEntry proposes commands with a stamp that is offset from the true time.
 func (r *rogue) appendEntry(offset time.Duration, commands []byte) {
-	mustSucceed(r.replica.Propose(wire.EncodeEntry(r.getUnixMilli()+offset.Milliseconds(), commands)))
+	mustSucceed(r.replica.Propose(logformat.EncodeEntry(r.getUnixMilli()+offset.Milliseconds(), commands)))
 	r.advance()
 	r.runFor(stepDuration)
 }
 
 // appendRequest proposes a client's request, and returns the reservation that it made, or nil.
-func (r *rogue) appendRequest(request *wire.Request) *ledger.Payment {
-	r.appendEntry(0, wire.AppendRequest(nil, request))
+func (r *rogue) appendRequest(request *logformat.Request) *ledger.Payment {
+	r.appendEntry(0, logformat.AppendRequest(nil, request))
 	for _, open := range r.committed.ledger.ListOpenPayments() {
 		if open.Evaluation.Index == uint64(len(r.committed.entries)) {
 			return open
@@ -113,7 +114,7 @@ func (r *rogue) appendRequest(request *wire.Request) *ledger.Payment {
 }
 
 // ask sends a message to an honest operator and returns the answer, or nil.
-func (r *rogue) ask(operator cluster.Operator, message wire.Message) wire.Message {
+func (r *rogue) ask(operator cluster.Operator, message peerproto.Message) peerproto.Message {
 	delete(r.inbox, operator)
 	r.process.Send(cluster.NewNodeID(operator, 1), 0, message)
 	r.runFor(stepDuration)
@@ -135,7 +136,7 @@ func (r *rogue) prepareRound() *rogueRound {
 			mustSucceed(frost.GenerateNonces(r.source, [32]byte{}, round.nonces[rank:rank+1]))
 			round.commitments[rank] = round.nonces[rank].Commitment()
 		} else {
-			answer := r.ask(operator, &wire.NonceRequest{Count: 1}).(*wire.Commitments)
+			answer := r.ask(operator, &peerproto.NonceRequest{Count: 1}).(*peerproto.Commitments)
 			round.commitments[rank], round.nonceIDs[rank] = answer.Commitments[0], answer.FirstID
 		}
 	}
@@ -143,11 +144,11 @@ func (r *rogue) prepareRound() *rogueRound {
 }
 
 // requestShares returns the approving replies of the round's honest signers.
-func (r *rogue) requestShares(round *rogueRound, id wire.PaymentID, index uint64) (approvals []*wire.SignReply) {
+func (r *rogue) requestShares(round *rogueRound, id logformat.PaymentID, index uint64) (approvals []*peerproto.SignReply) {
 	parameters := slices.Concat(round.commitments[0][:], round.commitments[1][:], round.commitments[2][:])
 	for operator := range (round.signers &^ r.dishonest).All() {
-		request := &wire.SignRequest{Payment: id, Index: index, Signers: round.signers, NonceID: round.nonceIDs[round.signers.Rank(operator)], Parameters: parameters}
-		if reply := r.ask(operator, request).(*wire.SignReply); reply.Verdict == wire.VerdictApprove {
+		request := &peerproto.SignRequest{Payment: id, Index: index, Signers: round.signers, NonceID: round.nonceIDs[round.signers.Rank(operator)], Parameters: parameters}
+		if reply := r.ask(operator, request).(*peerproto.SignReply); reply.Verdict == peerproto.VerdictApprove {
 			approvals = append(approvals, reply)
 		}
 	}
@@ -155,13 +156,13 @@ func (r *rogue) requestShares(round *rogueRound, id wire.PaymentID, index uint64
 }
 
 // runRound returns the seal of a new round, or nil if an honest signer withholds its share.
-func (r *rogue) runRound(open *ledger.Payment) *wire.Seal {
+func (r *rogue) runRound(open *ledger.Payment) *logformat.Seal {
 	round, evaluation := r.prepareRound(), open.Evaluation
 	approvals := r.requestShares(round, open.ID, evaluation.Index)
 	if len(approvals) < cluster.Threshold-r.dishonest.Len() {
 		return nil
 	}
-	seal := &wire.Seal{Payment: open.ID, Digest: evaluation.Digest, Signers: round.signers, R: approvals[0].R}
+	seal := &logformat.Seal{Payment: open.ID, Digest: evaluation.Digest, Signers: round.signers, R: approvals[0].R}
 	for _, approval := range approvals {
 		seal.Masked = must(group.Ed25519.Add(seal.Masked, approval.Masked))
 	}
@@ -182,12 +183,12 @@ func (r *rogue) runRound(open *ledger.Payment) *wire.Seal {
 
 // canOpen asks the honest operators for mask shares, and reports whether any three shares that the
 // rogue then has turn seal into a valid signature. A withheld share counts as zero.
-func (r *rogue) canOpen(seal *wire.Seal) bool {
+func (r *rogue) canOpen(seal *logformat.Seal) bool {
 	var shares [cluster.OperatorCount]group.Scalar
 	for operator := range cluster.AllOperators.All() {
 		if r.dishonest.Contains(operator) {
 			shares[operator-1] = r.credentials.secrets[operator-1].Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R)
-		} else if share, isShare := r.ask(operator, &wire.OpenRequest{Payment: seal.Payment}).(*wire.MaskShare); isShare {
+		} else if share, isShare := r.ask(operator, &peerproto.OpenRequest{Payment: seal.Payment}).(*peerproto.MaskShare); isShare {
 			shares[operator-1] = share.Share
 		}
 	}
@@ -203,10 +204,10 @@ func (r *rogue) canOpen(seal *wire.Seal) bool {
 
 // canSign takes a payment request through every step, and reports whether that gave a signature. If no
 // reservation results, it still asks for shares under every payment ID that the entry could have made.
-func (r *rogue) canSign(request *wire.Request) bool {
+func (r *rogue) canSign(request *logformat.Request) bool {
 	open := r.appendRequest(request)
 	if open == nil {
-		for id := range wire.PaymentID(len(r.payments) + 2) {
+		for id := range logformat.PaymentID(len(r.payments) + 2) {
 			approvals := r.requestShares(r.prepareRound(), id, uint64(len(r.committed.entries)))
 			r.require(len(approvals) == 0, "an honest signer approved payment %d, which has no reservation", id)
 		}
@@ -216,6 +217,6 @@ func (r *rogue) canSign(request *wire.Request) bool {
 	if seal == nil {
 		return false
 	}
-	r.appendEntry(0, wire.AppendSeal(nil, *seal))
+	r.appendEntry(0, logformat.AppendSeal(nil, *seal))
 	return r.canOpen(seal)
 }

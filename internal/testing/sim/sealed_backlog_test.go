@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // Reaching ledger.MaxSigningPerShard takes a minute, so this test draws the same problem code with the copies of a large vote.
@@ -23,7 +24,7 @@ func TestOverloadedAnswerWaitsForNoSealedPayment(t *testing.T) {
 		admin, target, timestamp := s.credentials.admin, s.wallet.getPath()+"/policy", s.getUnixMilli()
 		body := append(must(api.Encode(&edited)), bytes.Repeat([]byte{' '}, api.MaxPaymentBodySize)...)
 		text := api.AppendSigningText(nil, api.Hash(s.credentials.clusterID), "PUT", target, timestamp, body)
-		edit := must(wire.ParseRequest("PUT", target, admin.key, timestamp, [64]byte(ed25519.Sign(admin.private, text)), body))
+		edit := must(logformat.ParseRequest("PUT", target, admin.key, timestamp, [64]byte(ed25519.Sign(admin.private, text)), body))
 		isOverloaded := func() bool {
 			problem := s.submitTo(s.nodes[0], edit).Problem
 			return problem != nil && problem.Code == api.ProblemOverloaded
@@ -31,7 +32,7 @@ func TestOverloadedAnswerWaitsForNoSealedPayment(t *testing.T) {
 		for copyCount := 1; !isOverloaded(); copyCount++ {
 			s.require(copyCount < 10, "%d copies of the edit were accepted", copyCount)
 		}
-		release := holdMessages[*wire.MaskShare](s)
+		release := holdMessages[*peerproto.MaskShare](s)
 		s.putPayment(s.newValidPayment(), nil)
 		s.waitUntil(time.Second, "the payment is sealed", func() bool { return s.coverage["held message"] > 0 })
 		s.require(isOverloaded(), "the answer waits for the sealed payment")

@@ -10,8 +10,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/receipt"
-	"github.com/cuvane/cuvane/internal/core/wire"
 )
 
 // runLoneRogue runs script under a dishonest leader that has no accomplice. follower is an honest node.
@@ -28,26 +29,26 @@ func (r *rogue) reserveValidPayment() *ledger.Payment {
 }
 
 // obtainsShare reports whether signer sends its share for the evaluation of a payment at index.
-func (r *rogue) obtainsShare(signer *node, id wire.PaymentID, index uint64) bool {
+func (r *rogue) obtainsShare(signer *node, id logformat.PaymentID, index uint64) bool {
 	operator, round := signer.id.Operator(), r.prepareRound()
 	for round.signers != cluster.NewOperatorSet(1, 2, operator) {
 		round = r.prepareRound()
 	}
 	r.requestShares(round, id, index)
-	return r.inbox[operator].(*wire.SignReply).Verdict == wire.VerdictApprove
+	return r.inbox[operator].(*peerproto.SignReply).Verdict == peerproto.VerdictApprove
 }
 
 // obtainsUnaskedShare appends seal, and reports whether n then sends a mask share of its own accord.
-func (r *rogue) obtainsUnaskedShare(n *node, seal *wire.Seal) (hasShare bool) {
-	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.MaskShare) { hasShare = true })
-	r.appendEntry(0, wire.AppendSeal(nil, *seal))
+func (r *rogue) obtainsUnaskedShare(n *node, seal *logformat.Seal) (hasShare bool) {
+	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.MaskShare) { hasShare = true })
+	r.appendEntry(0, logformat.AppendSeal(nil, *seal))
 	return hasShare
 }
 
 // obtainsReceiptSignature reports whether n confirms claim at the level applied.
 func (r *rogue) obtainsReceiptSignature(n *node, claim receipt.VerdictLeaf) (hasSignature bool) {
-	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.ReceiptReply) { hasSignature = true })
-	r.ask(n.id.Operator(), &wire.ReceiptRequest{Level: api.LevelApplied, Keys: []wire.VerdictKey{claim.Key}})
+	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.ReceiptReply) { hasSignature = true })
+	r.ask(n.id.Operator(), &peerproto.ReceiptRequest{Level: api.LevelApplied, Keys: []peerproto.VerdictKey{claim.Key}})
 	return hasSignature
 }
 
@@ -86,7 +87,7 @@ func TestSignerApprovesOnlyItsOwnReservation(t *testing.T) {
 		r.require(r.obtainsShare(follower, open.ID, index), "no share for a valid reservation")
 		r.require(!r.obtainsShare(follower, open.ID+1, index), "a share for an unknown payment")
 		r.require(!r.obtainsShare(follower, open.ID, index-1), "a share for an index that is not the evaluation's")
-		r.appendEntry(0, wire.AppendSeal(nil, *r.runRound(open)))
+		r.appendEntry(0, logformat.AppendSeal(nil, *r.runRound(open)))
 		r.require(!r.obtainsShare(follower, open.ID, index), "a share for a sealed payment")
 
 		policy := *r.wallet.policy
@@ -134,8 +135,8 @@ func TestSignerSendsNoShareAgainstItsDenyRule(t *testing.T) {
 // A ledger stops its node at such an entry, which would end the run.
 func TestFollowersRefuseAnEntryOfAnUnknownVersion(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
-		entry, lastIndex := wire.EncodeEntry(r.getUnixMilli(), nil), follower.getStatus(0).LastIndex
-		entry[0] = byte(wire.CurrentEntryVersion + 1)
+		entry, lastIndex := logformat.EncodeEntry(r.getUnixMilli(), nil), follower.getStatus(0).LastIndex
+		entry[0] = byte(logformat.CurrentEntryVersion + 1)
 		mustSucceed(r.replica.Propose(entry))
 		r.runFor(stepDuration)
 		r.require(follower.getStatus(0).LastIndex == lastIndex, "the follower appended the entry")
@@ -155,9 +156,9 @@ func TestNonceEndsWithItsConnection(t *testing.T) {
 
 // obtainsCheckpointOffer reports whether n offers the state of a new checkpoint entry.
 func (r *rogue) obtainsCheckpointOffer(n *node) (hasOffer bool) {
-	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.CheckpointOffer) { hasOffer = true })
-	r.appendEntry(0, wire.AppendCheckpoint(nil, wire.Checkpoint{}))
-	r.ask(n.id.Operator(), &wire.CheckpointRequest{})
+	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.CheckpointOffer) { hasOffer = true })
+	r.appendEntry(0, logformat.AppendCheckpoint(nil, logformat.Checkpoint{}))
+	r.ask(n.id.Operator(), &peerproto.CheckpointRequest{})
 	return hasOffer
 }
 
@@ -182,7 +183,7 @@ func (r *rogue) requireFollowerStops(follower *node, damage func()) {
 	r.require(r.obtainsUnaskedShare(follower, r.runRound(sealed)), "no mask share for a new seal")
 	requireService := func(expected bool) {
 		hasShare := r.obtainsShare(follower, reserved.ID, reserved.Evaluation.Index)
-		hasMaskShare := r.ask(follower.id.Operator(), &wire.OpenRequest{Payment: sealed.ID}) != nil
+		hasMaskShare := r.ask(follower.id.Operator(), &peerproto.OpenRequest{Payment: sealed.ID}) != nil
 		hasReceipt := r.obtainsReceiptSignature(follower, receipt.NewAcknowledgementLeaf(edit.Key, edit.Signature))
 		r.require(hasReceipt == expected, "hasReceipt = %v, expected %v", hasReceipt, expected)
 		isRead := r.canReadReplica(follower)
@@ -212,16 +213,16 @@ func TestSealAppliedDuringCatchUpYieldsNoShare(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
 		seal := r.runRound(r.reserveValidPayment())
 		follower.kill()
-		r.appendEntry(0, wire.AppendSeal(nil, *seal))
+		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
 		// Heads arrive before the log does, so the fork guard no longer withholds shares.
 		r.nodes[0].rewrite = func(sent *packet) []*packet {
 			if sent.to == follower.id {
-				return dropMessages[*wire.ReplicaMessage](sent)
+				return dropMessages[*peerproto.ReplicaMessage](sent)
 			}
 			return []*packet{sent}
 		}
 		// The pass in which the replica catches up may send the plain share. Its status is published at the end of that pass.
-		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *wire.MaskShare) {
+		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *peerproto.MaskShare) {
 			r.require(!share.IsFast, "a fast share for a seal that was applied during the catch-up")
 			r.schedule(0, func() { r.require(follower.getStatus(0).IsCaughtUp, "a mask share before the replica had caught up") })
 		})
@@ -230,7 +231,7 @@ func TestSealAppliedDuringCatchUpYieldsNoShare(t *testing.T) {
 		r.nodes[0].rewrite = nil
 		r.waitUntil(recoveryTimeout, "the follower has caught up", func() bool { return follower.getStatus(0).IsCaughtUp })
 		r.runFor(time.Second)
-		r.require(r.ask(follower.id.Operator(), &wire.OpenRequest{Payment: seal.Payment}) != nil, "no mask share on request afterwards")
+		r.require(r.ask(follower.id.Operator(), &peerproto.OpenRequest{Payment: seal.Payment}) != nil, "no mask share on request afterwards")
 	})
 }
 

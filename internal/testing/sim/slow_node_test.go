@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
 
@@ -24,7 +24,7 @@ func (s *scenario) measureLongestWait(duration time.Duration) (longest time.Dura
 // requireIdle requires that nodes neither lead nor sign for duration, and returns the longest wait.
 func (s *scenario) requireIdle(nodes []*node, duration time.Duration) time.Duration {
 	for _, n := range nodes {
-		n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *wire.SignReply) { s.fail("node %v signs", n.id) })
+		n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.SignReply) { s.fail("node %v signs", n.id) })
 		defer func() { n.rewrite = nil }()
 	}
 	longest := s.measureLongestWait(duration)
@@ -39,7 +39,7 @@ func (s *scenario) impairLinks(n *node, value impairment) {
 // delaySignReplies makes n's signer slow, but not its replica.
 func (n *node) delaySignReplies(delay time.Duration) {
 	n.rewrite = func(sent *packet) []*packet {
-		kept, sender := dropMessages[*wire.SignReply](sent), n.process
+		kept, sender := dropMessages[*peerproto.SignReply](sent), n.process
 		if len(kept) == 0 {
 			sender.schedule(delay, func() { n.world.network.send(sender, sent) })
 		}

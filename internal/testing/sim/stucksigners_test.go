@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -38,13 +38,15 @@ func (w *world) signBesideTwoStuckSigners(delay time.Duration, drop func(*packet
 func TestBaseRoundsAvoidTwoSilentSigners(t *testing.T) {
 	for _, delay := range []time.Duration{0, 70 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			runSeeds(t, limitUnderRace(4), func(w *world) { w.signBesideTwoStuckSigners(delay, dropMessages[*wire.SignRequest]) })
+			runSeeds(t, limitUnderRace(4), func(w *world) { w.signBesideTwoStuckSigners(delay, dropMessages[*peerproto.SignRequest]) })
 		})
 	}
 }
 
 func TestBaseRoundsAvoidTwoDistantSignersWhoseLogIsStuck(t *testing.T) {
-	runSeeds(t, limitUnderRace(6), func(w *world) { w.signBesideTwoStuckSigners(70*time.Millisecond, dropMessages[*wire.ReplicaMessage]) })
+	runSeeds(t, limitUnderRace(6), func(w *world) {
+		w.signBesideTwoStuckSigners(70*time.Millisecond, dropMessages[*peerproto.ReplicaMessage])
+	})
 }
 
 func TestECDSASuspectsReplaceTwoDistantSilentSignersInTime(t *testing.T) {
@@ -52,7 +54,7 @@ func TestECDSASuspectsReplaceTwoDistantSilentSignersInTime(t *testing.T) {
 	runScenario(t, 1, func(w *world) {
 		leader, preferred := w.startClusterWithSuspects()
 		w.signPayments(1)
-		leader.rewrite = dropMessagesToPair(dropMessages[*wire.SignRequest], preferred[0], preferred[1])
+		leader.rewrite = dropMessagesToPair(dropMessages[*peerproto.SignRequest], preferred[0], preferred[1])
 		knownbug.ExpectFailure(t, w.checkPaymentIsSigned(w.wallets[0]))
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -15,7 +15,7 @@ import (
 // failPaymentWithBadShare makes followers[0] send wrong shares, and delays followers[2:] so that the leader chooses it.
 func (w *world) failPaymentWithBadShare(followers []*node, delay time.Duration) {
 	followers[0].isDishonest = true
-	followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) { reply.Masked[16] ^= 1 })
+	followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
 	w.network.impair(followers[2:], w.nodes, impairment{delay: delay})
 	w.runFor(time.Second)
 	if w.checkPaymentIsSigned(w.wallets[0]) == nil {
@@ -43,7 +43,7 @@ func TestECDSASuspectsSignOnSolanaWhenAnotherSignerSuppliesNoNonces(t *testing.T
 	t.Parallel()
 	runScenario(t, 1, func(w *world) {
 		_, preferred := w.startClusterWithSuspects()
-		preferred[0].rewrite = dropMessages[*wire.Commitments]
+		preferred[0].rewrite = dropMessages[*peerproto.Commitments]
 		for range 12 { // more than the pool holds
 			if err := w.checkPaymentIsSigned(w.wallets[1]); err != nil {
 				w.fail("%v", err)
@@ -61,7 +61,7 @@ func TestECDSASuspectsReplaceStuckSignersInTheSecondRound(t *testing.T) {
 				w.signPayments(1) // The round timeout adapts to the links.
 				leader.rewrite = func(sent *packet) []*packet {
 					if sent.to == preferred[0].id || sent.to == preferred[stuckCount-1].id {
-						return dropMessages[*wire.ReplicaMessage](sent)
+						return dropMessages[*peerproto.ReplicaMessage](sent)
 					}
 					return []*packet{sent}
 				}
@@ -82,13 +82,13 @@ func TestECDSASuspectsSignForStockOnlyIfTheOthersLackIt(t *testing.T) {
 		leader, preferred := w.startClusterWithSuspects()
 		others := cluster.NewOperatorSet(leader.id.Operator(), preferred[0].id.Operator(), preferred[1].id.Operator())
 		var signers cluster.OperatorSet
-		leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *wire.SignRequest) {
+		leader.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, request *peerproto.SignRequest) {
 			if signers == 0 {
 				signers = request.Signers
 			}
 		})
 		signAfterStockReport := func(reporter, unstocked *node) {
-			reporter.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *wire.NodeStatus) {
+			reporter.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, status *peerproto.NodeStatus) {
 				status.Unstocked = []cluster.NodeID{unstocked.id}
 			})
 			w.runFor(time.Second)
@@ -167,7 +167,7 @@ func TestECDSASuspectSignsIfOnlyThreeSignersWork(t *testing.T) {
 		suspect := w.listNodes(cluster.AllOperators &^ cluster.NewOperatorSet(leader.id.Operator(), preferred[0].id.Operator(), preferred[1].id.Operator()))[0]
 		leader.rewrite = func(sent *packet) []*packet {
 			if sent.to == preferred[0].id || sent.to == suspect.id {
-				return dropMessages[*wire.SignRequest](sent)
+				return dropMessages[*peerproto.SignRequest](sent)
 			}
 			return []*packet{sent}
 		}

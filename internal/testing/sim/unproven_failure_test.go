@@ -7,21 +7,21 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // checkBadSignerIsAvoided stops one operator. Another sends wrong signature shares, and editShare keeps its mask
 // shares from proving the failure.
-func (s *scenario) checkBadSignerIsAvoided(editShare func(*wire.MaskShare)) error {
+func (s *scenario) checkBadSignerIsAvoided(editShare func(*peerproto.MaskShare)) error {
 	const paymentCount = 10
 	wallet, dishonest := s.addWallet(2*paymentCount*paymentAmount), s.nodes[1]
 	dishonest.isDishonest = true
-	dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
-		if reply, isReply := message.(*wire.SignReply); isReply {
+	dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+		if reply, isReply := message.(*peerproto.SignReply); isReply {
 			corruptScalar(&reply.Masked)
-		} else if share, isShare := message.(*wire.MaskShare); isShare {
+		} else if share, isShare := message.(*peerproto.MaskShare); isShare {
 			editShare(share)
 		}
 	})
@@ -44,14 +44,14 @@ func (s *scenario) checkBadSignerIsAvoided(editShare func(*wire.MaskShare)) erro
 
 func TestBadSignerWithAnUnsignedMaskShareIsAvoidedAmongFour(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { share.Signature = nil })
+		err := s.checkBadSignerIsAvoided(func(share *peerproto.MaskShare) { share.Signature = nil })
 		s.require(err == nil, "%v", err)
 	})
 }
 
 func TestBadSignerWithAWrongMaskShareIsAvoidedAmongFour(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) })
+		err := s.checkBadSignerIsAvoided(func(share *peerproto.MaskShare) { corruptScalar(&share.Share) })
 		s.require(err == nil, "%v", err)
 	})
 }
@@ -59,7 +59,7 @@ func TestBadSignerWithAWrongMaskShareIsAvoidedAmongFour(t *testing.T) {
 func TestPaymentWithAWrongMaskShareEndsAmongFour(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		firstIndex := len(s.payments)
-		err := s.checkBadSignerIsAvoided(func(share *wire.MaskShare) { corruptScalar(&share.Share) })
+		err := s.checkBadSignerIsAvoided(func(share *peerproto.MaskShare) { corruptScalar(&share.Share) })
 		s.require(err == nil, "%v", err)
 		if answer := s.payments[firstIndex].answer; answer == nil || !answer.Status.IsFinal() {
 			err = fmt.Errorf("the answer to the spoiled payment is %+v, expected a final one", answer)
@@ -77,17 +77,17 @@ func TestSignerThatStallsOpeningsIsAvoidedAmongFour(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runSeeds(t, limitUnderRace(3), func(w *world) {
 				leader, followers := w.startBaseCluster(test.chain)
-				corruptShares := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message wire.Message) {
-					if reply, isReply := message.(*wire.SignReply); isReply {
+				corruptShares := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
+					if reply, isReply := message.(*peerproto.SignReply); isReply {
 						reply.Masked[16] ^= 1
-					} else if share, isShare := message.(*wire.MaskShare); isShare {
+					} else if share, isShare := message.(*peerproto.MaskShare); isShare {
 						share.Share[8] ^= 1
 					}
 				})
 				followers[0].isDishonest = true
 				followers[0].rewrite = func(sent *packet) []*packet {
 					if test.dropsMaskShares {
-						remaining := dropMessages[*wire.MaskShare](sent)
+						remaining := dropMessages[*peerproto.MaskShare](sent)
 						if len(remaining) == 0 {
 							return nil
 						}

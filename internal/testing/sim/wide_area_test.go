@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 // setLatency sets the one-way delay between all nodes, and lets them measure it.
@@ -53,9 +53,9 @@ func TestEarlyRoundOfARefusedPaymentYieldsNoShare(t *testing.T) {
 		}
 		replyCount := 0
 		for _, n := range s.nodes {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *wire.SignReply) {
+			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
 				replyCount++
-				s.require(reply.Verdict == wire.VerdictAbstain, "node %v answered with verdict %d, expected an abstention", n.id, reply.Verdict)
+				s.require(reply.Verdict == peerproto.VerdictAbstain, "node %v answered with verdict %d, expected an abstention", n.id, reply.Verdict)
 			})
 		}
 		s.pay(s.newValidPayment(), api.StatusRefused)

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // The first byte of a compact form selects its format. Logs hold these formats permanently, so none of
@@ -35,12 +35,12 @@ func (c *Chain) Compact(destination, transaction []byte, transfer chain.Transfer
 }
 
 func (a *authorization) appendCompact(destination []byte, requestID string) []byte {
-	destination = wire.AppendBool(append(destination, formatAuthorization), a.definesDomain)
+	destination = codec.AppendBool(append(destination, formatAuthorization), a.definesDomain)
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, a.validAfter.Uint64()), a.validBefore.Uint64())
 	if a.nonce == DeriveNonce(requestID) {
-		return wire.AppendBool(destination, false)
+		return codec.AppendBool(destination, false)
 	}
-	return append(wire.AppendBool(destination, true), a.nonce[:]...)
+	return append(codec.AppendBool(destination, true), a.nonce[:]...)
 }
 
 func (c *call) appendCompact(destination []byte, _ string) []byte {
@@ -58,7 +58,7 @@ func (c *Chain) Expand(compact []byte, transfer chain.Transfer, requestID string
 		return nil, errors.New("compact transaction is empty, expected a format byte")
 	}
 	var transaction []byte
-	d := wire.NewDecoder(compact[1:])
+	d := codec.NewDecoder(compact[1:])
 	switch compact[0] {
 	case formatVerbatim:
 		return bytes.Clone(compact[1:]), nil

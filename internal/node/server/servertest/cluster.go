@@ -23,7 +23,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
 	"github.com/cuvane/cuvane/internal/node/server"
 	"github.com/cuvane/cuvane/internal/node/transport"
@@ -43,7 +43,7 @@ const (
 )
 
 // SubmitFunc is the signature of Backend.Submit without the shard.
-type SubmitFunc func(context.Context, *wire.Request) (ledger.Outcome, error)
+type SubmitFunc func(context.Context, *logformat.Request) (ledger.Outcome, error)
 
 // Cluster is five nodes with one shard. Its methods are safe for concurrent use.
 type Cluster struct {
@@ -238,7 +238,7 @@ func (n *Node) GetPaymentLimit(api.Chain) int {
 }
 
 // Submit implements server.Backend.
-func (n *Node) Submit(ctx context.Context, shard cluster.Shard, request *wire.Request, isVerified bool) (ledger.Outcome, error) {
+func (n *Node) Submit(ctx context.Context, shard cluster.Shard, request *logformat.Request, isVerified bool) (ledger.Outcome, error) {
 	if n.LocateLeader(shard) != n.ID {
 		return ledger.Outcome{}, server.ErrNotLeader
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -64,7 +64,7 @@ func (s *shard) openLedger() {
 	}))
 }
 
-func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome, error) {
+func (s *shard) submit(_ context.Context, request *logformat.Request) (ledger.Outcome, error) {
 	if !zip215.Verify(request.Key, request.AppendSigningText(nil, s.clusterID), request.Signature) {
 		return ledger.Outcome{}, server.ErrBadSignature
 	}
@@ -74,7 +74,7 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 		return outcome, err
 	}
 	s.apply(s.ledger.AppendRequest(nil, request))
-	if request.Kind != wire.PutPayment {
+	if request.Kind != logformat.PutPayment {
 		// A real commit outlasts a timestamp's resolution. Otherwise the caller's next equal call would be a replay.
 		time.Sleep(time.Millisecond)
 	}
@@ -94,28 +94,28 @@ func (s *shard) submit(_ context.Context, request *wire.Request) (ledger.Outcome
 }
 
 func (s *shard) apply(commands []byte) {
-	entry := wire.EncodeEntry(time.Now().UnixMilli(), commands)
+	entry := logformat.EncodeEntry(time.Now().UnixMilli(), commands)
 	s.entries = append(s.entries, entry)
 	s.applyEntry(entry)
 }
 
 func (s *shard) applyEntry(entry []byte) {
 	if s.corruptsRecords.Load() {
-		entry[0] = byte(wire.EntryVersion2)
+		entry[0] = byte(logformat.EntryVersion2)
 	}
 	mustSucceed(s.ledger.Apply(s.ledger.GetHead().Index+1, entry))
 }
 
 func (s *shard) generateKeys(batch *ledger.KeyBatch) {
-	send := func(operator cluster.Operator, kind wire.KeyMessageKind, data []byte) {
-		s.apply(wire.AppendKeyMessage(nil, batch.SignMessage(s.clusterID, 0, s.keys[operator-1].Identity, operator, kind, data)))
+	send := func(operator cluster.Operator, kind logformat.KeyMessageKind, data []byte) {
+		s.apply(logformat.AppendKeyMessage(nil, batch.SignMessage(s.clusterID, 0, s.keys[operator-1].Identity, operator, kind, data)))
 	}
 	for operator := range signers.All() {
-		send(operator, wire.KeyDealing, must(dkg.Deal(rand.Reader, batch.Batch, operator)))
+		send(operator, logformat.KeyDealing, must(dkg.Deal(rand.Reader, batch.Batch, operator)))
 	}
 	batch = must(s.ledger.GetKeyBatch(batch.ID))
 	for operator := range signers.All() {
-		send(operator, wire.KeyConfirmation, nil)
+		send(operator, logformat.KeyConfirmation, nil)
 	}
 }
 
@@ -134,7 +134,7 @@ func (s *shard) sign(payment *ledger.Payment) {
 		})
 	}
 	frost.Sign(tasks)
-	seal := wire.Seal{Payment: payment.ID, Digest: evaluation.Digest, Signers: signers, R: tasks[0].R[:]}
+	seal := logformat.Seal{Payment: payment.ID, Digest: evaluation.Digest, Signers: signers, R: tasks[0].R[:]}
 	for _, task := range tasks {
 		mustSucceed(task.Err)
 		seal.Masked = must(group.Ed25519.Add(seal.Masked, task.Share))
@@ -143,7 +143,7 @@ func (s *shard) sign(payment *ledger.Payment) {
 	if s.corruptsRecords.Load() {
 		signature[len(seal.R)]++
 	}
-	s.apply(wire.AppendRecord(wire.AppendSeal(nil, seal), wire.NewRecord(&seal, signature)))
+	s.apply(logformat.AppendRecord(logformat.AppendSeal(nil, seal), logformat.NewRecord(&seal, signature)))
 }
 
 func (s *shard) read(read func(*ledger.Ledger)) {
@@ -194,4 +194,4 @@ func (s *shard) HandleEvent(business string) { s.wakeTopic(ledger.Topic{Business
 
 func (s *shard) HandleKeyRemoval(topic ledger.Topic) { s.wakeTopic(topic) }
 
-func (s *shard) HandleCheckpoint(wire.Checkpoint) {}
+func (s *shard) HandleCheckpoint(logformat.Checkpoint) {}

@@ -55,7 +55,7 @@ type Generator struct {
 
 	workload *workload.Workload
 	chain    chainAdapter
-	epoch    time.Time
+	baseTime time.Time
 	// The indexes of businesses and wallets are those of the Population and of the History.
 	businesses []business
 	wallets    []wallet
@@ -97,12 +97,12 @@ func New(config Config) (*Generator, error) {
 	if !isSupported {
 		return nil, fmt.Errorf("chain is %q, which the load generator does not support", w.Chain)
 	}
-	return &Generator{Config: config, History: history.New(), workload: w, chain: chain, epoch: time.Now()}, nil
+	return &Generator{Config: config, History: history.New(), workload: w, chain: chain, baseTime: time.Now()}, nil
 }
 
 // ConvertTime returns the history's client time for t. Unlike the wall clock, it never steps.
 func (g *Generator) ConvertTime(t time.Time) history.Time {
-	return history.Time(g.epoch.UnixNano()).Add(g.ClockOffset + t.Sub(g.epoch))
+	return history.Time(g.baseTime.UnixNano()).Add(g.ClockOffset + t.Sub(g.baseTime))
 }
 
 func (g *Generator) getTime() history.Time { return g.ConvertTime(time.Now()) }

@@ -33,7 +33,7 @@ type SharedBudget struct {
 func (g *Generator) ListSharedBudgets() (budgets []SharedBudget) {
 	for i, description := range g.Population.Businesses {
 		if b := &g.businesses[i]; description.IsShared {
-			firstDay := g.epoch.Add(g.ClockOffset).UTC().Format(time.DateOnly)
+			firstDay := g.baseTime.Add(g.ClockOffset).UTC().Format(time.DateOnly)
 			budget := SharedBudget{Business: b.name, Signed: b.finalBudget.Signed, HasRolledOver: b.finalBudget.Day != firstDay}
 			for offset := range description.WalletCount {
 				budget.WalletsSigned += g.wallets[description.FirstWallet+offset].finalSigned

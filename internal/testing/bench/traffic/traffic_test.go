@@ -13,7 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/wire"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -90,7 +90,7 @@ func TestPipelinedEditsSurviveReordering(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-		return func(ctx context.Context, request *wire.Request) (ledger.Outcome, error) {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
 			time.Sleep(rand.N(4 * editSpacing))
 			return submit(ctx, request)
 		}

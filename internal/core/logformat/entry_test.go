@@ -1,4 +1,4 @@
-package wire
+package logformat
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 func encodeCommands(commands []Command) (encoded []byte) {
@@ -88,33 +89,33 @@ func TestCompactPaymentCannotReinterpretASignedBody(t *testing.T) {
 		request := newTestPayment(t)
 		edit(request)
 		entry := EncodeEntry(0, AppendCompactPayment(nil, request, []byte{1}))
-		if _, err := new(CommandDecoder).DecodeCommands(entry); !errors.Is(err, ErrMalformed) {
-			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
+		if _, err := new(CommandDecoder).DecodeCommands(entry); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%s: error is %v, expected codec.ErrMalformed", name, err)
 		}
 	}
 }
 
 func TestDigestCoversEveryField(t *testing.T) {
 	digests := make(map[[32]byte]int)
-	for i, edit := range []func(*Approval){
-		func(*Approval) {},
-		func(a *Approval) { a.ClusterID[0] = 1 },
-		func(a *Approval) { a.Shard = 1 },
-		func(a *Approval) { a.Business = "x" },
-		func(a *Approval) { a.Wallet = "x" },
-		func(a *Approval) { a.RequestID = "x" },
-		func(a *Approval) { a.Intent.Asset = "x" },
-		func(a *Approval) { a.Intent.Payee.Chain = api.ChainBase },
-		func(a *Approval) { a.Intent.Payee.Bytes[31] = 1 },
-		func(a *Approval) { a.Intent.Amount = 1 },
-		func(a *Approval) { a.Intent.Description = "x" },
-		func(a *Approval) { a.Transaction = []byte("x") },
-		func(a *Approval) { a.PolicyVersion.Business = 1 },
-		func(a *Approval) { a.PolicyVersion.Wallet = 1 },
-		func(a *Approval) { a.Index = 1 },
-		func(a *Approval) { a.Time = 1 },
+	for i, edit := range []func(*SigningStatement){
+		func(*SigningStatement) {},
+		func(a *SigningStatement) { a.ClusterID[0] = 1 },
+		func(a *SigningStatement) { a.Shard = 1 },
+		func(a *SigningStatement) { a.Business = "x" },
+		func(a *SigningStatement) { a.Wallet = "x" },
+		func(a *SigningStatement) { a.RequestID = "x" },
+		func(a *SigningStatement) { a.Intent.Asset = "x" },
+		func(a *SigningStatement) { a.Intent.Payee.Chain = api.ChainBase },
+		func(a *SigningStatement) { a.Intent.Payee.Bytes[31] = 1 },
+		func(a *SigningStatement) { a.Intent.Amount = 1 },
+		func(a *SigningStatement) { a.Intent.Description = "x" },
+		func(a *SigningStatement) { a.Transaction = []byte("x") },
+		func(a *SigningStatement) { a.PolicyVersion.Business = 1 },
+		func(a *SigningStatement) { a.PolicyVersion.Wallet = 1 },
+		func(a *SigningStatement) { a.Index = 1 },
+		func(a *SigningStatement) { a.Time = 1 },
 	} {
-		approval := Approval{Intent: api.Intent{Payee: api.Address{Chain: api.ChainSolana}}}
+		approval := SigningStatement{Intent: api.Intent{Payee: api.Address{Chain: api.ChainSolana}}}
 		edit(&approval)
 		if other, found := digests[approval.ComputeDigest()]; found {
 			t.Errorf("edits %d and %d give the same digest", other, i)

@@ -1,9 +1,10 @@
-package wire
+package peerproto
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // MaxReceiptKeys bounds ReceiptRequest.Keys, and so the path of a receipt to eight hashes.
@@ -31,17 +32,17 @@ func (m *ReceiptRequest) appendTo(data []byte) []byte {
 	data = binary.AppendUvarint(appendLevel(binary.AppendUvarint(data, m.Index), m.Level), uint64(len(m.Keys)))
 	for i := range m.Keys {
 		key := &m.Keys[i]
-		if data = AppendBytes(data, key.Business); key.Business == "" {
+		if data = codec.AppendBytes(data, key.Business); key.Business == "" {
 			data = append(data, key.Acknowledgement[:]...)
 		} else {
-			data = AppendBytes(AppendBytes(data, key.Wallet), key.RequestID)
+			data = codec.AppendBytes(codec.AppendBytes(data, key.Wallet), key.RequestID)
 		}
 	}
 	return data
 }
 
-func (m *ReceiptRequest) readFrom(decoder *Decoder) {
-	m.Index, m.Level = decoder.ReadUvarint(), decoder.readLevel()
+func (m *ReceiptRequest) readFrom(decoder *codec.Decoder) {
+	m.Index, m.Level = decoder.ReadUvarint(), readLevel(decoder)
 	keyCount := decoder.ReadCount(1)
 	if keyCount == 0 || keyCount > MaxReceiptKeys {
 		decoder.Fail("receipt request has no keys, or more than MaxReceiptKeys")
@@ -80,17 +81,17 @@ func (m *ReceiptReply) appendTo(data []byte) []byte {
 	return append(appendLevel(append(data, m.Root[:]...), m.Level), m.Signature[:]...)
 }
 
-func (m *ReceiptReply) readFrom(decoder *Decoder) {
+func (m *ReceiptReply) readFrom(decoder *codec.Decoder) {
 	decoder.ReadFixed(m.Root[:])
-	m.Level = decoder.readLevel()
+	m.Level = readLevel(decoder)
 	decoder.ReadFixed(m.Signature[:])
 }
 
 func appendLevel(data []byte, level api.ReceiptLevel) []byte {
-	return AppendBool(data, level == api.LevelCleared)
+	return codec.AppendBool(data, level == api.LevelCleared)
 }
 
-func (d *Decoder) readLevel() api.ReceiptLevel {
+func readLevel(d *codec.Decoder) api.ReceiptLevel {
 	if d.ReadBool() {
 		return api.LevelCleared
 	}

@@ -1,9 +1,11 @@
-package wire
+package peerproto
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -21,7 +23,7 @@ func (m *NonceRequest) appendTo(data []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(m.Count)), m.Total)
 }
 
-func (m *NonceRequest) readFrom(decoder *Decoder) {
+func (m *NonceRequest) readFrom(decoder *codec.Decoder) {
 	m.Count = readUint16[uint16](decoder)
 	m.Total = decoder.ReadUvarint()
 }
@@ -46,7 +48,7 @@ func (m *Commitments) appendTo(data []byte) []byte {
 	return data
 }
 
-func (m *Commitments) readFrom(decoder *Decoder) {
+func (m *Commitments) readFrom(decoder *codec.Decoder) {
 	m.FirstID = decoder.ReadUvarint()
 	m.Total = decoder.ReadUvarint()
 	m.Commitments = make([]frost.Commitment, decoder.ReadCount(len(frost.Commitment{})))
@@ -59,15 +61,15 @@ func (m *Commitments) readFrom(decoder *Decoder) {
 // so a collision cannot sign anything else. An agent can cause one only between its own payments.
 type RequestTag [8]byte
 
-// GetTag returns the tag of r.
-func (r *Request) GetTag() RequestTag { return RequestTag(r.Signature[:]) }
+// GetRequestTag returns the tag of r.
+func GetRequestTag(r *logformat.Request) RequestTag { return RequestTag(r.Signature[:]) }
 
 // SignRequest asks for a masked signature share. It names an evaluation and carries nothing about
 // the payment itself: the signer takes all of that from its own replica.
 type SignRequest struct {
 	// Payment is zero in a request that is sent ahead of the payment's log entry, and in its reply.
 	// Tag then identifies the payment among those of that entry.
-	Payment PaymentID
+	Payment logformat.PaymentID
 	Tag     RequestTag
 	// Index is the log index of the evaluation.
 	Index uint64
@@ -81,7 +83,7 @@ type SignRequest struct {
 	Parameters []byte
 	// Verified is the request whose signature the coordinator has verified, or nil. It is not encoded, so
 	// it reaches only the signer in the coordinator's own process.
-	Verified *Request
+	Verified *logformat.Request
 }
 
 func (*SignRequest) getKind() messageKind { return kindSignRequest }
@@ -93,11 +95,11 @@ func (m *SignRequest) appendTo(data []byte) []byte {
 	if m.Payment == 0 {
 		data = append(data, m.Tag[:]...)
 	}
-	return AppendBytes(append(data, byte(m.Signers)), m.Parameters)
+	return codec.AppendBytes(append(data, byte(m.Signers)), m.Parameters)
 }
 
-func (m *SignRequest) readFrom(decoder *Decoder) {
-	m.Payment = PaymentID(decoder.ReadUvarint())
+func (m *SignRequest) readFrom(decoder *codec.Decoder) {
+	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
 	m.Index = decoder.ReadUvarint()
 	m.Round = decoder.ReadUvarint()
 	m.NonceID = decoder.ReadUvarint()
@@ -128,7 +130,7 @@ const MaxObjectionSize = 256
 
 // SignReply answers a SignRequest.
 type SignReply struct {
-	Payment PaymentID
+	Payment logformat.PaymentID
 	Round   uint64
 	Verdict Verdict
 	// Digest is the approval digest that the signer computed. It is not set for VerdictAbstain.
@@ -136,7 +138,7 @@ type SignReply struct {
 	// R and Masked are set for VerdictApprove. R is the signer's public nonce data.
 	R      []byte
 	Masked group.Scalar
-	// Objection and Signature, which is the result of SignObjection, are set for VerdictObject.
+	// Objection and Signature, which is the result of logformat.SignObjection, are set for VerdictObject.
 	Objection string
 	Signature *[64]byte
 }
@@ -148,16 +150,16 @@ func (m *SignReply) appendTo(data []byte) []byte {
 	data = append(data, byte(m.Verdict))
 	switch m.Verdict {
 	case VerdictApprove:
-		return append(AppendBytes(append(data, m.Digest[:]...), m.R), m.Masked[:]...)
+		return append(codec.AppendBytes(append(data, m.Digest[:]...), m.R), m.Masked[:]...)
 	case VerdictObject:
-		return append(AppendBytes(append(data, m.Digest[:]...), m.Objection), m.Signature[:]...)
+		return append(codec.AppendBytes(append(data, m.Digest[:]...), m.Objection), m.Signature[:]...)
 	default:
 		return data
 	}
 }
 
-func (m *SignReply) readFrom(decoder *Decoder) {
-	m.Payment = PaymentID(decoder.ReadUvarint())
+func (m *SignReply) readFrom(decoder *codec.Decoder) {
+	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
 	m.Round = decoder.ReadUvarint()
 	m.Verdict = Verdict(decoder.ReadUint8())
 	switch m.Verdict {
@@ -183,18 +185,18 @@ func (m *SignReply) readFrom(decoder *Decoder) {
 type Objection struct {
 	// Index is the log index of the evaluation.
 	Index uint64
-	Abort
+	logformat.Abort
 }
 
 func (*Objection) getKind() messageKind { return kindObjection }
 
 func (m *Objection) appendTo(data []byte) []byte {
-	return m.appendFields(append(binary.AppendUvarint(data, m.Index), m.Signature[:]...))
+	return m.AppendFields(append(binary.AppendUvarint(data, m.Index), m.Signature[:]...))
 }
 
-func (m *Objection) readFrom(decoder *Decoder) {
+func (m *Objection) readFrom(decoder *codec.Decoder) {
 	m.Index = decoder.ReadUvarint()
-	if m.Abort = *decoder.readAbort(true); len(m.Message) > MaxObjectionSize {
+	if m.Abort = *logformat.ReadAbort(decoder, true); len(m.Message) > MaxObjectionSize {
 		decoder.Fail("objection exceeds MaxObjectionSize")
 	}
 }
@@ -202,7 +204,7 @@ func (m *Objection) readFrom(decoder *Decoder) {
 // CancelRequest withdraws the sender's SignRequest with the same fields. It is sent only for ECDSA, whose
 // signers keep a session for each round.
 type CancelRequest struct {
-	Payment      PaymentID
+	Payment      logformat.PaymentID
 	Index, Round uint64
 }
 
@@ -215,51 +217,51 @@ func (m *CancelRequest) appendTo(data []byte) []byte {
 	return data
 }
 
-func (m *CancelRequest) readFrom(decoder *Decoder) {
-	m.Payment = PaymentID(decoder.ReadUvarint())
+func (m *CancelRequest) readFrom(decoder *codec.Decoder) {
+	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
 	m.Index = decoder.ReadUvarint()
 	m.Round = decoder.ReadUvarint()
 }
 
 // OpenRequest asks a replica for its plain mask share of a sealed payment.
 type OpenRequest struct {
-	Payment PaymentID
-	// NeedsSignature asks for MaskShare.Signature, which only a Failure uses.
+	Payment logformat.PaymentID
+	// NeedsSignature asks for MaskShare.Signature, which only a logformat.Failure uses.
 	NeedsSignature bool
 }
 
 func (*OpenRequest) getKind() messageKind { return kindOpenRequest }
 
 func (m *OpenRequest) appendTo(data []byte) []byte {
-	return AppendBool(binary.AppendUvarint(data, uint64(m.Payment)), m.NeedsSignature)
+	return codec.AppendBool(binary.AppendUvarint(data, uint64(m.Payment)), m.NeedsSignature)
 }
 
-func (m *OpenRequest) readFrom(decoder *Decoder) {
-	m.Payment, m.NeedsSignature = PaymentID(decoder.ReadUvarint()), decoder.ReadBool()
+func (m *OpenRequest) readFrom(decoder *codec.Decoder) {
+	m.Payment, m.NeedsSignature = logformat.PaymentID(decoder.ReadUvarint()), decoder.ReadBool()
 }
 
 // MaskShare is an operator's share of the mask of a payment's seal.
 type MaskShare struct {
-	Payment PaymentID
+	Payment logformat.PaymentID
 	Share   group.Scalar
 	// IsFast says that Share is bound to the head after the seal's entry, so that it takes four to open the seal.
 	IsFast bool
-	// Signature is the result of SignMaskShare, or nil.
+	// Signature is the result of logformat.SignMaskShare, or nil.
 	Signature *[64]byte
 }
 
 func (*MaskShare) getKind() messageKind { return kindMaskShare }
 
 func (m *MaskShare) appendTo(data []byte) []byte {
-	data = AppendBool(append(binary.AppendUvarint(data, uint64(m.Payment)), m.Share[:]...), m.IsFast)
-	if data = AppendBool(data, m.Signature != nil); m.Signature != nil {
+	data = codec.AppendBool(append(binary.AppendUvarint(data, uint64(m.Payment)), m.Share[:]...), m.IsFast)
+	if data = codec.AppendBool(data, m.Signature != nil); m.Signature != nil {
 		data = append(data, m.Signature[:]...)
 	}
 	return data
 }
 
-func (m *MaskShare) readFrom(decoder *Decoder) {
-	m.Payment = PaymentID(decoder.ReadUvarint())
+func (m *MaskShare) readFrom(decoder *codec.Decoder) {
+	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
 	decoder.ReadFixed(m.Share[:])
 	if m.IsFast = decoder.ReadBool(); decoder.ReadBool() {
 		m.Signature = new([64]byte)

@@ -1,4 +1,4 @@
-package wire
+package peerproto
 
 import (
 	"cmp"
@@ -6,71 +6,72 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // SignedHead is an operator's signed statement of its replica's hash chain at one applied index.
 // Index zero stands for no head, and has no signature.
 type SignedHead struct {
 	Operator cluster.Operator
-	// Epoch is the index of the shard's latest offline recovery, or zero.
-	Epoch, Index uint64
-	// EpochTime is the Time of that recovery's Epoch.
-	EpochTime uint64
-	Hash      [32]byte
-	Signature [64]byte
+	// RecoveryIndex is the index of the shard's latest offline recovery, or zero.
+	RecoveryIndex, Index uint64
+	// RecoveryTime is the Time of that recovery's RecoveryID.
+	RecoveryTime uint64
+	Hash         [32]byte
+	Signature    [64]byte
 }
 
-// Epoch identifies an offline recovery. The index alone does not, because two recoveries can continue from
+// RecoveryID identifies an offline recovery. The index alone does not, because two recoveries can continue from
 // one backup, and a later one from an older backup.
-type Epoch struct {
+type RecoveryID struct {
 	// Time is the Unix time of the plan in milliseconds. It is zero for a recovery by an earlier release.
 	Time, Index uint64
 }
 
-// Compare orders epochs from the earliest recovery to the latest.
-func (e Epoch) Compare(other Epoch) int {
+// Compare orders IDs from the earliest recovery to the latest.
+func (e RecoveryID) Compare(other RecoveryID) int {
 	return cmp.Or(cmp.Compare(e.Time, other.Time), cmp.Compare(e.Index, other.Index))
 }
 
-// GetEpoch returns the recovery after which h was signed.
-func (h *SignedHead) GetEpoch() Epoch { return Epoch{h.EpochTime, h.Epoch} }
+// GetRecoveryID returns the recovery after which h was signed.
+func (h *SignedHead) GetRecoveryID() RecoveryID { return RecoveryID{h.RecoveryTime, h.RecoveryIndex} }
 
-// flagEpochTime is set in the operator's byte of an encoded head if an EpochTime follows.
-const flagEpochTime = 0x80
+// flagRecoveryTime is set in the operator's byte of an encoded head if a RecoveryTime follows.
+const flagRecoveryTime = 0x80
 
 // AppendStatement appends the bytes that h.Signature signs.
 func (h *SignedHead) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
-	if h.EpochTime == 0 {
+	if h.RecoveryTime == 0 {
 		statement = append(statement, "cuvane-head-v2\n"...)
 	} else {
-		statement = binary.BigEndian.AppendUint64(append(statement, "cuvane-head-v3\n"...), h.EpochTime)
+		statement = binary.BigEndian.AppendUint64(append(statement, "cuvane-head-v3\n"...), h.RecoveryTime)
 	}
 	statement = append(statement, clusterID[:]...)
-	statement = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(statement, uint16(shard)), h.Epoch)
+	statement = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(statement, uint16(shard)), h.RecoveryIndex)
 	return append(binary.BigEndian.AppendUint64(statement, h.Index), h.Hash[:]...)
 }
 
 // Append appends the encoding of h.
 func (h *SignedHead) Append(data []byte) []byte {
-	if h.EpochTime == 0 {
+	if h.RecoveryTime == 0 {
 		data = append(data, byte(h.Operator))
 	} else {
-		data = binary.AppendUvarint(append(data, byte(h.Operator)|flagEpochTime), h.EpochTime)
+		data = binary.AppendUvarint(append(data, byte(h.Operator)|flagRecoveryTime), h.RecoveryTime)
 	}
-	data = binary.AppendUvarint(binary.AppendUvarint(data, h.Epoch), h.Index)
+	data = binary.AppendUvarint(binary.AppendUvarint(data, h.RecoveryIndex), h.Index)
 	return append(append(data, h.Hash[:]...), h.Signature[:]...)
 }
 
 // ReadSignedHead reads what SignedHead.Append wrote.
-func (d *Decoder) ReadSignedHead() SignedHead {
+func ReadSignedHead(d *codec.Decoder) SignedHead {
 	operatorByte := d.ReadUint8()
-	head := SignedHead{Operator: cluster.Operator(operatorByte &^ flagEpochTime)}
-	if operatorByte&flagEpochTime != 0 {
-		if head.EpochTime = d.ReadUvarint(); head.EpochTime == 0 {
-			d.Fail("head has epoch time 0")
+	head := SignedHead{Operator: cluster.Operator(operatorByte &^ flagRecoveryTime)}
+	if operatorByte&flagRecoveryTime != 0 {
+		if head.RecoveryTime = d.ReadUvarint(); head.RecoveryTime == 0 {
+			d.Fail("head has recovery time 0")
 		}
 	}
-	head.Epoch, head.Index = d.ReadUvarint(), d.ReadUvarint()
+	head.RecoveryIndex, head.Index = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(head.Hash[:])
 	d.ReadFixed(head.Signature[:])
 	if !head.Operator.IsValid() {
@@ -92,7 +93,7 @@ func (c Certificate) GetLowestHead() SignedHead {
 
 // Append appends the encoding of c.
 func (c Certificate) Append(data []byte) []byte {
-	data = AppendBool(data, len(c) > 0)
+	data = codec.AppendBool(data, len(c) > 0)
 	for i := range c {
 		data = c[i].Append(data)
 	}
@@ -100,13 +101,13 @@ func (c Certificate) Append(data []byte) []byte {
 }
 
 // ReadCertificate reads what Certificate.Append wrote.
-func (d *Decoder) ReadCertificate() Certificate {
+func ReadCertificate(d *codec.Decoder) Certificate {
 	if !d.ReadBool() {
 		return nil
 	}
 	certificate := make(Certificate, cluster.Threshold)
 	for i := range certificate {
-		certificate[i] = d.ReadSignedHead()
+		certificate[i] = ReadSignedHead(d)
 	}
 	return certificate
 }
@@ -129,11 +130,11 @@ func (*Heads) getKind() messageKind { return kindHeads }
 func (m *Heads) appendTo(data []byte) []byte {
 	data = m.Certificate.Append(m.Head.Append(data))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Query), m.Answer)
-	return AppendBool(AppendBool(data, m.NeedsHeads), m.IsBlocked)
+	return codec.AppendBool(codec.AppendBool(data, m.NeedsHeads), m.IsBlocked)
 }
 
-func (m *Heads) readFrom(decoder *Decoder) {
-	m.Head, m.Certificate = decoder.ReadSignedHead(), decoder.ReadCertificate()
+func (m *Heads) readFrom(decoder *codec.Decoder) {
+	m.Head, m.Certificate = ReadSignedHead(decoder), ReadCertificate(decoder)
 	m.Query, m.Answer = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.NeedsHeads, m.IsBlocked = decoder.ReadBool(), decoder.ReadBool()
 }

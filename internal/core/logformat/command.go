@@ -1,10 +1,11 @@
-package wire
+package logformat
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
@@ -128,13 +129,13 @@ func (r *Request) AppendSignedCall(destination []byte) []byte {
 }
 
 func appendCall[T string | []byte](destination []byte, call *SignedCall, target T, body []byte) []byte {
-	destination = AppendBytes(append(destination, byte(call.Kind)), target)
+	destination = codec.AppendBytes(append(destination, byte(call.Kind)), target)
 	destination = binary.AppendVarint(append(destination, call.Key[:]...), call.Timestamp)
-	return AppendBytes(append(destination, call.Signature[:]...), body)
+	return codec.AppendBytes(append(destination, call.Signature[:]...), body)
 }
 
 // ReadSignedCall reads what AppendSignedCall wrote. The body aliases the input.
-func (d *Decoder) ReadSignedCall() SignedCall {
+func ReadSignedCall(d *codec.Decoder) SignedCall {
 	call := SignedCall{Kind: RequestKind(d.ReadUint8()), Target: d.ReadString()}
 	if call.Kind < PutBusiness || call.Kind > lastRequestKind {
 		d.Fail("unknown request kind")
@@ -156,13 +157,13 @@ func AppendRequest(commands []byte, request *Request) []byte {
 // as in CompactPayment.
 func AppendCompactPayment(commands []byte, r *Request, transaction []byte) []byte {
 	commands = append(commands, tagCompactPayment)
-	commands = AppendBytes(AppendBytes(AppendBytes(commands, r.Business), r.Wallet), r.RequestID)
+	commands = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(commands, r.Business), r.Wallet), r.RequestID)
 	commands = binary.AppendVarint(append(commands, r.Key[:]...), r.Timestamp)
 	commands = AppendIntent(append(commands, r.Signature[:]...), &r.Intent)
-	return AppendBytes(append(commands, r.amountDecimals), transaction)
+	return codec.AppendBytes(append(commands, r.amountDecimals), transaction)
 }
 
-func (d *Decoder) readCompactPayment() *CompactPayment {
+func readCompactPayment(d *codec.Decoder) *CompactPayment {
 	payment := new(CompactPayment)
 	r := &payment.Request
 	business, wallet, requestID := d.ReadBytes(), d.ReadBytes(), d.ReadBytes()
@@ -171,7 +172,7 @@ func (d *Decoder) readCompactPayment() *CompactPayment {
 	d.ReadFixed(r.Key[:])
 	r.Timestamp = d.ReadVarint()
 	d.ReadFixed(r.Signature[:])
-	r.Intent = d.ReadIntent()
+	r.Intent = ReadIntent(d)
 	r.amountDecimals = d.ReadUint8()
 	for i, id := range [...]string{r.Business, r.Wallet, r.RequestID} {
 		if api.CheckID(idFields[i], id) != nil {
@@ -189,10 +190,10 @@ func (d *Decoder) readCompactPayment() *CompactPayment {
 func AppendSeal(commands []byte, seal Seal) []byte {
 	commands = binary.AppendUvarint(append(commands, tagSeal), uint64(seal.Payment))
 	commands = append(append(commands, seal.Digest[:]...), byte(seal.Signers))
-	return append(AppendBytes(commands, seal.R), seal.Masked[:]...)
+	return append(codec.AppendBytes(commands, seal.R), seal.Masked[:]...)
 }
 
-func (d *Decoder) readSeal() (seal Seal) {
+func readSeal(d *codec.Decoder) (seal Seal) {
 	seal.Payment = PaymentID(d.ReadUvarint())
 	d.ReadFixed(seal.Digest[:])
 	seal.Signers, seal.R = cluster.OperatorSet(d.ReadUint8()), d.ReadBytes()
@@ -203,20 +204,20 @@ func (d *Decoder) readSeal() (seal Seal) {
 // AppendRecord appends the command for record.
 func AppendRecord(commands []byte, record Record) []byte {
 	commands = binary.AppendUvarint(append(commands, tagRecord), uint64(record.Payment))
-	return append(AppendBool(AppendBytes(commands, record.Signature), record.OmitsR), byte(record.Faulty))
+	return append(codec.AppendBool(codec.AppendBytes(commands, record.Signature), record.OmitsR), byte(record.Faulty))
 }
 
-func (d *Decoder) readRecord() Record {
+func readRecord(d *codec.Decoder) Record {
 	return Record{PaymentID(d.ReadUvarint()), d.ReadBytes(), d.ReadBool(), cluster.OperatorSet(d.ReadUint8())}
 }
 
 // AppendKeyMessage appends the command for message.
 func AppendKeyMessage(commands []byte, message KeyMessage) []byte {
 	commands = binary.AppendUvarint(append(commands, tagKeyMessage, byte(message.Kind)), uint64(message.Batch))
-	return append(AppendBytes(append(commands, byte(message.Operator)), message.Data), message.Signature[:]...)
+	return append(codec.AppendBytes(append(commands, byte(message.Operator)), message.Data), message.Signature[:]...)
 }
 
-func (d *Decoder) readKeyMessage() (message KeyMessage) {
+func readKeyMessage(d *codec.Decoder) (message KeyMessage) {
 	message.Kind, message.Batch = KeyMessageKind(d.ReadUint8()), KeyBatchID(d.ReadUvarint())
 	message.Operator, message.Data = cluster.Operator(d.ReadUint8()), d.ReadBytes()
 	d.ReadFixed(message.Signature[:])
@@ -239,7 +240,7 @@ func (f *FreezeAll) Append(destination []byte) []byte {
 }
 
 // ReadFreezeAll reads what FreezeAll.Append wrote.
-func (d *Decoder) ReadFreezeAll() FreezeAll {
+func ReadFreezeAll(d *codec.Decoder) FreezeAll {
 	freeze := FreezeAll{Operator: cluster.Operator(d.ReadUint8()), Nonce: d.ReadUvarint()}
 	d.ReadFixed(freeze.Signature[:])
 	return freeze

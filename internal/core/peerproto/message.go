@@ -1,4 +1,5 @@
-package wire
+// Package peerproto defines the messages between nodes. Unlike the formats of package logformat, a release may replace them.
+package peerproto
 
 import (
 	"encoding/binary"
@@ -7,17 +8,19 @@ import (
 	"sync"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// PeerVersion is the version of the encodings of all messages, those of packages replica and server
+// Version is the version of the encodings of all messages, those of packages replica and server
 // included. Nodes connect only if theirs are equal, so every change of an encoding must raise it.
-const PeerVersion = 9
+const Version = 9
 
-// Message is a message from one node to another. The link's handshake carries PeerVersion.
+// Message is a message from one node to another. The link's handshake carries Version.
 type Message interface {
 	getKind() messageKind
 	appendTo(data []byte) []byte
-	readFrom(decoder *Decoder)
+	readFrom(decoder *codec.Decoder)
 }
 
 type messageKind uint8
@@ -103,25 +106,25 @@ func AppendMessage(data []byte, shard cluster.Shard, message Message) []byte {
 	return message.appendTo(binary.AppendUvarint(data, uint64(shard)))
 }
 
-// decoders spares each message an allocation, because a Decoder escapes through Message.readFrom.
-var decoders = sync.Pool{New: func() any { return new(Decoder) }}
+// decoders spares each message an allocation, because a codec.Decoder escapes through Message.readFrom.
+var decoders = sync.Pool{New: func() any { return new(codec.Decoder) }}
 
 // DecodeMessage inverts AppendMessage. Only an ECDSAMessage aliases data.
 func DecodeMessage(data []byte) (cluster.Shard, Message, error) {
-	decoder := decoders.Get().(*Decoder)
+	decoder := decoders.Get().(*codec.Decoder)
 	defer decoders.Put(decoder)
-	*decoder = Decoder{data: data, copiesBytes: true}
+	*decoder = codec.NewCopyingDecoder(data)
 	kind := messageKind(decoder.ReadUint8())
 	message := newMessage(kind)
 	if message == nil {
-		return 0, nil, fmt.Errorf("%w: unknown peer message kind %d", ErrMalformed, kind)
+		return 0, nil, fmt.Errorf("%w: unknown peer message kind %d", codec.ErrMalformed, kind)
 	}
 	shard := readUint16[cluster.Shard](decoder)
 	message.readFrom(decoder)
 	return shard, message, decoder.Finish()
 }
 
-func readUint16[T ~uint16](decoder *Decoder) T {
+func readUint16[T ~uint16](decoder *codec.Decoder) T {
 	value := decoder.ReadUvarint()
 	if value > math.MaxUint16 {
 		decoder.Fail("value exceeds 16 bits")
@@ -149,27 +152,27 @@ type ReplicaMessage struct {
 	IsBulk bool
 }
 
-func (*ReplicaMessage) getKind() messageKind          { return kindReplica }
-func (m *ReplicaMessage) appendTo(data []byte) []byte { return AppendBytes(data, m.Data) }
-func (m *ReplicaMessage) readFrom(decoder *Decoder)   { m.Data = decoder.ReadBytes() }
+func (*ReplicaMessage) getKind() messageKind              { return kindReplica }
+func (m *ReplicaMessage) appendTo(data []byte) []byte     { return codec.AppendBytes(data, m.Data) }
+func (m *ReplicaMessage) readFrom(decoder *codec.Decoder) { m.Data = decoder.ReadBytes() }
 
-// KeyProposal asks a shard's leader to append the sender's KeyMessage, or any operator's complaint.
-type KeyProposal struct{ KeyMessage }
+// KeyProposal asks a shard's leader to append the sender's logformat.KeyMessage, or any operator's complaint.
+type KeyProposal struct{ logformat.KeyMessage }
 
 func (*KeyProposal) getKind() messageKind { return kindKeyMessage }
 
 func (m *KeyProposal) appendTo(data []byte) []byte {
 	data = binary.AppendUvarint(append(data, byte(m.Kind), byte(m.Operator)), uint64(m.Batch))
-	return append(AppendBytes(data, m.Data), m.Signature[:]...)
+	return append(codec.AppendBytes(data, m.Data), m.Signature[:]...)
 }
 
-func (m *KeyProposal) readFrom(decoder *Decoder) {
-	m.Kind = KeyMessageKind(decoder.ReadUint8())
+func (m *KeyProposal) readFrom(decoder *codec.Decoder) {
+	m.Kind = logformat.KeyMessageKind(decoder.ReadUint8())
 	m.Operator = cluster.Operator(decoder.ReadUint8())
-	m.Batch = KeyBatchID(decoder.ReadUvarint())
+	m.Batch = logformat.KeyBatchID(decoder.ReadUvarint())
 	m.Data = decoder.ReadBytes()
 	decoder.ReadFixed(m.Signature[:])
-	if m.Kind < KeyDealing || m.Kind > KeyTimeout {
+	if m.Kind < logformat.KeyDealing || m.Kind > logformat.KeyTimeout {
 		decoder.Fail("unknown key message kind")
 	}
 }

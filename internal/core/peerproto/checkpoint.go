@@ -1,9 +1,10 @@
-package wire
+package peerproto
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // MoveRequest asks another node of the sender's operator to take over its replica of a shard.
@@ -11,7 +12,7 @@ type MoveRequest struct{}
 
 func (*MoveRequest) getKind() messageKind        { return kindMoveRequest }
 func (*MoveRequest) appendTo(data []byte) []byte { return data }
-func (*MoveRequest) readFrom(*Decoder)           {}
+func (*MoveRequest) readFrom(*codec.Decoder)     {}
 
 // CheckpointRequest asks a replica to offer its checkpoints with an index above After, and a leader
 // that has none to start one.
@@ -24,10 +25,10 @@ type CheckpointRequest struct {
 func (*CheckpointRequest) getKind() messageKind { return kindCheckpointRequest }
 
 func (m *CheckpointRequest) appendTo(data []byte) []byte {
-	return AppendBool(binary.AppendUvarint(data, m.After), m.OmitsLog)
+	return codec.AppendBool(binary.AppendUvarint(data, m.After), m.OmitsLog)
 }
 
-func (m *CheckpointRequest) readFrom(decoder *Decoder) {
+func (m *CheckpointRequest) readFrom(decoder *codec.Decoder) {
 	m.After, m.OmitsLog = decoder.ReadUvarint(), decoder.ReadBool()
 }
 
@@ -53,7 +54,7 @@ func (m *CheckpointOffer) appendContent(data []byte) []byte {
 	for _, value := range [...]uint64{m.BaseIndex, m.BaseTerm, m.Index, m.Term, m.Size, m.MaxFieldSize} {
 		data = binary.AppendUvarint(data, value)
 	}
-	return append(AppendBytes(data, m.Membership), m.Digest[:]...)
+	return append(codec.AppendBytes(data, m.Membership), m.Digest[:]...)
 }
 
 // AppendStatement appends the bytes that m.Signature signs.
@@ -65,10 +66,10 @@ func (m *CheckpointOffer) AppendStatement(statement []byte, clusterID cluster.ID
 func (*CheckpointOffer) getKind() messageKind { return kindCheckpointOffer }
 
 func (m *CheckpointOffer) appendTo(data []byte) []byte {
-	return append(AppendBool(m.appendContent(data), m.IsSigned), m.Signature[:]...)
+	return append(codec.AppendBool(m.appendContent(data), m.IsSigned), m.Signature[:]...)
 }
 
-func (m *CheckpointOffer) readFrom(decoder *Decoder) {
+func (m *CheckpointOffer) readFrom(decoder *codec.Decoder) {
 	m.BaseIndex, m.BaseTerm = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Index, m.Term, m.Size = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.MaxFieldSize, m.Membership = decoder.ReadUvarint(), decoder.ReadBytes()
@@ -85,10 +86,10 @@ type StreamCursor struct {
 }
 
 func (c *StreamCursor) appendTo(data []byte) []byte {
-	return binary.AppendUvarint(AppendBytes(data, c.Key), c.Skip)
+	return binary.AppendUvarint(codec.AppendBytes(data, c.Key), c.Skip)
 }
 
-func (c *StreamCursor) readFrom(decoder *Decoder) {
+func (c *StreamCursor) readFrom(decoder *codec.Decoder) {
 	c.Key, c.Skip = decoder.ReadBytes(), decoder.ReadUvarint()
 }
 
@@ -103,10 +104,10 @@ type ChunkRequest struct {
 func (*ChunkRequest) getKind() messageKind { return kindChunkRequest }
 
 func (m *ChunkRequest) appendTo(data []byte) []byte {
-	return AppendBool(m.Cursor.appendTo(binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)), m.IsRenewal)
+	return codec.AppendBool(m.Cursor.appendTo(binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)), m.IsRenewal)
 }
 
-func (m *ChunkRequest) readFrom(decoder *Decoder) {
+func (m *ChunkRequest) readFrom(decoder *codec.Decoder) {
 	m.Index, m.Offset = decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.Cursor.readFrom(decoder)
 	m.IsRenewal = decoder.ReadBool()
@@ -131,10 +132,10 @@ func (*Chunk) getKind() messageKind { return kindChunk }
 
 func (m *Chunk) appendTo(data []byte) []byte {
 	data = binary.AppendUvarint(binary.AppendUvarint(data, m.Index), m.Offset)
-	return AppendBool(m.Next.appendTo(AppendBytes(data, m.Data)), m.IsMissing)
+	return codec.AppendBool(m.Next.appendTo(codec.AppendBytes(data, m.Data)), m.IsMissing)
 }
 
-func (m *Chunk) readFrom(decoder *Decoder) {
+func (m *Chunk) readFrom(decoder *codec.Decoder) {
 	m.Index, m.Offset, m.Data = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBytes()
 	m.Next.readFrom(decoder)
 	m.IsMissing = decoder.ReadBool()

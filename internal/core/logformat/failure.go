@@ -1,4 +1,4 @@
-package wire
+package logformat
 
 import (
 	"crypto/ed25519"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
@@ -50,7 +51,7 @@ func AppendFailure(commands []byte, failure *Failure) []byte {
 	return commands
 }
 
-func (d *Decoder) readFailure() *Failure {
+func readFailure(d *codec.Decoder) *Failure {
 	failure := &Failure{Payment: PaymentID(d.ReadUvarint()), Faulty: cluster.OperatorSet(d.ReadUint8())}
 	if failure.Holders = cluster.OperatorSet(d.ReadUint8()); failure.Holders&^cluster.AllOperators != 0 {
 		d.Fail("failure has a holder that is no operator")

@@ -1,10 +1,11 @@
-package wire
+package peerproto
 
 import (
 	"encoding/binary"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // NodeStatus is what each node regularly tells every other. It steers routing, leader placement and
@@ -65,18 +66,18 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	}
 	data = binary.AppendUvarint(data, uint64(m.Weight))
 	data = appendNodes(appendNodes(data, m.Responsive), m.Unstocked)
-	data = append(AppendBool(AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
+	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(len(m.Shards)))
 	for _, shard := range m.Shards {
 		for _, value := range [...]uint64{uint64(shard.Shard), shard.Term, uint64(shard.Leader), shard.Load, shard.Applied, shard.BaseIndex, shard.WalletCount} {
 			data = binary.AppendUvarint(data, value)
 		}
-		data = append(AppendBool(AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
+		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
 	}
 	return data
 }
 
-func (m *NodeStatus) readFrom(decoder *Decoder) {
+func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	const minShardStatusSize = 13
 	m.WallTime, m.SteadyTime = decoder.ReadVarint(), decoder.ReadVarint()
 	m.SentAt = time.Duration(decoder.ReadVarint())
@@ -115,7 +116,7 @@ func appendNodes(data []byte, nodes []cluster.NodeID) []byte {
 	return data
 }
 
-func readNodes(decoder *Decoder) []cluster.NodeID {
+func readNodes(decoder *codec.Decoder) []cluster.NodeID {
 	count := decoder.ReadCount(1)
 	if count > cluster.OperatorCount*cluster.MaxNodeNumber {
 		decoder.Fail("too many nodes in a status")

@@ -1,4 +1,4 @@
-package wire
+package peerproto
 
 // MeasurePayload returns the length of the byte strings in a message to a shard. The rest of such a
 // message has a small, fixed size.

@@ -1,10 +1,11 @@
-package wire
+package logformat
 
 import (
 	"crypto/ed25519"
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // Abort refuses a payment with signer_disagreement. It is a no-op in the same cases as a Seal and, from
@@ -41,16 +42,17 @@ func AppendAbort(commands []byte, abort Abort) []byte {
 	} else {
 		commands = append(append(commands, tagSignedAbort), abort.Signature[:]...)
 	}
-	return abort.appendFields(commands)
+	return abort.AppendFields(commands)
 }
 
-// appendFields appends all fields but Signature.
-func (a *Abort) appendFields(data []byte) []byte {
+// AppendFields appends all fields but Signature.
+func (a *Abort) AppendFields(data []byte) []byte {
 	data = binary.AppendUvarint(data, uint64(a.Payment))
-	return AppendBytes(append(append(data, a.Digest[:]...), byte(a.Objector)), a.Message)
+	return codec.AppendBytes(append(append(data, a.Digest[:]...), byte(a.Objector)), a.Message)
 }
 
-func (d *Decoder) readAbort(isSigned bool) *Abort {
+// ReadAbort reads what Abort.AppendFields wrote, after a signature if isSigned is set.
+func ReadAbort(d *codec.Decoder, isSigned bool) *Abort {
 	abort := new(Abort)
 	if isSigned {
 		if d.ReadFixed(abort.Signature[:]); abort.Signature == [64]byte{} {

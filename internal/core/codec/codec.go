@@ -1,6 +1,5 @@
-// Package wire defines the binary formats that nodes exchange and store: log entries with their
-// commands, peer messages, and the approval digest.
-package wire
+// Package codec has the primitives of all binary encodings: log entries, stored records and peer messages.
+package codec
 
 import (
 	"bytes"
@@ -11,8 +10,12 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
-// ErrMalformed reports bytes that no encoder in this package produces.
+// ErrMalformed reports bytes that no encoder produces.
 var ErrMalformed = errors.New("malformed encoding")
+
+// ErrUnknownVersion reports data that a later release wrote. It must not be skipped like malformed
+// data, because replicas that understand it would then diverge from those that do not.
+var ErrUnknownVersion = errors.New("unknown format version")
 
 // AppendBytes appends value with its length as a prefix.
 func AppendBytes[T ~[]byte | ~string](destination []byte, value T) []byte {
@@ -43,6 +46,9 @@ type Decoder struct {
 
 // NewDecoder returns a Decoder that reads from data.
 func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
+
+// NewCopyingDecoder returns a Decoder whose ReadBytes does not alias data.
+func NewCopyingDecoder(data []byte) Decoder { return Decoder{data: data, copiesBytes: true} }
 
 // Len returns the number of unread bytes, which is zero after an error.
 func (d *Decoder) Len() int { return len(d.data) }
@@ -130,12 +136,13 @@ func (d *Decoder) ReadFixed(destination []byte) {
 // NewDecoder.
 func (d *Decoder) ReadBytes() []byte {
 	if d.copiesBytes {
-		return bytes.Clone(d.readAliasedBytes())
+		return bytes.Clone(d.ReadAliasedBytes())
 	}
-	return d.readAliasedBytes()
+	return d.ReadAliasedBytes()
 }
 
-func (d *Decoder) readAliasedBytes() []byte {
+// ReadAliasedBytes is ReadBytes with a result that always aliases the input.
+func (d *Decoder) ReadAliasedBytes() []byte {
 	if value := d.consume(d.ReadUvarint()); len(value) > 0 {
 		return value
 	}
@@ -143,7 +150,7 @@ func (d *Decoder) readAliasedBytes() []byte {
 }
 
 // ReadString reads what AppendBytes wrote, as a copy.
-func (d *Decoder) ReadString() string { return string(d.readAliasedBytes()) }
+func (d *Decoder) ReadString() string { return string(d.ReadAliasedBytes()) }
 
 // ReadAddress reads what AppendAddress wrote.
 func (d *Decoder) ReadAddress() api.Address {

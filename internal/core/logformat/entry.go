@@ -1,9 +1,12 @@
-package wire
+// Package logformat defines the permanent formats of a shard's log: entries, their commands, and the
+// statements that operators sign about them.
+package logformat
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
+
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // EntryVersion selects the commands that a log entry may hold and the rules that the ledger applies to
@@ -41,10 +44,6 @@ const (
 	tagCheckpointWithLog
 )
 
-// ErrUnknownVersion reports data that a later release wrote. It must not be skipped like malformed
-// data, because replicas that understand it would then diverge from those that do not.
-var ErrUnknownVersion = errors.New("unknown format version")
-
 // EncodeEntry returns the log entry for concatenated commands. stamp is the leader's Unix time in
 // milliseconds, below 2^48.
 func EncodeEntry(stamp int64, commands []byte) []byte {
@@ -69,10 +68,10 @@ func ReadStamp(entry []byte) (int64, bool) {
 	return int64(binary.BigEndian.Uint16(entry[1:]))<<32 | int64(binary.BigEndian.Uint32(entry[3:])), true
 }
 
-// CheckVersion returns ErrUnknownVersion if entry has a later version than this release reads.
+// CheckVersion returns codec.ErrUnknownVersion if entry has a later version than this release reads.
 func CheckVersion(entry []byte) error {
 	if version := ReadEntryVersion(entry); version > CurrentEntryVersion {
-		return fmt.Errorf("%w: entry has version %d, expected %d", ErrUnknownVersion, version, CurrentEntryVersion)
+		return fmt.Errorf("%w: entry has version %d, expected %d", codec.ErrUnknownVersion, version, CurrentEntryVersion)
 	}
 	return nil
 }
@@ -98,14 +97,14 @@ func (c *CommandDecoder) Reset() {
 }
 
 // DecodeCommands returns the commands of entry, up to the first malformed one, for which it returns
-// ErrMalformed. Byte slices in the commands alias entry. The result, and each Seal and Record in it, is
+// codec.ErrMalformed. Byte slices in the commands alias entry. The result, and each Seal and Record in it, is
 // valid until the next call.
 func (c *CommandDecoder) DecodeCommands(entry []byte) ([]Command, error) {
 	c.Reset()
 	if _, ok := ReadStamp(entry); !ok {
-		return nil, fmt.Errorf("%w: invalid entry header", ErrMalformed)
+		return nil, fmt.Errorf("%w: invalid entry header", codec.ErrMalformed)
 	}
-	for d := NewDecoder(entry[entryHeaderSize:]); d.Len() > 0; {
+	for d := codec.NewDecoder(entry[entryHeaderSize:]); d.Len() > 0; {
 		command := c.readCommand(&d, ReadEntryVersion(entry))
 		if err := d.Err(); err != nil {
 			return c.commands, err
@@ -115,41 +114,41 @@ func (c *CommandDecoder) DecodeCommands(entry []byte) ([]Command, error) {
 	return c.commands, nil
 }
 
-func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
+func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Command {
 	switch d.ReadUint8() {
 	case tagRequest:
-		if call := d.ReadSignedCall(); call.Kind.IsKnownAt(version) {
+		if call := ReadSignedCall(d); call.Kind.IsKnownAt(version) {
 			return &call
 		}
 	case tagCompactPayment:
-		return d.readCompactPayment()
+		return readCompactPayment(d)
 	case tagSeal:
-		c.seals = append(c.seals, d.readSeal())
+		c.seals = append(c.seals, readSeal(d))
 		return &c.seals[len(c.seals)-1]
 	case tagAbort:
-		return d.readAbort(false)
+		return ReadAbort(d, false)
 	case tagSignedAbort:
 		if version >= EntryVersion2 {
-			return d.readAbort(true)
+			return ReadAbort(d, true)
 		}
 	case tagRecord:
-		c.records = append(c.records, d.readRecord())
+		c.records = append(c.records, readRecord(d))
 		return &c.records[len(c.records)-1]
 	case tagKeyMessage:
-		return new(d.readKeyMessage())
+		return new(readKeyMessage(d))
 	case tagFreezeAll:
-		return new(d.ReadFreezeAll())
+		return new(ReadFreezeAll(d))
 	case tagRenumbering:
 		if version >= EntryVersion3 {
-			return new(Renumbering(d.ReadFreezeAll()))
+			return new(Renumbering(ReadFreezeAll(d)))
 		}
 	case tagDivergence:
 		if version >= EntryVersion3 {
-			return d.readDivergence()
+			return readDivergence(d)
 		}
 	case tagFailure:
 		if version >= EntryVersion3 {
-			return d.readFailure()
+			return readFailure(d)
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)
@@ -159,7 +158,7 @@ func (c *CommandDecoder) readCommand(d *Decoder, version EntryVersion) Command {
 		}
 	case tagRejection:
 		if version >= EntryVersion2 {
-			return d.readRejection()
+			return readRejection(d)
 		}
 	}
 	d.Fail("unknown command tag")

@@ -1,4 +1,4 @@
-package wire
+package peerproto
 
 import (
 	"bytes"
@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -31,20 +33,20 @@ func listSampleMessages() []Message {
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
 		&SignReply{Payment: 1, Round: 2, Verdict: VerdictAbstain},
-		&Objection{Index: 1, Abort: Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
+		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Payment: 1, Index: 2, Round: 3},
 		&OpenRequest{Payment: 1, NeedsSignature: true},
 		&MaskShare{Payment: 1, Share: group.Scalar{2}, IsFast: true},
 		&MaskShare{Payment: 1, Share: group.Scalar{2}, Signature: &[64]byte{3}},
-		&KeyProposal{KeyMessage{Kind: KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
+		&KeyProposal{logformat.KeyMessage{Kind: logformat.KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
 		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true},
-		&Heads{Head: SignedHead{Operator: 1, Epoch: 2, EpochTime: 3}},
+		&Heads{Head: SignedHead{Operator: 1, RecoveryIndex: 2, RecoveryTime: 3}},
 		&Heads{
-			Head:        SignedHead{Operator: 1, Epoch: 2, Index: 3, Hash: [32]byte{4}, Signature: [64]byte{5}},
+			Head:        SignedHead{Operator: 1, RecoveryIndex: 2, Index: 3, Hash: [32]byte{4}, Signature: [64]byte{5}},
 			Certificate: Certificate{{Operator: 1, Index: 6}, {Operator: 2, Index: 7}, {Operator: 3, Index: 8}}, Query: 9, Answer: 10, NeedsHeads: true,
 		},
 		&ForwardedDealing{Batch: 1, Context: [32]byte{2}, Group: group.Secp256k1, KeyCount: 4, Dealer: 5, Data: data},
-		&DealingComplaint{KeyProposal{KeyMessage{Kind: KeyComplaint, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}}},
+		&DealingComplaint{KeyProposal{logformat.KeyMessage{Kind: logformat.KeyComplaint, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}}},
 		&MoveRequest{},
 		&ReceiptRequest{Index: 1, Level: "applied", Keys: []VerdictKey{{Business: "b", Wallet: "w", RequestID: "r"}, {Acknowledgement: [32]byte{2}}}},
 		&ReceiptReply{Root: [32]byte{1}, Level: "cleared", Signature: [64]byte{2}},
@@ -65,8 +67,8 @@ func TestMessagesRoundTrip(t *testing.T) {
 			t.Errorf("%T decoded as %+v for shard %d with error %v, expected %+v", expected, decoded, shard, err, expected)
 		}
 		for size := range len(encoded) + 2 {
-			if _, _, err := DecodeMessage(append(encoded, 0)[:size]); size != len(encoded) && !errors.Is(err, ErrMalformed) {
-				t.Errorf("%T resized from %d to %d bytes gave error %v, expected ErrMalformed", expected, len(encoded), size, err)
+			if _, _, err := DecodeMessage(append(encoded, 0)[:size]); size != len(encoded) && !errors.Is(err, codec.ErrMalformed) {
+				t.Errorf("%T resized from %d to %d bytes gave error %v, expected codec.ErrMalformed", expected, len(encoded), size, err)
 			}
 		}
 	}
@@ -84,9 +86,9 @@ func TestPeerVersionPinsTheEncodings(t *testing.T) {
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)
 	}
-	if digest := fmt.Sprintf("%.8x", sha256.Sum256(encoded)); digest != pinnedDigests[PeerVersion] {
-		t.Errorf("the samples have digest %s, expected %q for PeerVersion %d: raise PeerVersion and add its digest",
-			digest, pinnedDigests[PeerVersion], PeerVersion)
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256(encoded)); digest != pinnedDigests[Version] {
+		t.Errorf("the samples have digest %s, expected %q for Version %d: raise Version and add its digest",
+			digest, pinnedDigests[Version], Version)
 	}
 }
 

@@ -1,4 +1,4 @@
-package wire
+package logformat
 
 import (
 	"crypto/sha256"
@@ -6,10 +6,11 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// Approval is all that the three signers of a payment must agree on.
-type Approval struct {
+// SigningStatement is all that the three signers of a payment must agree on.
+type SigningStatement struct {
 	ClusterID                   cluster.ID
 	Shard                       cluster.Shard
 	Business, Wallet, RequestID string
@@ -22,13 +23,13 @@ type Approval struct {
 }
 
 // ComputeDigest returns the approval digest: SHA-256 over an injective encoding of all fields.
-func (a *Approval) ComputeDigest() [32]byte {
+func (a *SigningStatement) ComputeDigest() [32]byte {
 	var buffer [1024]byte
 	data := append(append(buffer[:0], "cuvane-approval-v1\n"...), a.ClusterID[:]...)
 	data = binary.AppendUvarint(data, uint64(a.Shard))
-	data = AppendBytes(AppendBytes(AppendBytes(data, a.Business), a.Wallet), a.RequestID)
-	data = AppendIntent(AppendBytes(data, a.Intent.Asset), &a.Intent)
-	data = AppendBytes(data, a.Transaction)
+	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(data, a.Business), a.Wallet), a.RequestID)
+	data = AppendIntent(codec.AppendBytes(data, a.Intent.Asset), &a.Intent)
+	data = codec.AppendBytes(data, a.Transaction)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, a.PolicyVersion.Business), a.PolicyVersion.Wallet)
 	data = binary.AppendVarint(binary.AppendUvarint(data, a.Index), a.Time)
 	return sha256.Sum256(data)
@@ -36,12 +37,12 @@ func (a *Approval) ComputeDigest() [32]byte {
 
 // AppendIntent appends the payee, amount and description of a USDC intent.
 func AppendIntent(destination []byte, intent *api.Intent) []byte {
-	destination = binary.AppendUvarint(AppendAddress(destination, intent.Payee), uint64(intent.Amount))
-	return AppendBytes(destination, intent.Description)
+	destination = binary.AppendUvarint(codec.AppendAddress(destination, intent.Payee), uint64(intent.Amount))
+	return codec.AppendBytes(destination, intent.Description)
 }
 
 // ReadIntent reads what AppendIntent wrote.
-func (d *Decoder) ReadIntent() api.Intent {
+func ReadIntent(d *codec.Decoder) api.Intent {
 	return api.Intent{
 		Asset: api.AssetUSDC, Payee: d.ReadAddress(), Amount: api.Amount(d.ReadUvarint()), Description: d.ReadString(),
 	}

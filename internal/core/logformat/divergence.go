@@ -1,9 +1,10 @@
-package wire
+package logformat
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // Divergence follows the FreezeAll or Renumbering of a recovery. It says from when on the recovered log may
@@ -39,7 +40,7 @@ func AppendDivergence(commands []byte, divergence *Divergence) []byte {
 	return commands
 }
 
-func (d *Decoder) readDivergence() *Divergence {
+func readDivergence(d *codec.Decoder) *Divergence {
 	divergence := &Divergence{Index: d.ReadUvarint(), LossTime: d.ReadUvarint(), RefusalTime: d.ReadUvarint()}
 	for i := range divergence.Signatures {
 		d.ReadFixed(divergence.Signatures[i][:])

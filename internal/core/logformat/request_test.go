@@ -1,4 +1,4 @@
-package wire
+package logformat
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 const (
@@ -126,8 +127,8 @@ func FuzzPaymentBody(f *testing.F) {
 		}
 		checkSigningText(t, r, "PUT", paymentTarget, body)
 		if r.IsCanonical() {
-			d := NewDecoder(AppendCompactPayment(nil, r, r.Transaction)[1:])
-			decoded := d.readCompactPayment()
+			d := codec.NewDecoder(AppendCompactPayment(nil, r, r.Transaction)[1:])
+			decoded := readCompactPayment(&d)
 			if decoded.Request.Transaction = decoded.Transaction; d.Finish() != nil || !reflect.DeepEqual(&decoded.Request, r) {
 				t.Fatalf("log form decodes to %+v with error %v, expected %+v", decoded.Request, d.Err(), r)
 			}

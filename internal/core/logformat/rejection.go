@@ -1,9 +1,10 @@
-package wire
+package logformat
 
 import (
 	"encoding/binary"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
 // maxProblemCodeLength bounds Rejection.Code.
@@ -19,12 +20,12 @@ type Rejection struct {
 
 // AppendRejection appends a Rejection command, whose size does not depend on the body of request.
 func AppendRejection(commands []byte, request *Request, code api.ProblemCode) []byte {
-	commands = AppendBytes(AppendBytes(AppendBytes(append(commands, tagRejection), code), request.Business), request.Wallet)
+	commands = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(commands, tagRejection), code), request.Business), request.Wallet)
 	commands = binary.AppendVarint(commands, request.Timestamp)
 	return append(append(commands, request.Key[:]...), request.Signature[:]...)
 }
 
-func (d *Decoder) readRejection() *Rejection {
+func readRejection(d *codec.Decoder) *Rejection {
 	r := &Rejection{
 		Code:    api.ProblemCode(d.ReadString()),
 		Request: Request{Business: d.ReadString(), Wallet: d.ReadString(), Timestamp: d.ReadVarint()},
