@@ -94,7 +94,7 @@ func newRecoverApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		previous, err := recovery.ReadFiles[recovery.Approval](*previousFiles)
+		previous, err := recovery.ReadFiles[recovery.SignedPlan](*previousFiles)
 		if err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func newRecoverApproveCommand() *cobra.Command {
 	})
 }
 
-func printPlans(output io.Writer, approval *recovery.Approval) {
+func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
 	var unknownStartShards, missedRecoveryShards []cluster.Shard
 	for _, plan := range approval.Plans {
@@ -174,7 +174,7 @@ func newRecoverApplyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "apply APPROVAL...", Short: "Carry out on a stopped node a plan that three operators signed", Args: cobra.MinimumNArgs(1)}
 	copyDirectory := command.Flags().String("copy-from", "", "a `directory` with a copy of the data_dir that approve names")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
-		approvals, err := recovery.ReadFiles[recovery.Approval](paths)
+		approvals, err := recovery.ReadFiles[recovery.SignedPlan](paths)
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ const (
 	MaxRecoveryFileSize = cluster.MaxShardCount * (128 << 10)
 )
 
-// StoredApproval is the part of a recovery.Approval that a node needs.
+// StoredApproval is the part of a recovery.SignedPlan that a node needs.
 type StoredApproval struct {
 	ClusterID api.Hash         `json:"cluster_id"`
 	Operator  cluster.Operator `json:"operator"`

@@ -35,7 +35,7 @@ type Result struct {
 // Apply carries out the plans on the node's data directory, which may be a copy of a survivor's. It
 // writes nothing unless every plan fits its log, and it can be repeated after an interruption.
 // copyDirectory is empty, or a copy of a source's data directory, which supplies the shards that the node cannot replay.
-func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result Result, err error) {
+func (p *Participant) Apply(approvals []*SignedPlan, copyDirectory string) (result Result, err error) {
 	mode := storage.OpenExisting
 	if copyDirectory != "" {
 		mode = storage.OpenOrCreate
@@ -57,7 +57,7 @@ func (p *Participant) Apply(approvals []*Approval, copyDirectory string) (result
 }
 
 // ApplyToStore is Apply for opened stores, and stores neither bans nor an approval. copied may be nil.
-func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (result Result, err error) {
+func (p *Participant) ApplyToStore(store, copied Store, approvals []*SignedPlan) (result Result, err error) {
 	plans, err := p.combineApprovals(approvals)
 	if err != nil {
 		return result, err
@@ -100,7 +100,7 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*Approval) (
 }
 
 // prepareShard returns the function that changes one stored shard. plan may be nil.
-func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signedPlan, result *Result) (func() error, error) {
+func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *approvedPlan, result *Result) (func() error, error) {
 	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return nil, err
@@ -157,13 +157,13 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *signe
 }
 
 // isLogNeeded reports whether plan, which may be nil, continues from the node's log or drops it as a side of a fork.
-func (p *Participant) isLogNeeded(plan *signedPlan) bool {
+func (p *Participant) isLogNeeded(plan *approvedPlan) bool {
 	return plan != nil && (plan.GetSourceNode() == p.node || plan.Fork != nil && !slices.Contains(plan.Fork.Kept, p.node.String()))
 }
 
 // isPlanPending reports whether plan, which may be nil, has yet to be carried out on the replica stored. The term
 // alone does not show that, because a replica that is started too early adopts it from its peers.
-func (p *Participant) isPlanPending(store Store, plan *signedPlan, stored replica.Survivor) (bool, error) {
+func (p *Participant) isPlanPending(store Store, plan *approvedPlan, stored replica.Survivor) (bool, error) {
 	switch {
 	case plan == nil:
 		return false, nil
@@ -194,7 +194,7 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 // buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
 // the entry only renumbers the events.
-func (p *Participant) buildFreezeEntry(store Store, plan *signedPlan) (disk.Entry, error) {
+func (p *Participant) buildFreezeEntry(store Store, plan *approvedPlan) (disk.Entry, error) {
 	applied, err := p.openLedger(store, plan.Shard)
 	if err != nil {
 		return disk.Entry{}, err

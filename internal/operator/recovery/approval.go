@@ -18,8 +18,8 @@ import (
 // maxNewestReportAge bounds how far a plan's time, which orders recoveries, is behind the clock of each approver.
 const maxNewestReportAge = time.Hour
 
-// Approval is one operator's signature on the plan of each shard that needs recovery.
-type Approval struct {
+// SignedPlan is one operator's signature on the plan of each shard that needs recovery.
+type SignedPlan struct {
 	header
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
@@ -36,7 +36,7 @@ type Approval struct {
 	Signature []byte `json:"signature"`
 }
 
-func (a *Approval) buildStatement() []byte {
+func (a *SignedPlan) buildStatement() []byte {
 	unsigned := *a
 	unsigned.Signature = nil
 	return buildStatement(unsigned)
@@ -97,7 +97,7 @@ func (p Plan) buildDivergence() *logformat.Divergence {
 // can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
 // banned holds the operators that are taken as dishonest, whose reports must be left out. previous holds approvals of
 // earlier recoveries.
-func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, previous ...*Approval) (*Approval, error) {
+func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, previous ...*SignedPlan) (*SignedPlan, error) {
 	for _, approval := range previous {
 		if err := p.checkApproval(approval); err != nil {
 			return nil, fmt.Errorf("previous approval of operator %d: %w", approval.Operator, err)
@@ -110,7 +110,7 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	if index := slices.IndexFunc(reports, func(r *Report) bool { return banned.Contains(r.Operator) }); index >= 0 {
 		return nil, fmt.Errorf("operator %d is to be banned: leave out the report of node %s", reports[index].Operator, reports[index].getNodeID())
 	}
-	approval := &Approval{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
+	approval := &SignedPlan{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	var reportTime uint64
 	previousPlans := append(listPreviousPlans(previous), listReportedPlans(reports)...)
 	for _, report := range reports {
@@ -198,7 +198,7 @@ func (p *Participant) ListSiblingsWithoutReport(reports []*Report) (missing []cl
 }
 
 // ListUnplannedShards returns the shards that approval leaves to their voters.
-func (p *Participant) ListUnplannedShards(approval *Approval) (shards []cluster.Shard) {
+func (p *Participant) ListUnplannedShards(approval *SignedPlan) (shards []cluster.Shard) {
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
 		if !slices.Contains(approval.LostShards, shard) && !slices.ContainsFunc(approval.Plans, func(plan Plan) bool { return plan.Shard == shard }) {
 			shards = append(shards, shard)
@@ -213,7 +213,7 @@ func CheckReportTimes(reports []*Report, approvalPath string) error {
 	if !isRecoveryFile(approvalPath) {
 		return nil
 	}
-	previous, err := ReadFiles[Approval]([]string{approvalPath})
+	previous, err := ReadFiles[SignedPlan]([]string{approvalPath})
 	if err != nil || len(previous[0].Plans) == 0 {
 		return err
 	}
@@ -314,15 +314,15 @@ func countVoters(logs []Log, newest *Log) int {
 	return len(voters)
 }
 
-// A signedPlan has the valid signatures of at least three operators.
-type signedPlan struct {
+// A approvedPlan has the valid signatures of at least three operators.
+type approvedPlan struct {
 	Plan
 	signatures, divergenceSignatures replica.RecoverySignatures
 }
 
 // combineApprovals checks that three operators signed the same plans.
-func (p *Participant) combineApprovals(approvals []*Approval) (map[cluster.Shard]*signedPlan, error) {
-	plans := make(map[cluster.Shard]*signedPlan)
+func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Shard]*approvedPlan, error) {
+	plans := make(map[cluster.Shard]*approvedPlan)
 	var operators cluster.OperatorSet
 	for _, approval := range approvals {
 		if err := p.checkApproval(approval); err != nil {
@@ -333,7 +333,7 @@ func (p *Participant) combineApprovals(approvals []*Approval) (map[cluster.Shard
 		}
 		operators = operators.With(approval.Operator)
 		for i, plan := range approval.Plans {
-			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &signedPlan{Plan: plan})
+			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan})
 			copy(plans[plan.Shard].signatures[approval.Operator-1][:], approval.Signatures[i])
 			copy(plans[plan.Shard].divergenceSignatures[approval.Operator-1][:], approval.DivergenceSignatures[i])
 		}
@@ -344,7 +344,7 @@ func (p *Participant) combineApprovals(approvals []*Approval) (map[cluster.Shard
 	return plans, nil
 }
 
-func (p *Participant) checkApproval(approval *Approval) error {
+func (p *Participant) checkApproval(approval *SignedPlan) error {
 	if err := p.checkHeader(approval.header, approvalFormat); err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func TestLogsThatMayMatchAnInexactTermAreSetAside(t *testing.T) {
 		source := newIncompleteReport(p[1], baseIndex)
 		source.Logs[0].LastIndex = 20
 		reports := []*Report{report, signReport(p[1], source)}
-		approvals := []*Approval{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)}
+		approvals := []*SignedPlan{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)}
 		plans, err := p[0].combineApprovals(approvals)
 		if err != nil {
 			t.Fatal(err)
@@ -89,7 +89,7 @@ func TestApplyNamesShardsWhoseDroppedPaymentsMayBeUnlisted(t *testing.T) {
 		reports := inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil))
 		reports[4].Logs[0].IsIncomplete = isIncomplete
 		reports[4] = signReport(p[4], reports[4])
-		approvals := []*Approval{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)}
+		approvals := []*SignedPlan{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)}
 		if result, err := p[1].ApplyToStore(emptyStore{}, nil, approvals); err != nil || !slices.Equal(result.PartlyListedShards, expected) {
 			t.Errorf("PartlyListedShards = %v, error = %v, expected %v", result.PartlyListedShards, err, expected)
 		}

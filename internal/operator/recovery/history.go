@@ -69,7 +69,7 @@ func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
 	return plans
 }
 
-func listPreviousPlans(approvals []*Approval) (plans []PreviousPlan) {
+func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
 			forkPlan := cmp.Or(plan.Fork, &ForkPlan{})
@@ -155,7 +155,7 @@ func isSameHash(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 
 // WriteApproval stores the result of Approve, and writes it to outputPath. previous holds approvals of earlier
 // recoveries. It fails if a stored approval, or the one at outputPath, would lead to other plans.
-func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned cluster.OperatorSet, previous []*Approval) (*Approval, error) {
+func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned cluster.OperatorSet, previous []*SignedPlan) (*SignedPlan, error) {
 	if err := cmp.Or(checkOutputPath(outputPath), CheckReportTimes(reports, outputPath)); err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned
 	return approval, WriteFile(outputPath, approval)
 }
 
-func (p *Participant) storeApprovals(infix string, approvals ...*Approval) error {
+func (p *Participant) storeApprovals(infix string, approvals ...*SignedPlan) error {
 	for _, approval := range approvals {
 		data, err := json.Marshal(approval)
 		if err != nil {
@@ -220,8 +220,8 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 }
 
 // readOwnApprovals skips the files of other clusters and formats, but fails if a header is damaged.
-func (p *Participant) readOwnApprovals(paths ...string) (own []*Approval, _ error) {
-	approvals, err := ReadFiles[Approval](paths)
+func (p *Participant) readOwnApprovals(paths ...string) (own []*SignedPlan, _ error) {
+	approvals, err := ReadFiles[SignedPlan](paths)
 	for i, approval := range approvals {
 		if approval.header != p.newHeader(approvalFormat) {
 			if _, _, err := node.ReadStoredApproval(paths[i], p.manifest); err != nil {

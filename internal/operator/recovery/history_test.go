@@ -29,7 +29,7 @@ func newParticipantsWithDirectories(t *testing.T) []*Participant {
 }
 
 // writeApproval uses a new output file.
-func writeApproval(t *testing.T, p *Participant, reports []*Report, previous ...*Approval) *Approval {
+func writeApproval(t *testing.T, p *Participant, reports []*Report, previous ...*SignedPlan) *SignedPlan {
 	t.Helper()
 	approval, err := p.WriteApproval(filepath.Join(t.TempDir(), "approval.json"), reports, 0, previous)
 	if err != nil {
@@ -98,7 +98,7 @@ func TestApprovalAtTheOutputPathCountsAsStored(t *testing.T) {
 func TestReportOfAnEmptyNodeHoldsOnlyAppliedPlans(t *testing.T) {
 	p := newParticipantsWithDirectories(t)
 	reports := inspectLogs(t, p, "ab", nil)
-	approvals := []*Approval{writeApproval(t, p[1], reports), writeApproval(t, p[2], reports), writeApproval(t, p[3], reports)}
+	approvals := []*SignedPlan{writeApproval(t, p[1], reports), writeApproval(t, p[2], reports), writeApproval(t, p[3], reports)}
 	before, beforeErr := p[1].Inspect(nil)
 	_, applyErr := p[1].Apply(approvals, "")
 	after, afterErr := p[1].Inspect(nil)
@@ -143,20 +143,20 @@ func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 	for _, test := range []struct {
 		log      string
 		plan     Plan
-		previous []*Approval
+		previous []*SignedPlan
 		expected [2]uint64
 	}{
-		{"abcd", Plan{}, []*Approval{first, second}, [2]uint64{'b', 'b'}},
-		{"abcd", Plan{}, []*Approval{second}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"ab", Plan{}, []*Approval{first}, [2]uint64{'b', 0}},
-		{"abmn", first.Plans[0], []*Approval{first, second}, [2]uint64{'m', 'm'}},
-		{"abmx", second.Plans[0], []*Approval{first, second}, [2]uint64{'x', 0}},
-		{"abmn", Plan{Index: first.Plans[0].Index + 1, Time: first.Plans[0].Time}, []*Approval{first, second}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"abmn", first.Plans[0], []*Approval{first, third}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*Approval{first, second, third}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*Approval{first, second, independent}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*Approval{second, third}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"abmx", second.Plans[0], []*Approval{first, third}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abcd", Plan{}, []*SignedPlan{first, second}, [2]uint64{'b', 'b'}},
+		{"abcd", Plan{}, []*SignedPlan{second}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"ab", Plan{}, []*SignedPlan{first}, [2]uint64{'b', 0}},
+		{"abmn", first.Plans[0], []*SignedPlan{first, second}, [2]uint64{'m', 'm'}},
+		{"abmx", second.Plans[0], []*SignedPlan{first, second}, [2]uint64{'x', 0}},
+		{"abmn", Plan{Index: first.Plans[0].Index + 1, Time: first.Plans[0].Time}, []*SignedPlan{first, second}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abmn", first.Plans[0], []*SignedPlan{first, third}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*SignedPlan{first, second, third}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*SignedPlan{first, second, independent}, [2]uint64{'b', 'b'}},
+		{"abmx", second.Plans[0], []*SignedPlan{second, third}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abmx", second.Plans[0], []*SignedPlan{first, third}, [2]uint64{earliestLogTime, earliestLogTime}},
 	} {
 		approval, err := p[0].Approve([]*Report{newRecoveredReport(test.log, test.plan)}, 0, test.previous...)
 		if err != nil {
@@ -247,9 +247,9 @@ func TestApproveNamesUnplannedShardsAndSiblingsWithoutAReport(t *testing.T) {
 }
 
 func TestInspectRejectsAStoredApprovalWithADamagedHeader(t *testing.T) {
-	for expectedText, damage := range map[string]func(*Approval){
-		"cluster_id": func(a *Approval) { a.ClusterID[0] ^= 1 },
-		"signature":  func(a *Approval) { a.Format = "cuvane-recovery-approval-v2" },
+	for expectedText, damage := range map[string]func(*SignedPlan){
+		"cluster_id": func(a *SignedPlan) { a.ClusterID[0] ^= 1 },
+		"signature":  func(a *SignedPlan) { a.Format = "cuvane-recovery-approval-v2" },
 	} {
 		p := newParticipantsWithDirectories(t)[0]
 		approval := approve(t, p, newReport(p, 9))

@@ -131,7 +131,7 @@ func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.
 }
 
 // buildStatement returns the signed bytes of a file whose signature is nil. They start with its format.
-func buildStatement[T Report | Approval](unsigned T) []byte {
+func buildStatement[T Report | SignedPlan](unsigned T) []byte {
 	statement, err := json.Marshal(unsigned)
 	if err != nil {
 		panic(err) // Every value of these types has an encoding.
@@ -140,7 +140,7 @@ func buildStatement[T Report | Approval](unsigned T) []byte {
 }
 
 // ReadFiles decodes one file for each path.
-func ReadFiles[T Report | Approval](paths []string) ([]*T, error) {
+func ReadFiles[T Report | SignedPlan](paths []string) ([]*T, error) {
 	values := make([]*T, len(paths))
 	for i, path := range paths {
 		data, err := config.ReadTextFileWithLimit(path, node.MaxRecoveryFileSize)
@@ -157,7 +157,7 @@ func ReadFiles[T Report | Approval](paths []string) ([]*T, error) {
 
 // WriteFile atomically writes a report or an approval. It replaces no content of another kind, because
 // a mistyped path could name the key file.
-func WriteFile[T Report | Approval](path string, value *T) error {
+func WriteFile[T Report | SignedPlan](path string, value *T) error {
 	if err := checkOutputPath(path); err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func newReport(p *Participant, lastIndexes ...uint64) *Report {
 	return report
 }
 
-func approve(t testing.TB, p *Participant, reports ...*Report) *Approval {
+func approve(t testing.TB, p *Participant, reports ...*Report) *SignedPlan {
 	t.Helper()
 	approval, err := p.Approve(reports, 0)
 	if err != nil {
@@ -63,7 +63,7 @@ func TestPlansCoverOnlyShardsWithoutQuorum(t *testing.T) {
 	if !slices.Equal(approval.LostShards, []cluster.Shard{2}) {
 		t.Errorf("lost shards = %v, expected shard 2", approval.LostShards)
 	}
-	approvals := []*Approval{approval, approve(t, p[1], reports...), approve(t, p[2], reports[:2]...)}
+	approvals := []*SignedPlan{approval, approve(t, p[1], reports...), approve(t, p[2], reports[:2]...)}
 	if _, err := p[4].combineApprovals(approvals); err == nil || !strings.Contains(err.Error(), "signed different plans") {
 		t.Errorf("combineApprovals = %v, expected an error about different plans", err)
 	}
@@ -123,14 +123,14 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var report Report
-		var approval Approval
+		var approval SignedPlan
 		if json.Unmarshal(data, &report) == nil {
 			if derived, err := p[0].Approve([]*Report{&report}, 0); err == nil && !reflect.DeepEqual(derived.Plans, first.Plans) {
 				t.Errorf("report %s leads to plans %+v", data, derived.Plans)
 			}
 		}
 		if json.Unmarshal(data, &approval) == nil {
-			if _, err := p[4].combineApprovals([]*Approval{&approval, first, second}); err == nil && approval.Operator != third.Operator {
+			if _, err := p[4].combineApprovals([]*SignedPlan{&approval, first, second}); err == nil && approval.Operator != third.Operator {
 				t.Errorf("approval %s is accepted", data)
 			}
 		}

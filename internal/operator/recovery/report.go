@@ -120,7 +120,7 @@ func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
 }
 
 // InspectStore is Inspect for an opened store. applied holds the approvals of earlier recoveries.
-func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*Approval) (*Report, error) {
+func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*SignedPlan) (*Report, error) {
 	others, err := p.groupLogs(earlier)
 	if err != nil {
 		return nil, err

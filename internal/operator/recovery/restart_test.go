@@ -33,7 +33,7 @@ func TestSecondRecoveryIgnoresPlaceholder(t *testing.T) {
 		stores[0].stored.Sync()
 
 		reports := []*Report{inspectStore(0), inspectStore(1)}
-		plans, err := p[0].combineApprovals([]*Approval{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)})
+		plans, err := p[0].combineApprovals([]*SignedPlan{approve(t, p[0], reports...), approve(t, p[1], reports...), approve(t, p[2], reports...)})
 		if err != nil {
 			t.Fatal(err)
 		}

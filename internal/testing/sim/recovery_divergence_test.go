@@ -71,7 +71,7 @@ func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup, reusesReports bo
 		s.killAll()
 		backup := source.disks.clone()
 		var reports []*recovery.Report
-		var approvals []*recovery.Approval
+		var approvals []*recovery.SignedPlan
 		recoverFromBackup := func(operators cluster.OperatorSet) {
 			s.killAll()
 			s.monitor.references = nil

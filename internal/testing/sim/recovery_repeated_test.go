@@ -49,9 +49,9 @@ type repeatedRecoveryRun struct {
 	// eventLists holds the result of each read of all events. Each of their sequence numbers is some consumer's cursor.
 	eventLists [][]api.Event
 	// appliedApprovals stands for the files that recovery.Participant.Apply stores.
-	appliedApprovals []*recovery.Approval
+	appliedApprovals []*recovery.SignedPlan
 	// previousApprovals stands for the files that approve gets with --previous.
-	previousApprovals []*recovery.Approval
+	previousApprovals []*recovery.SignedPlan
 }
 
 func newRepeatedRecoveryRun(s *scenario, dataDirectory string) *repeatedRecoveryRun {

@@ -63,7 +63,7 @@ func (w *world) enableStoredApprovals() {
 	}
 }
 
-func (n *node) storeApproval(applied *recovery.Approval) {
+func (n *node) storeApproval(applied *recovery.SignedPlan) {
 	if n.appliedRecoveryTimes == nil {
 		return
 	}
@@ -78,14 +78,14 @@ func (w *world) killAll() {
 	}
 }
 
-func (w *world) inspectNodes(earlier []*recovery.Report, applied ...*recovery.Approval) (reports []*recovery.Report) {
+func (w *world) inspectNodes(earlier []*recovery.Report, applied ...*recovery.SignedPlan) (reports []*recovery.Report) {
 	for _, n := range w.nodes {
 		reports = append(reports, must(n.newParticipant().InspectStore(stoppedStore{n.storage}, earlier, applied...)))
 	}
 	return reports
 }
 
-func (w *world) approvePlans(reports []*recovery.Report, previous ...*recovery.Approval) (approvals []*recovery.Approval) {
+func (w *world) approvePlans(reports []*recovery.Report, previous ...*recovery.SignedPlan) (approvals []*recovery.SignedPlan) {
 	for _, n := range w.nodes[:cluster.Threshold] {
 		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0, previous...)))
 	}
