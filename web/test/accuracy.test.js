@@ -20,7 +20,7 @@ registerHooks(() => openConsole("admin"), { viewport: PHONE_SIZE });
 function editPolicy(wallet, fields, exitCode = 0) {
   const policy = JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
   writeFileSync(join(fixture.directory, "policy.json"), JSON.stringify({ ...policy, ...fields }));
-  return fixture.run(`policy apply --json --file policy.json ${wallet}`.trim(), exitCode);
+  return fixture.run(`policy apply --json --file policy.json --base-version ${policy.version} ${wallet}`.trim(), exitCode);
 }
 
 /** @type {(pendingChange: string) => string} */

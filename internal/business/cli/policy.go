@@ -45,8 +45,9 @@ func newPolicyApplyCommand() *cobra.Command {
 		Short: "Replace a wallet's policy, or the business's, with a file",
 		Long: `Replace a wallet's policy, or the business's, with a file.
 
-The file's version must be the one in force, as "cuvane policy show" prints it, so that the file
-cannot undo a later edit. A file never lifts a freeze.`,
+The file's version and base_hash must be those in force, as "cuvane policy show" prints them, so that
+the file cannot undo a later edit. Any other file, such as JSON, needs --base-version.
+A file never lifts a freeze.`,
 		Example: "  cuvane policy show purchasing > policy.yaml\n  $EDITOR policy.yaml\n  cuvane policy apply purchasing --file policy.yaml",
 		Args:    acceptOptionalWallet, ValidArgsFunction: completeWallet,
 	}

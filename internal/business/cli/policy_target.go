@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
-	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -26,7 +25,6 @@ type policyTarget[P policyfile.Policy] struct {
 	*session
 	name       string
 	get        func() (*P, error)
-	getVersion func(version uint64) (*P, error)
 	put        func(P) (*P, error)
 	sendFreeze func() (*P, error)
 	hash       func(*P) api.Hash
@@ -39,9 +37,6 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 		return &policyTarget[api.BusinessPolicy]{
 			session: s, name: "business " + s.business, hash: policy.HashBusiness,
 			get: func() (*api.BusinessPolicy, error) { return s.client.GetBusiness(s.ctx, s.business) },
-			getVersion: func(version uint64) (*api.BusinessPolicy, error) {
-				return review.FindBusinessPolicy(s.ctx, s.client, s.business, version)
-			},
 			put: func(p api.BusinessPolicy) (*api.BusinessPolicy, error) {
 				return s.client.PutBusiness(s.ctx, s.business, p)
 			},
@@ -57,9 +52,6 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 				return nil, err
 			}
 			return &current.Policy, nil
-		},
-		getVersion: func(version uint64) (*api.WalletPolicy, error) {
-			return review.FindWalletPolicy(s.ctx, s.client, s.business, wallet, version)
 		},
 		put: func(p api.WalletPolicy) (*api.WalletPolicy, error) {
 			return s.client.PutWalletPolicy(s.ctx, s.business, wallet, p)
@@ -110,14 +102,14 @@ func (t *policyTarget[P]) compare(path string) (current, edited *P, result compa
 }
 
 func (t *policyTarget[P]) diff(path string, setsExitCode bool) error {
-	_, _, result, err := t.compare(path)
+	current, _, result, err := t.compare(path)
 	if err != nil {
 		return err
 	}
 	if err := t.printResult(result, result.Diff); err != nil || result.Diff == "" {
 		return err
 	}
-	if result.FileVersion != result.CurrentVersion {
+	if t.explainStaleFile(current, result, 0) != "" {
 		t.printMessage("To apply exactly this diff, pass --base-version %d to `cuvane policy apply`.", result.CurrentVersion)
 	}
 	if setsExitCode {
@@ -143,39 +135,29 @@ func (t *policyTarget[P]) apply(path string, baseVersion uint64) error {
 		return &exitError{exitConflict, fmt.Errorf("%s is frozen, and %s would lift the freeze, so nothing was changed: "+
 			"set `frozen: true` in the file, or run `cuvane unfreeze` first", t.name, path)}
 	}
-	cause, err := t.explainStaleFile(current, edited, result, baseVersion)
-	if err != nil {
-		return err
-	} else if cause != "" {
+	if cause := t.explainStaleFile(current, result, baseVersion); cause != "" {
 		return &exitError{exitConflict, fmt.Errorf("%s %s and version %d is in force, so nothing was changed: start again from `cuvane policy show`, "+
 			"or pass --base-version %[3]d if the diff above undoes no other edit", path, cause, result.CurrentVersion)}
 	}
 	return t.putNextVersion(edited)
 }
 
-// explainStaleFile returns "" if edited may replace current. The file's version alone does not show that,
+// explainStaleFile returns "" if the file may replace current. The file's version alone does not show that,
 // because a version that was incremented by hand matches after exactly one other edit.
-func (t *policyTarget[P]) explainStaleFile(current, edited *P, result comparison, baseVersion uint64) (string, error) {
+func (t *policyTarget[P]) explainStaleFile(current *P, result comparison, baseVersion uint64) string {
 	switch version := cmp.Or(baseVersion, result.FileVersion); {
 	case version == 0:
-		return "has no version", nil
+		return "has no version"
 	case version != result.CurrentVersion:
-		return fmt.Sprintf("is based on version %d", version), nil
+		return fmt.Sprintf("is based on version %d", version)
 	case baseVersion != 0 || result.baseHash == t.hash(current).String():
-		return "", nil
+		return ""
 	case result.baseHash != "":
-		return "has the base_hash of another policy or version", nil
+		return "has the base_hash of another policy or version"
 	case version == 1: // No earlier edit exists that the file could undo.
-		return "", nil
+		return ""
 	}
-	previous, err := t.getVersion(result.CurrentVersion - 1)
-	if err != nil {
-		return "", err
-	}
-	if isStale, err := policyfile.IsBasedOnPrevious(previous, current, edited); err != nil || !isStale {
-		return "", err
-	}
-	return "undoes the latest edit", nil
+	return "has no base_hash"
 }
 
 // getCurrentVersion returns the version in force.

@@ -120,13 +120,13 @@ func Diff(ctx context.Context, c *client.Client, business string, change *api.Ch
 	case change.Kind == api.ChangeRotateAgent:
 		return policyfile.Diff(nil, change.Rotation)
 	case change.BusinessPolicy != nil:
-		before, err := FindBusinessPolicy(ctx, c, business, change.BusinessPolicy.Version-1)
+		before, err := findBusinessPolicy(ctx, c, business, change.BusinessPolicy.Version-1)
 		if err != nil {
 			return "", err
 		}
 		return policyfile.Diff(before, change.BusinessPolicy)
 	case change.WalletPolicy != nil:
-		before, err := FindWalletPolicy(ctx, c, business, change.Wallet, change.WalletPolicy.Version-1)
+		before, err := findWalletPolicy(ctx, c, business, change.Wallet, change.WalletPolicy.Version-1)
 		if err != nil {
 			return "", err
 		}
@@ -165,8 +165,8 @@ func diffCreation(wallets []api.NewWallet) (string, error) {
 	return policyfile.Diff(nil, &groups)
 }
 
-// FindBusinessPolicy returns a version of a business's policy, or nil for version 0.
-func FindBusinessPolicy(ctx context.Context, c *client.Client, business string, version uint64) (*api.BusinessPolicy, error) {
+// findBusinessPolicy returns a version of a business's policy, or nil for version 0.
+func findBusinessPolicy(ctx context.Context, c *client.Client, business string, version uint64) (*api.BusinessPolicy, error) {
 	if version == 0 {
 		return nil, nil
 	}
@@ -181,8 +181,8 @@ func FindBusinessPolicy(ctx context.Context, c *client.Client, business string, 
 	return nil, fmt.Errorf("the history of business %q lacks version %d", business, version)
 }
 
-// FindWalletPolicy returns a version of a wallet's policy.
-func FindWalletPolicy(ctx context.Context, c *client.Client, business, wallet string, version uint64) (*api.WalletPolicy, error) {
+// findWalletPolicy returns a version of a wallet's policy.
+func findWalletPolicy(ctx context.Context, c *client.Client, business, wallet string, version uint64) (*api.WalletPolicy, error) {
 	for change, err := range c.ListHistory(business, wallet).All(ctx) {
 		policy := change.WalletPolicy
 		if len(change.Wallets) == 1 {
