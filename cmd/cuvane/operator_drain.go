@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -60,7 +61,7 @@ interrupted, until --cancel. A restart or an upgrade needs no drain.`,
 }
 
 // newNodeClientConfig returns the settings for calls to a node from its own machine. They trust the
-// system's CAs, and those in caFile, as clients do. If caFile is empty, the node's own certificates replace it.
+// system's CAs, and those in caFile, as clients do. caFile defaults to tls_ca_file, and then to the node's own certificates.
 func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config, error) {
 	manifest, err := config.LoadManifest(nodeConfig.ManifestFile)
 	if err != nil {
@@ -70,7 +71,7 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 	if err != nil {
 		return client.Config{}, err
 	}
-	if caFile == "" {
+	if caFile = cmp.Or(caFile, nodeConfig.TLSCAFile); caFile == "" {
 		chainText, _ := os.ReadFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
 		roots.AppendCertsFromPEM(chainText)
 	} else {

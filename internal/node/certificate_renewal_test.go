@@ -1,14 +1,12 @@
 package node
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
-	"slices"
+	"net"
 	"strings"
 	"testing"
-
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // chainShape is a leaf with none, some or all of its ancestors.
@@ -18,8 +16,7 @@ type chainShape struct {
 }
 
 // listChainShapes returns every prefix of every path in a hierarchy with two private roots, and those roots.
-func (f *certificateFactory) listChainShapes() (shapes []chainShape, roots *x509.CertPool) {
-	roots = x509.NewCertPool()
+func (f *certificateFactory) listChainShapes() (shapes []chainShape, roots []*x509.Certificate) {
 	paths, pathIDs := make(map[string][]*x509.Certificate), make(map[string][]string)
 	for _, authority := range []struct{ id, subject, issuerID string }{
 		{"root", "root", ""},
@@ -44,7 +41,9 @@ func (f *certificateFactory) listChainShapes() (shapes []chainShape, roots *x509
 		path := append([]*x509.Certificate{f.issueCertificate(authority.subject, nil, issuer)}, paths[authority.issuerID]...)
 		ids := append([]string{authority.id}, pathIDs[authority.issuerID]...)
 		paths[authority.id], pathIDs[authority.id] = path, ids
-		roots.AddCert(path[len(path)-1])
+		if issuer == nil {
+			roots = append(roots, path[0])
+		}
 		for count := range len(path) + 1 {
 			shapes = append(shapes, chainShape{authority.id + "[" + strings.Join(ids[:count], ",") + "]", f.makeChain(path[0], path[:count]...)})
 		}
@@ -52,80 +51,49 @@ func (f *certificateFactory) listChainShapes() (shapes []chainShape, roots *x509
 	return shapes, roots
 }
 
-// findTrustedRoot returns the one of roots with which a client verifies chain, or nil if the client rejects chain.
-func findTrustedRoot(chain *tls.Certificate, roots *x509.CertPool) *x509.Certificate {
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
-	intermediates, _ := parseIntermediates(chain)
-	for _, intermediate := range intermediates {
-		options.Intermediates.AddCert(intermediate)
-	}
-	paths, err := chain.Leaf.Verify(options)
-	if err != nil {
-		return nil
-	}
-	return paths[0][len(paths[0])-1]
+// isAcceptedByClient runs a TLS handshake between a server with chain and a client with roots.
+func isAcceptedByClient(chain *tls.Certificate, roots []*x509.Certificate) bool {
+	clientEnd, serverEnd := net.Pipe()
+	defer clientEnd.Close()
+	go func() {
+		defer serverEnd.Close()
+		_ = tls.Server(serverEnd, &tls.Config{Certificates: []tls.Certificate{*chain}, SessionTicketsDisabled: true}).Handshake()
+	}()
+	connection := &bufferedConnection{clientEnd, bufio.NewReaderSize(clientEnd, 1<<16)}
+	return tls.Client(connection, &tls.Config{RootCAs: newCertPool(roots...), ServerName: certificateHost}).Handshake() == nil
 }
 
-// renewChain writes chain to the files of n, which serves previous, and runs the certificate task.
-func (f *certificateFactory) renewChain(n *Node, previous, chain *tls.Certificate) (isAdopted, isReported bool) {
-	n.certificate.Store(previous)
-	n.lastCompleteChain = nil
-	if err := writeChain(n.settings.TLSCertFile, chain, f.keys[chain.Leaf]); err != nil {
-		f.t.Fatal(err)
-	}
-	err := n.runCertificateTask(f.t.Context())
-	return n.certificate.Load().Leaf.Equal(chain.Leaf), err != nil
+// bufferedConnection consumes each write to a net.Pipe whole, so that the writer is free to read a TLS alert.
+type bufferedConnection struct {
+	net.Conn
+	reader *bufio.Reader
 }
+
+func (c *bufferedConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
 
 func TestRenewalVerdictsMatchAClient(t *testing.T) {
-	f := newCertificateFactory(t)
-	f.hasRolloverKeyIDs = true
-	shapes, roots := f.listChainShapes()
-	var violation error
-	for _, previous := range shapes {
-		previousRoot, previousPath := findTrustedRoot(previous.chain, roots), slices.DeleteFunc(findPath(previous.chain), isSelfSigned)
-		if previousRoot == nil {
-			continue
+	for _, hasRolloverKeyIDs := range []bool{false, true} {
+		f := newCertificateFactory(t)
+		f.hasRolloverKeyIDs = hasRolloverKeyIDs
+		shapes, roots := f.listChainShapes()
+		isAccepted := make(map[string]bool)
+		for _, shape := range shapes {
+			isAccepted[shape.name] = isAcceptedByClient(shape.chain, roots)
 		}
-		n := f.startNode(previous.chain)
-		for _, renewed := range shapes {
-			root, length := findTrustedRoot(renewed.chain, roots), len(renewed.chain.Certificate)
-			isAdopted, isReported := f.renewChain(n, previous.chain, renewed.chain)
-			issuerName := findPathEnd(renewed.chain).Issuer.CommonName
-			isIssuerNamed := slices.ContainsFunc(previousPath, func(c *x509.Certificate) bool { return c.Issuer.CommonName == issuerName })
-			var isExpected bool
-			switch {
-			case !isIssuerNamed && !isSelfSigned(findPathEnd(renewed.chain)):
-				// The absent issuer may be a root or an intermediate, so only the length decides.
-				isExpected = isReported == (length < len(previousPath)) && isAdopted == (length > 1 || !isReported)
-			case root == nil && length >= len(previousPath) && !slices.ContainsFunc(findPath(previous.chain), func(c *x509.Certificate) bool { return c.Subject.CommonName == issuerName }):
-				if isExpected = true; !isReported {
-					violation = fmt.Errorf("%s after %s: the missing rollover certificate is not reported", renewed.name, previous.name)
+		if !isAccepted["lower[lower,upper]"] || isAccepted["lower[lower]"] {
+			t.Fatalf("a client's verdicts are %v, expected it to accept only complete chains", isAccepted)
+		}
+		for _, previous := range shapes {
+			if !isAccepted[previous.name] {
+				continue
+			}
+			n := f.startNode(previous.chain, roots...)
+			for _, renewed := range shapes {
+				n.certificate.Store(previous.chain)
+				if isAdopted, err := f.renewChain(n, renewed.chain); isAdopted != isAccepted[renewed.name] || isAdopted != (err == nil) {
+					t.Errorf("%s after %s: isAdopted = %v, error = %v, accepted by a client = %v", renewed.name, previous.name, isAdopted, err, isAccepted[renewed.name])
 				}
-			case root == nil:
-				isExpected = isReported && (length > 1 || len(previousPath) == 1 || !isAdopted)
-			case length == 1 && len(previousPath) > 1 && !isSelfIssued(previousPath[1]):
-				// A lone leaf never replaces the leaf of an ordinary intermediate.
-				isExpected = !isAdopted && isReported
-			default:
-				isExpected = isAdopted && !isReported
-			}
-			if !isExpected {
-				t.Errorf("%s after %s: isAdopted = %v, isReported = %v, accepted by a client = %v", renewed.name, previous.name, isAdopted, isReported, root != nil)
-			}
-			if root != nil && findTrustedRoot(n.certificate.Load(), roots) == nil {
-				t.Errorf("%s after %s: a client accepts both files, but rejects the served chain", renewed.name, previous.name)
 			}
 		}
-	}
-	t.Run("a rollover after a chain that is no longer and omits its root", func(t *testing.T) { knownbug.ExpectFailure(t, violation) })
-}
-
-func TestLoneLeafAfterARolloverIsRefusedWithoutKeyIDs(t *testing.T) {
-	f := newCertificateFactory(t)
-	first := f.issueCertificate("root", nil, f.issueCertificate("root", nil, nil))
-	previous, loneLeaf := f.makeChain(first, first), f.makeChain(f.issueCertificate("root", nil, first))
-	if isAdopted, isReported := f.renewChain(f.startNode(previous), previous, loneLeaf); isAdopted || !isReported {
-		t.Errorf("isAdopted = %v, isReported = %v, expected false and true", isAdopted, isReported)
 	}
 }

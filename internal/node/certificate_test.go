@@ -11,208 +11,252 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-// renewCertificate writes a good certificate as changed by edit, and has n load it.
-func renewCertificate(t *testing.T, n *Node, edit func(*x509.Certificate)) error {
-	publicKey, key, _ := ed25519.GenerateKey(rand.Reader)
-	template := &x509.Certificate{DNSNames: []string{"*.example.com"}, NotAfter: time.Now().Add(time.Hour)}
-	edit(template)
-	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
-	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	text := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
-	if err := errors.Join(certificateErr, keyErr, os.WriteFile(n.settings.TLSCertFile, text, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	return n.loadCertificate()
+const certificateHost = "two.example.com"
+
+// certificateFactory issues certificates that are valid for lifetime, and keeps their private keys.
+type certificateFactory struct {
+	t        *testing.T
+	keys     map[*x509.Certificate]ed25519.PrivateKey
+	lifetime time.Duration
+	// editTemplate may be nil.
+	editTemplate func(*x509.Certificate)
+	// hasRolloverKeyIDs adds the AuthorityKeyId that x509.CreateCertificate omits from self-issued certificates.
+	hasRolloverKeyIDs bool
+	nodeLog           strings.Builder
 }
 
-func TestDefectiveCertificateDoesNotReplaceAGoodOne(t *testing.T) {
+func newCertificateFactory(t *testing.T) *certificateFactory {
+	return &certificateFactory{t: t, keys: make(map[*x509.Certificate]ed25519.PrivateKey), lifetime: time.Hour}
+}
+
+// issueCertificate generates a key if key is nil, and returns a root if issuer is nil.
+func (f *certificateFactory) issueCertificate(subject string, key ed25519.PrivateKey, issuer *x509.Certificate) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: subject}, DNSNames: []string{certificateHost}, NotAfter: time.Now().Add(f.lifetime), IsCA: true, BasicConstraintsValid: true,
+	}
+	if f.editTemplate != nil {
+		f.editTemplate(template)
+	}
+	if key == nil {
+		_, key, _ = ed25519.GenerateKey(rand.Reader)
+	}
+	if issuer == nil {
+		issuer, f.keys[template] = template, key
+	}
+	if f.hasRolloverKeyIDs {
+		template.AuthorityKeyId = issuer.SubjectKeyId
+	}
+	data, createErr := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), f.keys[issuer])
+	certificate, parseErr := x509.ParseCertificate(data)
+	if err := errors.Join(createErr, parseErr); err != nil {
+		f.t.Fatal(err)
+	}
+	f.keys[certificate] = key
+	return certificate
+}
+
+func (f *certificateFactory) makeChain(issuer *x509.Certificate, intermediates ...*x509.Certificate) *tls.Certificate {
+	leaf := f.issueCertificate("leaf", nil, issuer)
+	chain := &tls.Certificate{Leaf: leaf, Certificate: [][]byte{leaf.Raw}, PrivateKey: f.keys[leaf]}
+	for _, intermediate := range intermediates {
+		chain.Certificate = append(chain.Certificate, intermediate.Raw)
+	}
+	return chain
+}
+
+func (f *certificateFactory) writeChain(path string, chain *tls.Certificate) {
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(chain.PrivateKey)
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
+	for _, certificate := range chain.Certificate {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	if err := errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// startNode returns a node that serves chain. It has a tls_ca_file unless roots is empty.
+func (f *certificateFactory) startNode(chain *tls.Certificate, roots ...*x509.Certificate) *Node {
+	path := filepath.Join(f.t.TempDir(), "api.pem")
+	n := &Node{
+		settings: &config.Node{APIURL: "https://" + certificateHost + ":7400", TLSCertFile: path, TLSKeyFile: path},
+		logger:   slog.New(slog.NewTextHandler(&f.nodeLog, nil)),
+	}
+	var rootText []byte
+	for _, root := range roots {
+		n.settings.TLSCAFile = path + ".ca"
+		rootText = append(rootText, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})...)
+	}
+	f.writeChain(path, chain)
+	if err := errors.Join(os.WriteFile(path+".ca", rootText, 0o600), n.loadInitialCertificate()); err != nil {
+		f.t.Fatal(err)
+	}
+	return n
+}
+
+// renewChain writes chain to the files of n, and runs the certificate task.
+func (f *certificateFactory) renewChain(n *Node, chain *tls.Certificate) (isAdopted bool, _ error) {
+	f.writeChain(n.settings.TLSCertFile, chain)
+	err := n.runCertificateTask(f.t.Context())
+	return n.certificate.Load().Leaf.Equal(chain.Leaf), err
+}
+
+// checkRenewal runs renewChain twice, because a report must last. It expects no error if expectedError is empty.
+func (f *certificateFactory) checkRenewal(n *Node, chain *tls.Certificate, expectsAdoption bool, expectedError string) {
+	f.t.Helper()
+	for range 2 {
+		isAdopted, err := f.renewChain(n, chain)
+		if isAdopted != expectsAdoption || (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
+			f.t.Errorf("isAdopted = %t and error = %v, expected %t and %q", isAdopted, err, expectsAdoption, expectedError)
+		}
+	}
+}
+
+func TestDefectiveLeafDoesNotReplaceAGoodOne(t *testing.T) {
 	for cause, addDefect := range map[string]func(*x509.Certificate){
-		"not two.example.com":   func(c *x509.Certificate) { c.DNSNames = []string{"other.example.com"} },
-		"to 1999-":              func(c *x509.Certificate) { c.NotAfter = time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC) },
-		"valid only from 2":     func(c *x509.Certificate) { c.NotBefore = c.NotAfter },
-		"server authentication": func(c *x509.Certificate) { c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth} },
+		"not two.example.com":    func(c *x509.Certificate) { c.DNSNames = []string{"other.example.com"} },
+		"is after 1999-":         func(c *x509.Certificate) { c.NotAfter = time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC) },
+		"is before":              func(c *x509.Certificate) { c.NotBefore = c.NotAfter },
+		"incompatible key usage": func(c *x509.Certificate) { c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth} },
 	} {
-		var log strings.Builder
-		path := filepath.Join(t.TempDir(), "api.pem")
-		n := &Node{
-			settings: &config.Node{APIURL: "https://two.example.com:7400", TLSCertFile: path, TLSKeyFile: path},
-			logger:   slog.New(slog.NewTextHandler(&log, nil)),
-		}
-		// A node starts with the defect and renews with it, as it must behind a proxy that accepts it.
-		if err := errors.Join(renewCertificate(t, n, addDefect), renewCertificate(t, n, addDefect), renewCertificate(t, n, func(*x509.Certificate) {})); err != nil {
-			t.Fatal(err)
-		}
-		good := n.certificate.Load()
-		if err := renewCertificate(t, n, addDefect); err == nil || !strings.Contains(err.Error(), cause) || n.certificate.Load() != good {
-			t.Errorf("the renewal returns %v, expected %q and the previous certificate", err, cause)
-		}
-		if !strings.Contains(log.String(), cause) {
-			t.Errorf("the log lacks a warning with %q:\n%s", cause, &log)
+		f := newCertificateFactory(t)
+		root := f.issueCertificate("root", nil, nil)
+		good := f.makeChain(root)
+		f.editTemplate = addDefect
+		for _, roots := range [][]*x509.Certificate{nil, {root}} {
+			f.checkRenewal(f.startNode(good, roots...), f.makeChain(root), false, cause)
+
+			// A node starts with the defect and renews with it, as it must behind a proxy that accepts it.
+			f.nodeLog.Reset()
+			n := f.startNode(f.makeChain(root), roots...)
+			if !strings.Contains(f.nodeLog.String(), cause) {
+				t.Errorf("the log lacks a warning with %q:\n%s", cause, &f.nodeLog)
+			}
+			for _, chain := range []*tls.Certificate{f.makeChain(root), good} {
+				if isAdopted, err := f.renewChain(n, chain); !isAdopted {
+					t.Errorf("a certificate with the defect %q is not replaced: %v", cause, err)
+				}
+			}
 		}
 	}
 }
 
 func TestDefectiveChainDoesNotReplaceAGoodOne(t *testing.T) {
-	publicKey, key, _ := ed25519.GenerateKey(rand.Reader)
-	encodeBlock := func(kind string, data []byte, err error) []byte {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
-	}
-	issueCertificate := func(subject, issuer string, lifetime time.Duration) []byte {
-		template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}, DNSNames: []string{"example.com"}, NotAfter: time.Now().Add(lifetime)}
-		data, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{Subject: pkix.Name{CommonName: issuer}}, publicKey, key)
-		return encodeBlock("CERTIFICATE", data, err)
-	}
-	path := filepath.Join(t.TempDir(), "api.pem")
-	n := &Node{settings: &config.Node{APIURL: "https://example.com", TLSCertFile: path, TLSKeyFile: path}, logger: slog.New(slog.DiscardHandler)}
-	renewChain := func(intermediates []byte) error {
-		encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-		text := slices.Concat(encodeBlock("PRIVATE KEY", encodedKey, err), issueCertificate("leaf", "issuer", time.Hour), intermediates)
-		return errors.Join(os.WriteFile(path, text, 0o600), n.loadCertificate())
-	}
-	intermediate := issueCertificate("issuer", "root", time.Hour)
-	for cause, intermediates := range map[string][]byte{
-		"truncated or malformed":    slices.Concat(intermediate, intermediate[:200]),
-		"lacks the intermediate":    nil,
-		"lacks the leaf's issuer":   issueCertificate("other", "root", time.Hour),
-		`"CN=issuer" is valid only`: issueCertificate("issuer", "root", -time.Hour),
+	f := newCertificateFactory(t)
+	root := f.issueCertificate("root", nil, nil)
+	upper := f.issueCertificate("upper", nil, root)
+	lower := f.issueCertificate("lower", nil, upper)
+	f.lifetime = -time.Hour
+	expiredLower, expiredUpper := f.issueCertificate("lower", f.keys[lower], upper), f.issueCertificate("upper", f.keys[upper], root)
+	f.lifetime = time.Hour
+	for chain, cause := range map[*tls.Certificate]string{
+		f.makeChain(lower):        `issuer "CN=lower" needs every intermediate`,
+		f.makeChain(lower, upper): `issuer "CN=lower" needs every intermediate`,
+		f.makeChain(lower, f.issueCertificate("lower", nil, upper), upper):        "unknown authority",
+		f.makeChain(lower, expiredLower, upper):                                   "has expired",
+		f.makeChain(lower, lower, expiredUpper):                                   "has expired",
+		f.makeChain(lower, lower, upper, &x509.Certificate{Raw: upper.Raw[:100]}): "malformed",
 	} {
-		if err := renewChain(slices.Concat([]byte("subject=issuer\n"), intermediate, []byte("# -----BEGIN CERTIFICATE-----\n"))); err != nil {
-			t.Fatal(err)
-		}
-		good := n.certificate.Load()
-		if err := renewChain(intermediates); err == nil || !strings.Contains(err.Error(), cause) || n.certificate.Load() != good {
-			t.Errorf("the renewal returns %v, expected %q and the previous certificate", err, cause)
-		}
+		f.checkRenewal(f.startNode(f.makeChain(lower, lower, upper), root), chain, false, cause)
+		f.checkRenewal(f.startNode(f.makeChain(lower, lower, upper)), chain, false, cause)
 	}
 }
 
-func TestChainIsCheckedAlongItsSignatures(t *testing.T) {
-	factory := newCertificateFactory(t)
-	keys, issueCertificate, makeChain := factory.keys, factory.issueCertificate, factory.makeChain
-	root, roots := issueCertificate("root", nil, nil), x509.NewCertPool()
-	roots.AddCert(root)
-	upper := issueCertificate("upper", nil, root)
-	lower := issueCertificate("lower", nil, upper)
-	reissued := issueCertificate("lower", nil, issueCertificate("upper", nil, root))
-	previous := makeChain(lower, lower, upper, issueCertificate("root", keys[root], issueCertificate("old root", nil, nil)))
-	path := filepath.Join(t.TempDir(), "api.pem")
-	n := &Node{settings: &config.Node{TLSCertFile: path, TLSKeyFile: path}, logger: slog.New(slog.DiscardHandler)}
-	for name, test := range map[string]struct {
-		chain         *tls.Certificate
-		expectedError string
-	}{
-		"without the cross-signed root": {makeChain(lower, lower, upper), `lacks the intermediate certificate "CN=root" of the previous chain`},
-		"with the self-signed root":     {makeChain(lower, lower, upper, root), ""},
-		"without a rekeyed upper":       {makeChain(reissued, reissued), `"CN=upper" did not sign`},
-		"root without a rekeyed upper":  {makeChain(reissued, reissued, root), `"CN=upper" did not sign`},
-		"in another order":              {makeChain(lower, root, upper, lower), ""},
-		"truncated":                     {makeChain(lower, lower), `lacks the intermediate certificate "CN=upper" of the previous chain`},
-		"issued by an appended root":    {makeChain(root, root), ""},
-		"lone leaf of a renamed issuer": {makeChain(issueCertificate("renamed", nil, upper)), `lacks the intermediate certificate "CN=renamed"`},
-		"lone leaf of a new key":        {makeChain(reissued), `lacks the intermediate certificate "CN=lower"`},
-		"old key of lower":              {makeChain(reissued, lower, upper), `"CN=lower" did not sign`},
-		"old key of upper":              {makeChain(reissued, reissued, upper), `"CN=upper" did not sign`},
-	} {
-		n.certificate.Store(previous)
-		err := errors.Join(writeChain(path, test.chain, keys[test.chain.Leaf]), n.loadCertificate())
-		if repeatedErr := n.loadCertificate(); (repeatedErr == nil) != (err == nil) {
-			t.Errorf("%s: the second load returns %v, expected %v", name, repeatedErr, err)
-		}
-		expectsAdoption := test.expectedError == "" || strings.HasSuffix(test.expectedError, "of the previous chain")
-		served, options := n.certificate.Load(), x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
-		intermediates, parseErr := parseIntermediates(served)
-		for _, intermediate := range intermediates {
-			options.Intermediates.AddCert(intermediate)
-		}
-		if _, verifyErr := served.Leaf.Verify(options); parseErr != nil || verifyErr != nil || served.Leaf.Equal(test.chain.Leaf) != expectsAdoption {
-			t.Errorf("%s: a client gets error %v, and the leaf is new: %t", name, errors.Join(parseErr, verifyErr), served.Leaf.Equal(test.chain.Leaf))
-		}
-		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
-			t.Errorf("%s: error = %v, expected %q", name, err, test.expectedError)
-		}
-	}
-	if err := checkIssuerIsKept(makeChain(root), previous, roots); err != nil {
-		t.Errorf("a lone leaf of a system root: error = %v, expected nil", err)
-	}
-	t.Run("without a renamed upper", func(t *testing.T) {
-		renamed := issueCertificate("lower 2", nil, issueCertificate("upper 2", nil, root))
-		chain := makeChain(renamed, renamed)
-		if err := writeChain(path, chain, keys[chain.Leaf]); err != nil {
-			t.Fatal(err)
-		}
-		if n.certificate.Store(previous); n.loadCertificate() == nil {
-			t.Error("a chain that clients cannot verify gives no error")
-		}
-		var violation error
-		if n.certificate.Load() != previous { // The same file is complete if "upper 2" is the clients' root.
-			violation = errors.New("a chain that clients cannot verify is adopted")
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
+func TestRootInTheChainCountsOnlyWithoutACAFile(t *testing.T) {
+	f := newCertificateFactory(t)
+	root, otherRoot := f.issueCertificate("root", nil, nil), f.issueCertificate("other root", nil, nil)
+	f.checkRenewal(f.startNode(f.makeChain(root), root), f.makeChain(otherRoot, otherRoot), false, "unknown authority")
+	n := f.startNode(f.makeChain(root))
+	f.checkRenewal(n, f.makeChain(otherRoot, otherRoot), true, "")
+	lower := f.issueCertificate("lower", nil, f.issueCertificate("other root", nil, otherRoot))
+	f.checkRenewal(n, f.makeChain(lower, lower, otherRoot), false, "unknown authority")
+	foreign := f.makeChain(otherRoot)
+	f.checkRenewal(f.startNode(foreign, root), foreign, true, "is in use, but does not verify")
+}
+
+func TestUnknownRootNeitherStopsNorHidesARenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		truncated := makeChain(lower, issueCertificate("lower", keys[lower], upper))
-		n.certificate.Store(makeChain(lower, lower, issueCertificate("upper", keys[upper], root)))
-		if err := writeChain(path, truncated, keys[truncated.Leaf]); err != nil {
-			t.Fatal(err)
+		f := newCertificateFactory(t)
+		root := f.issueCertificate("root", nil, nil)
+		issuer := f.issueCertificate("issuer", nil, root)
+		f.lifetime = time.Minute
+		initial := f.makeChain(issuer, issuer)
+		n := f.startNode(initial)
+		if !strings.Contains(f.nodeLog.String(), "tls_ca_file") {
+			t.Errorf("the log lacks a warning that names tls_ca_file:\n%s", &f.nodeLog)
 		}
-		for _, delay := range []time.Duration{0, 2 * factory.lifetime, 0} {
-			if time.Sleep(delay); n.loadCertificate() == nil {
-				t.Errorf("a truncated file gives no error at %s", time.Now())
+		f.checkRenewal(n, initial, true, "")
+		f.checkRenewal(n, f.makeChain(issuer, issuer), true, "tls_ca_file")
+		f.lifetime = time.Hour
+		loneLeaf := f.makeChain(root)
+		f.checkRenewal(n, loneLeaf, false, "tls_ca_file")
+		time.Sleep(2 * time.Minute)
+		f.checkRenewal(n, loneLeaf, true, "tls_ca_file")
+	})
+}
+
+func TestEmptyCAFileIsAnError(t *testing.T) {
+	f := newCertificateFactory(t)
+	root := f.issueCertificate("root", nil, nil)
+	n := f.startNode(f.makeChain(root), root)
+	if err := os.Truncate(n.settings.TLSCAFile, 0); err != nil {
+		t.Fatal(err)
+	}
+	f.checkRenewal(n, f.makeChain(root), false, "holds no PEM certificate")
+}
+
+func TestExpiredIntermediateIsReportedIfClientsNeedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCertificateFactory(t)
+		root, oldRoot := f.issueCertificate("root", nil, nil), f.issueCertificate("old root", nil, nil)
+		issuer := f.issueCertificate("issuer", nil, root)
+		f.lifetime = time.Minute
+		expiring, crossSigned := f.issueCertificate("issuer", f.keys[issuer], root), f.issueCertificate("root", f.keys[root], oldRoot)
+		f.lifetime = time.Hour
+		chain := f.makeChain(issuer, expiring)
+		n := f.startNode(chain)
+		f.checkRenewal(n, chain, true, "")
+		checkGauge(t, n, "cuvane_certificate_expiry_timestamp_seconds", expiring.NotAfter.Unix())
+		checkGauge(t, n, "cuvane_certificate_intermediate_expired", 0)
+		time.Sleep(2 * time.Minute)
+		f.checkRenewal(n, chain, true, "has expired")
+		f.checkRenewal(f.startNode(chain), chain, true, "has expired")
+		checkGauge(t, n, "cuvane_certificate_expiry_timestamp_seconds", chain.Leaf.NotAfter.Unix())
+		checkGauge(t, n, "cuvane_certificate_intermediate_expired", 1)
+		f.checkRenewal(n, f.makeChain(issuer, issuer, crossSigned, root), true, "")
+		f.checkRenewal(n, f.makeChain(issuer, expiring, issuer, root), true, "")
+		f.checkRenewal(f.startNode(f.makeChain(root), root), f.makeChain(issuer, issuer, crossSigned), true, "")
+	})
+}
+
+func checkGauge(t *testing.T, n *Node, name string, expected int64) {
+	t.Helper()
+	metrics := make(chan prometheus.Metric)
+	go func() {
+		defer close(metrics)
+		collector{n}.collectNode(metrics, new(api.NodeStatus))
+	}()
+	var sample dto.Metric
+	for metric := range metrics {
+		if strings.Contains(metric.Desc().String(), `"`+name+`"`) {
+			if err := metric.Write(&sample); err != nil {
+				t.Error(err)
 			}
 		}
-	})
-	factory.lifetime = time.Minute
-	expiring := issueCertificate("expiring", nil, root)
-	factory.lifetime = time.Hour
-	if expiry := findChainExpiry(makeChain(expiring, expiring)); !expiry.Equal(expiring.NotAfter) {
-		t.Errorf("the chain expires at %s, expected the intermediate's %s", expiry, expiring.NotAfter)
 	}
-	factory.lifetime = -time.Hour
-	if subjects := retainIntermediates(makeChain(lower, lower), makeChain(lower, lower, issueCertificate("upper", keys[upper], root))); len(subjects) > 0 {
-		t.Errorf("the expired certificates %q are retained, expected none", subjects)
+	if sample.Gauge == nil || sample.Gauge.GetValue() != float64(expected) {
+		t.Errorf("%s = %v, expected %d", name, sample.Gauge, expected)
 	}
-	expiredRoot, expiredIssuer := issueCertificate("root", keys[root], reissued), issueCertificate("expired", nil, upper)
-	expiredUpper := issueCertificate("upper", keys[upper], root)
-	factory.lifetime = time.Hour
-	n.lastCompleteChain = nil
-	n.certificate.Store(makeChain(lower, lower, expiredUpper))
-	if chain := makeChain(lower, lower); errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()) == nil {
-		t.Error("a file that has only lost its expired intermediate gives no error")
-	}
-	if chain := makeChain(lower, lower, upper, expiredRoot); findChainExpiry(chain).Before(time.Now()) {
-		t.Errorf("the next expiry is %s, expected one that the expired root does not hide", findChainExpiry(chain))
-	} else if !hasExpiredIntermediate(chain) || hasExpiredIntermediate(previous) {
-		t.Error("hasExpiredIntermediate must be true only for the chain with the expired root")
-	}
-	for chain, isValid := range map[*tls.Certificate]bool{
-		makeChain(lower, lower, upper, expiredRoot): true, makeChain(expiredIssuer, expiredIssuer, upper, expiredRoot): false,
-		makeChain(reissued, lower, upper, expiredRoot): false, makeChain(expiring, lower, upper, expiredRoot): false,
-	} {
-		n.certificate.Store(makeChain(lower, lower, upper, expiredRoot))
-		if err := errors.Join(writeChain(path, chain, keys[chain.Leaf]), n.loadCertificate()); (err == nil) != isValid {
-			t.Errorf("issuer %q after a chain with an expired root: error = %v, expected adoption: %t", chain.Leaf.Issuer, err, isValid)
-		}
-	}
-}
-
-func writeChain(path string, chain *tls.Certificate, key ed25519.PrivateKey) error {
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
-	for _, certificate := range chain.Certificate {
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
-	}
-	return errors.Join(err, os.WriteFile(path, text, 0o600))
 }

@@ -76,9 +76,8 @@ type Node struct {
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
 	retirements *retirements
-	// lastCompleteChain is the chain that the node served before tls_cert_file lost an intermediate, or may have.
-	// It is nil otherwise. Only loadCertificate uses it.
-	lastCompleteChain *tls.Certificate
+	// isCertificateRenewed is set once the node has replaced its initial certificate. Only runCertificateTask uses it.
+	isCertificateRenewed bool
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
 	baseIndexes []atomic.Uint64
 	// archiveSpace describes the file system of archive_dir as of its latest check, or is nil.
@@ -121,7 +120,8 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	if len(n.keys.Seeds) == 0 {
-		return fmt.Errorf("key_file = %q has no mask seeds: run `cuvane operator init` first", settings.KeyFile)
+		return fmt.Errorf("key_file = %q has no mask seeds: for a new cluster, run `cuvane operator init` first; "+
+			"if the cluster exists, restore a copy of the key file from after that command", settings.KeyFile)
 	}
 	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ID()
 	var level slog.Level
@@ -136,7 +136,7 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 	if n.descriptors.APIConnections < connlimit.MaxAPIConnections {
 		n.logger.Warn("the limit on open files (ulimit -n) restricts the API", "max_connections", n.descriptors.APIConnections)
 	}
-	if err := n.loadCertificate(); err != nil {
+	if err := n.loadInitialCertificate(); err != nil {
 		return err
 	}
 

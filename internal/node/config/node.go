@@ -56,6 +56,8 @@ type Node struct {
 	APIURL      string `toml:"api_url"`
 	TLSCertFile string `toml:"tls_cert_file"`
 	TLSKeyFile  string `toml:"tls_key_file"`
+	// TLSCAFile holds the roots with which clients verify TLSCertFile. It is empty for the system's roots.
+	TLSCAFile string `toml:"tls_ca_file,omitempty"`
 
 	PeerListen string `toml:"peer_listen"`
 	// PeerAddress is the host and port under which other nodes reach PeerListen.

@@ -29,6 +29,7 @@ func (n *Node) listPaths() []pathSetting {
 		{"archive_dir", &n.ArchiveDir, false},
 		{"tls_cert_file", &n.TLSCertFile, true},
 		{"tls_key_file", &n.TLSKeyFile, true},
+		{"tls_ca_file", &n.TLSCAFile, false},
 	}
 }
 

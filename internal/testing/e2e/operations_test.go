@@ -112,6 +112,24 @@ func TestCertificateRenewal(t *testing.T) {
 	})
 }
 
+func TestRenewalOfAnotherRootWaitsForTheCAFile(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: func(_ cluster.NodeID, settings *config.Node) { settings.TLSCAFile = "../ca.pem" }})
+	settings := must(config.Load(f.nodes[0].ConfigFile))
+	other := must(devcluster.Create(t.Context(), devcluster.Options{Directory: t.TempDir(), Binary: f.binary, ShardCount: 1}))
+	donor := must(config.Load(other.Nodes[0].ConfigFile))
+	f.check(errors.Join(os.Rename(donor.TLSCertFile, settings.TLSCertFile), os.Rename(donor.TLSKeyFile, settings.TLSKeyFile)))
+	f.waitForStatus(1, "the failure is reported", func(status *api.NodeStatus) bool { return slices.Contains(status.FailingTasks, "certificate") })
+	f.check(f.WaitReady(t.Context(), 1)) // It connects anew, and trusts only the old root.
+
+	otherRoot, roots := must(os.ReadFile(other.CAFile)), x509.NewCertPool()
+	roots.AppendCertsFromPEM(otherRoot)
+	f.check(os.WriteFile(settings.TLSCAFile, slices.Concat(must(os.ReadFile(settings.TLSCAFile)), otherRoot), 0o600))
+	f.waitUntil("the node presents the new certificate", func() bool {
+		connection, err := tls.Dial("tcp", settings.APIListen, &tls.Config{RootCAs: roots})
+		return err == nil && connection.Close() == nil
+	})
+}
+
 func TestStatusReportsAnEmptyCertificateFile(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.check(os.Truncate(must(config.Load(f.nodes[0].ConfigFile)).TLSCertFile, 0))
