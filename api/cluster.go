@@ -10,6 +10,8 @@ type Cluster struct {
 	Manifest []byte `json:"manifest"`
 	// Leaders holds, for each shard, the index in Nodes of its last known leader, or -1.
 	Leaders []int `json:"leaders"`
+	// ClusterTime is in Unix milliseconds. It is zero unless the node hears three clocks that agree.
+	ClusterTime int64 `json:"cluster_time,omitzero"`
 }
 
 // Node is one node of the cluster.

@@ -425,12 +425,12 @@ paths:
       - $ref: "#/components/parameters/requestID"
     put:
       operationId: signWithdrawal
-      parameters: [{$ref: "#/components/parameters/requireReceipt"}]
+      parameters: [{$ref: "#/components/parameters/requireReceipt"}, {$ref: "#/components/parameters/validUntil"}]
       tags: [wallets]
       summary: Have an authorized withdrawal signed (any one admin)
       description: >
         The result is the payment of that request ID. Every retry returns the same signature, and other
-        bytes are a 409. Without an authorization in force, the answer is 403.
+        bytes are a 409 unless the payment is `approved`. Without an authorization in force, the answer is 403.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/WithdrawalTransaction"}}}
@@ -438,6 +438,9 @@ paths:
         "200":
           description: The payment is `signed`.
           headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+        "202":
+          description: The bytes were not signed in time, and the payment is `approved`.
           content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
         "422":
           description: The payment is `refused` or `failed`. Both are final.
@@ -511,7 +514,7 @@ paths:
       - $ref: "#/components/parameters/requestID"
     put:
       operationId: putPayment
-      parameters: [{$ref: "#/components/parameters/requireReceipt"}]
+      parameters: [{$ref: "#/components/parameters/requireReceipt"}, {$ref: "#/components/parameters/validUntil"}]
       tags: [payments]
       summary: Have a payment signed (the wallet's agents)
       description: >
@@ -602,6 +605,13 @@ components:
     wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     requestID: {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     requireReceipt: {name: Cuvane-Require-Receipt, in: header, description: "With `true`, the answer for a `signed` payment has a receipt.", schema: {type: boolean}}
+    validUntil:
+      name: valid_until
+      in: query
+      description: >
+        The cluster's time, in Unix milliseconds, from which these bytes must not be signed. With it, bytes that are
+        invalid or late get a 400 `transaction_rejected`, which leaves the request ID unused or its payment `approved`.
+      schema: {type: integer, format: int64, minimum: 1}
     cursor: {name: cursor, in: query, description: The previous page's `next_cursor`., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     wait: {name: wait, in: query, description: A duration such as `30s` or `500ms`. More than 60 s counts as 60 s., schema: {type: string}}
@@ -701,14 +711,25 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
+          enum: [invalid_request, transaction_rejected, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
         latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
         freeze_id: {$ref: "#/components/schemas/Hash"}
         freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze and the `quota_exceeded` that replaces it. The time since the freeze that `freeze_id` names.}
-        cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `unauthenticated` after a timestamp has expired.}
+        cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `transaction_rejected` and for `unauthenticated` after a timestamp has expired.}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         unsubmitted: {type: boolean, description: For `overloaded` and a missed `Cuvane-Deadline`. No copy of this HTTP request was submitted to the log.}
+        reason: {$ref: "#/components/schemas/Reason"}
+        limits: {$ref: "#/components/schemas/TransactionLimits"}
+    TransactionLimits:
+      type: object
+      additionalProperties: false
+      required: [max_fee_lamports, max_fee_wei, max_authorization_seconds]
+      description: The limits in force at a `transaction_rejected`.
+      properties:
+        max_fee_lamports: {type: integer, minimum: 0}
+        max_fee_wei: {type: integer, minimum: 0}
+        max_authorization_seconds: {type: integer, minimum: 0}
 
     Cluster:
       type: object
@@ -721,6 +742,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         manifest: {type: string, format: byte, description: "The canonical manifest, whose SHA-256 hash is `cluster_id`."}
         leaders: {type: array, items: {type: integer}, description: "For each shard, the index of its leader in `nodes`, or -1."}
+        cluster_time: {type: integer, format: int64, description: Unix milliseconds. Absent unless the node hears three clocks that agree.}
     Node:
       type: object
       additionalProperties: false

@@ -41,6 +41,18 @@ type PaymentRequest struct {
 	Transaction []byte `json:"transaction"`
 }
 
+// ValidUntilParameter is an optional query parameter of a PUT with a transaction: the cluster's time, in Unix
+// milliseconds, from which those bytes must not be signed. It declares that the caller can replace them, so bytes
+// that are invalid or late get ProblemTransactionRejected instead of a final refusal.
+const ValidUntilParameter = "valid_until"
+
+// TransactionLimits are the limits that a wallet's policy or a withdrawal sets on a transaction.
+type TransactionLimits struct {
+	MaxFeeLamports          uint64 `json:"max_fee_lamports"`
+	MaxFeeWei               uint64 `json:"max_fee_wei"`
+	MaxAuthorizationSeconds uint32 `json:"max_authorization_seconds"`
+}
+
 // CheckRequest is the body of POST .../check: a [PaymentRequest] that may omit its transaction.
 type CheckRequest struct {
 	Intent      Intent `json:"intent"`

@@ -21,6 +21,9 @@ const (
 	ProblemUnavailable       ProblemCode = "unavailable"
 	// ProblemReconciliationRequired follows a loss of data: the request ID may have been signed before it.
 	ProblemReconciliationRequired ProblemCode = "reconciliation_required"
+	// ProblemTransactionRejected means that a request with ValidUntilParameter needs other bytes. No copy of it
+	// can be signed, and its request ID stays unused, or its payment approved.
+	ProblemTransactionRejected ProblemCode = "transaction_rejected"
 	// ProblemQuotaExceeded means that a quota stopped this copy of the request, and lasts longer than a call
 	// should wait. Nothing was recorded, so the request is not refused for good.
 	ProblemQuotaExceeded ProblemCode = "quota_exceeded"
@@ -32,6 +35,7 @@ const (
 
 var problemStatuses = map[ProblemCode]int{
 	ProblemInvalidRequest:         400,
+	ProblemTransactionRejected:    400,
 	ProblemUnauthenticated:        401,
 	ProblemForbidden:              403,
 	ProblemNotFound:               404,
@@ -65,6 +69,10 @@ type Problem struct {
 	// IsUnsubmitted accompanies a missed deadline or ProblemOverloaded if no copy of this HTTP request was submitted to the log.
 	// It says nothing about other attempts with the same signature.
 	IsUnsubmitted bool `json:"unsubmitted,omitzero"`
+	// Reason and Limits accompany ProblemTransactionRejected, as ClusterTime does, unless the request fails
+	// only because it was rejected before.
+	Reason *Reason            `json:"reason,omitzero"`
+	Limits *TransactionLimits `json:"limits,omitzero"`
 	// RetryAfter accompanies ProblemQuotaExceeded, and travels in the header Retry-After.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -85,7 +85,10 @@ func TestAbandonedBytesAreNotSignedAfterAPause(t *testing.T) {
 func TestAbandonedBytesFromAFastClockAreNotSignedAfterAPause(t *testing.T) {
 	f := newFixture(t)
 	f.agent.SetClusterTime(time.Now().Add(time.Minute))
-	knownbug.ExpectFailure(t, f.checkPaymentAfterPause(t))
+	must(f.agent.GetCluster(t.Context())) // Connect makes the same call.
+	if err := f.checkPaymentAfterPause(t); err != nil {
+		t.Error(err)
+	}
 }
 
 // The clients of earlier releases send no deadline.

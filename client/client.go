@@ -166,6 +166,7 @@ func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, ma
 		return nil, nil, err
 	}
 	c.router.update(description)
+	c.clusterClock.recordTime(description.ClusterTime)
 	return description, manifest, nil
 }
 

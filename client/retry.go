@@ -278,7 +278,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		err = fmt.Errorf("%s: %w", finished.node.url, err)
 	}
 	problem, _ := errors.AsType[*api.Problem](err)
-	if problem != nil && problem.ClusterTime != 0 && problem.Code == api.ProblemIncompleteRequest {
+	if problem != nil {
 		e.client.clusterClock.recordTime(problem.ClusterTime)
 	}
 	switch {
@@ -351,7 +351,7 @@ func (e *execution) isRejectionAmbiguous() bool {
 	switch e.rejection.Code {
 	case api.ProblemReconciliationRequired: // It says itself that the outcome is unknown.
 		return false
-	case api.ProblemRequestIDConflict:
+	case api.ProblemRequestIDConflict, api.ProblemTransactionRejected:
 		return e.request.isMutation && !e.request.resolvesConflict
 	}
 	return e.request.isMutation

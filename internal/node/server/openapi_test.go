@@ -34,7 +34,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.Change{}, api.Event{}, api.NewWallet{}, api.CreateWalletsRequest{}, api.CreateWalletsResponse{}, api.Wallet{}, api.Budget{}, api.FeeBudget{},
 		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{},
 		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
-		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{},
+		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {

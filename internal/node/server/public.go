@@ -39,6 +39,9 @@ func (s *Server) serveCluster() response {
 		Manifest:  manifest.Encode(),
 		Leaders:   make([]int, manifest.ShardCount),
 	}
+	if now, hasClockQuorum := s.config.Backend.GetClusterTime(); hasClockQuorum {
+		description.ClusterTime = now
+	}
 	var nodeIDs []cluster.NodeID
 	for _, node := range s.config.Peers.ListNodes() {
 		if node.APIURL != "" {

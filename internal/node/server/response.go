@@ -92,26 +92,10 @@ func newInvalidRequest(err error) *api.Problem {
 	return api.NewProblem(api.ProblemInvalidRequest, "%v", err)
 }
 
+// newProblemResponse replaces invalid UTF-8 with U+FFFD. Nothing else in a problem can fail to encode.
 func newProblemResponse(problem *api.Problem) response {
-	body := strconv.AppendInt([]byte(`{"status":`), int64(problem.Status), 10)
-	body = appendString(body, `,"code":`, string(problem.Code))
-	if problem.LatestTimestamp != 0 {
-		body = strconv.AppendInt(append(body, `,"latest_timestamp":`...), problem.LatestTimestamp, 10)
-	}
-	if problem.FreezeID != (api.Hash{}) {
-		body = appendString(body, `,"freeze_id":`, problem.FreezeID.String())
-		body = strconv.AppendInt(append(body, `,"freeze_age_ms":`...), problem.FreezeAgeMilliseconds, 10)
-	}
-	if problem.ClusterTime != 0 {
-		body = strconv.AppendInt(append(body, `,"cluster_time":`...), problem.ClusterTime, 10)
-	}
-	if problem.IsExecuted {
-		body = append(body, `,"executed":true`...)
-	}
-	if problem.IsUnsubmitted {
-		body = append(body, `,"unsubmitted":true`...)
-	}
-	return response{status: problem.Status, retryAfter: problem.RetryAfter, body: append(appendString(body, `,"detail":`, problem.Detail), '}')}
+	body, _ := json.Marshal(problem, jsontext.AllowInvalidUTF8(true))
+	return response{status: problem.Status, retryAfter: problem.RetryAfter, body: body}
 }
 
 func (s *Server) newJSONResponse(status int, value any) response {

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "lossless-json";
 
 import { runWithChildSignal } from "./abort.js";
+import { ClusterClock } from "./clock.js";
 import { NodeDiscovery } from "./discovery.js";
 import { formatValue, OutcomeUnknownError, PendingChangeError, ProblemError } from "./errors.js";
 import { executeCall, measureElapsedMs, type Session } from "./execution.js";
@@ -113,6 +114,7 @@ export class Connection {
       hedgeDelayMs: checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS),
       timeoutMs: checkInteger("timeoutMs", config.timeoutMs ?? DEFAULT_TIMEOUT_MS, 1, MAX_TIMEOUT_MS),
       transport: new Transport(config.ca),
+      clock: new ClusterClock(),
     };
     const discovery = new NodeDiscovery(session, config.clusterId.toLowerCase());
     const connection = new Connection(session, discovery, await discovery.fetchCluster(signal), config.key);
@@ -122,6 +124,10 @@ export class Connection {
 
   get timeoutMs(): number {
     return this.session.timeoutMs;
+  }
+
+  get clock(): ClusterClock {
+    return this.session.clock;
   }
 
   withKey(key: KeyObject): Connection {

@@ -34,6 +34,7 @@ export class NodeDiscovery {
         const description = decodeResponse(response) as ClusterDescription;
         const pinned = new Manifest(this.clusterId, base64.decode(description.manifest));
         this.session.router.update(description);
+        this.session.clock.recordTime(description.cluster_time);
         return pinned;
       },
     });

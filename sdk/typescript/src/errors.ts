@@ -1,6 +1,15 @@
 import { inspect } from "node:util";
 
-import type { Change, OpenPayment, Payment, Problem, ProblemCode, Reason, SignedPayment } from "./types.js";
+import type {
+  Change,
+  OpenPayment,
+  Payment,
+  Problem,
+  ProblemCode,
+  Reason,
+  SignedPayment,
+  TransactionLimits,
+} from "./types.js";
 
 /**
  * The call may have taken effect. This is not a failure: repeat the call with the same request ID
@@ -145,6 +154,8 @@ export class ProblemError extends Error implements Problem {
   readonly cluster_time?: number;
   readonly executed?: boolean;
   readonly unsubmitted?: boolean;
+  readonly reason?: Reason;
+  readonly limits?: TransactionLimits;
 
   constructor(problem: Problem) {
     super(`${problem.code}: ${problem.detail}`);
@@ -157,6 +168,8 @@ export class ProblemError extends Error implements Problem {
     this.cluster_time = problem.cluster_time;
     this.executed = problem.executed;
     this.unsubmitted = problem.unsubmitted;
+    this.reason = problem.reason;
+    this.limits = problem.limits;
   }
 }
 

@@ -8,6 +8,7 @@ import {
   type RetryBudget,
   type ShardBudgets,
 } from "./budget.js";
+import type { ClusterClock } from "./clock.js";
 import { DownloadSet, MAX_CONCURRENT_ATTEMPTS, STALL_TIMEOUT_MS } from "./download.js";
 import { getErrorMessage, isProblem, OutcomeUnknownError, ProblemError, TimeoutError } from "./errors.js";
 import { getCheckIntervalMs, probeNode } from "./liveness.js";
@@ -44,8 +45,7 @@ export interface Session {
   router: Router;
   hedgeDelayMs: number;
   timeoutMs: number;
-  /** Converts `performance.now()` to the cluster's time. It is absent until a node reports a missed deadline. */
-  clusterTimeOffsetMs?: number;
+  clock: ClusterClock;
 }
 
 export interface Call<T> extends HttpRequest {
@@ -87,10 +87,6 @@ function hasExpiredInTransit(attempt: Attempt, problem: ProblemError): boolean {
 /** Also reads the wall clock, because the monotonic clock stops while the machine is suspended. */
 export function measureElapsedMs(startedAt: number, wallStartedAt: number): number {
   return Math.max(performance.now() - startedAt, Date.now() - wallStartedAt);
-}
-
-function estimateClusterTime({ clusterTimeOffsetMs }: Session): number {
-  return clusterTimeOffsetMs === undefined ? Date.now() : Math.round(performance.now() + clusterTimeOffsetMs);
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
@@ -271,7 +267,7 @@ class Execution<T> {
     };
     const { transport, router } = this.session;
     const headers = this.call.needsDeadline
-      ? { ...this.#headers, "Cuvane-Deadline": String(estimateClusterTime(this.session) + ATTEMPT_TIMEOUT_MS) }
+      ? { ...this.#headers, "Cuvane-Deadline": String(this.session.clock.estimateTime() + ATTEMPT_TIMEOUT_MS) }
       : this.#headers;
     try {
       const response = await transport.send(
@@ -316,8 +312,8 @@ class Execution<T> {
     const { node } = attempt;
     this.#running.delete(node);
     this.#downloads.recordEnd(node);
-    if (error instanceof ProblemError && error.status === 408 && Number.isSafeInteger(error.cluster_time)) {
-      this.session.clusterTimeOffsetMs = Number(error.cluster_time) - performance.now();
+    if (error instanceof ProblemError) {
+      this.session.clock.recordTime(error.cluster_time);
     }
     // A suspend ages the timestamp, but not `#signedAt`. A mutation from before it may no longer be intended.
     const isStaleRead =
@@ -372,7 +368,8 @@ class Execution<T> {
    * changed since that attempt. `reconciliation_required` says itself that the outcome is unknown.
    */
   #isAmbiguous({ code }: ProblemError): boolean {
-    const isResolved = code === "request_id_conflict" && this.call.resolvesConflict;
+    const isResolved =
+      (code === "request_id_conflict" || code === "transaction_rejected") && this.call.resolvesConflict;
     return this.call.isMutation && code !== "reconciliation_required" && !isResolved;
   }
 

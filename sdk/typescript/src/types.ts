@@ -260,10 +260,13 @@ export interface ClusterDescription {
   manifest: string;
   /** For each shard, the index in `nodes` of its last known leader, or -1. */
   leaders: number[];
+  /** Unix milliseconds. It is absent unless the node hears three clocks that agree. */
+  cluster_time?: number;
 }
 
 export type ProblemCode =
   | "invalid_request"
+  | "transaction_rejected"
   | "unauthenticated"
   | "forbidden"
   | "not_found"
@@ -294,4 +297,14 @@ export interface Problem {
   unsubmitted?: boolean;
   /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */
   executed?: boolean;
+  /** Accompanies `transaction_rejected`, as `limits` and `cluster_time` do, unless the request was only rejected before. */
+  reason?: Reason;
+  limits?: TransactionLimits;
+}
+
+/** The limits that a wallet's policy or a withdrawal sets on a transaction. */
+export interface TransactionLimits {
+  max_fee_lamports: Uint64;
+  max_fee_wei: Uint64;
+  max_authorization_seconds: number;
 }

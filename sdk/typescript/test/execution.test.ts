@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 
+import { ClusterClock } from "../src/clock.js";
 import { executeCall, type Call, type Session } from "../src/execution.js";
 import { Router } from "../src/router.js";
 import { decodeResponse, Transport, type HttpResponse } from "../src/transport.js";
@@ -24,6 +25,7 @@ function createSimulation(context: TestContext, send: Transport["send"], usesHtt
   context.mock.method(performance, "now", () => now);
   const session: Session = {
     transport: Object.assign(new Transport(undefined), { send, usesHttp1 }),
+    clock: new ClusterClock(),
     router: new Router(URLS),
     hedgeDelayMs: 400,
     timeoutMs: 5000,
@@ -201,7 +203,13 @@ for (const [unsubmitted, expectedName] of [
     const responses = [{ ...OK, status: 429, body: JSON.stringify({ status: 429, code: "overloaded", unsubmitted }) }];
     const send: Transport["send"] = () => Promise.resolve(responses.pop() ?? createProblem(409, "version_conflict"));
     const transport = Object.assign(new Transport(undefined), { send });
-    const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+    const session = {
+      transport,
+      clock: new ClusterClock(),
+      router: new Router(URLS),
+      hedgeDelayMs: 60_000,
+      timeoutMs: 60_000,
+    };
     const route = { shard: 0, signRequest: () => ({}) };
     const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
     await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: expectedName });
@@ -212,7 +220,13 @@ test("the rejection of a request that a proxy had sent before throws OutcomeUnkn
   const body = JSON.stringify({ status: 409, code: "version_conflict", executed: true });
   const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 409, body });
   const transport = Object.assign(new Transport(undefined), { send });
-  const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+  const session = {
+    transport,
+    clock: new ClusterClock(),
+    router: new Router(URLS),
+    hedgeDelayMs: 60_000,
+    timeoutMs: 60_000,
+  };
   const route = { shard: 0, signRequest: () => ({}) };
   const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
   const result = executeCall(session, { ...call, accept: decodeResponse });
@@ -230,7 +244,13 @@ test("a timestamp that expires during a call throws OutcomeUnknownError", async 
     const body = JSON.stringify({ status: 401, code: "unauthenticated", cluster_time: clusterTime });
     const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 401, body });
     const transport = Object.assign(new Transport(undefined), { send });
-    const session = { transport, router: new Router(URLS), hedgeDelayMs: 60_000, timeoutMs: 60_000 };
+    const session = {
+      transport,
+      clock: new ClusterClock(),
+      router: new Router(URLS),
+      hedgeDelayMs: 60_000,
+      timeoutMs: 60_000,
+    };
     const route = { shard: 0, signRequest: () => ({ "Cuvane-Timestamp": "1000000" }) };
     const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
     await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name });

@@ -335,21 +335,18 @@ test("startedAt covers a freeze that made a version, and an insufficient age is 
   assert.equal((await liftFreeze()).frozen, false);
 });
 
-test("a submission has a deadline, which a slow clock misses only once", async (context) => {
+test("a slow clock misses no deadline", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
   const getTime = Date.now.bind(Date);
   context.mock.method(Date, "now", () => getTime() - 120_000);
   const statuses: number[] = [];
-  proxies.intercept = async ({ method, forward }) => {
+  proxies.intercept = async ({ forward }) => {
     const reply = await forward();
-    if (method === "PUT") {
-      statuses.push(reply.status);
-    }
+    statuses.push(reply.status);
     return reply;
   };
   await wallet.pay("order-1", INTENT, builder);
-  await wallet.pay("order-2", INTENT, builder);
-  assert.equal(statuses.filter((status) => status === 408).length, 1);
+  assert.ok(!statuses.includes(408));
 });
 
 test("an address needs the signatures of three different operators", async (context) => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { createAuthorizationBuilder, getLifetimeMs } from "../src/authorization.js";
+import { ClusterClock } from "../src/clock.js";
 import { NodeDiscovery } from "../src/discovery.js";
 import { executeCall, type Session } from "../src/execution.js";
 import { List } from "../src/list.js";
@@ -17,6 +18,7 @@ function createHungSession(targets: string[] = []): Session {
   const send: Transport["send"] = (_url, { target }) => new Promise(() => targets.push(target));
   return {
     transport: Object.assign(new Transport(undefined), { send }),
+    clock: new ClusterClock(),
     router: new Router(["https://node.invalid"]),
     hedgeDelayMs: 3_600_000,
     timeoutMs: 1,
