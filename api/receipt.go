@@ -38,6 +38,8 @@ func (l ReceiptLevel) GetQuorum() int {
 // Receipt proves that a quorum of operators hold a verdict in their own ledgers. Each signed the root
 // of a Merkle tree, one of whose leaves is that verdict.
 type Receipt struct {
+	// Epoch is that of all the signatures.
+	Epoch KeyEpoch     `json:"epoch,omitzero"`
 	Level ReceiptLevel `json:"level"`
 	// Path lists the sibling hashes from the verdict's leaf to the root.
 	Path       []Hash              `json:"path"`

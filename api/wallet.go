@@ -107,6 +107,8 @@ type FeeBudget struct {
 // AddressProof shows which operators verified their key shares and derived the wallet's address
 // from their own replicas. Each signed the root of a Merkle tree over the wallets created together.
 type AddressProof struct {
+	// Epoch is that of all the signatures.
+	Epoch KeyEpoch `json:"epoch,omitzero"`
 	// Path lists the sibling hashes from the wallet's leaf to the root.
 	Path       []Hash              `json:"path"`
 	Signatures []OperatorSignature `json:"signatures"`

@@ -14,12 +14,14 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 const (
-	// ManifestVersion is the version of the manifest format.
-	ManifestVersion = 1
+	// ManifestVersion is the format of a cluster's first manifest, and SuccessorVersion that of all later ones.
+	ManifestVersion  = 1
+	SuccessorVersion = 2
 	// DefaultShardCount keeps the busiest shard's part of skewed traffic small.
 	DefaultShardCount = 32
 	// MaxShardCount bounds Manifest.ShardCount.
@@ -33,8 +35,8 @@ const (
 	maxManifestSize = 64 << 10
 )
 
-// Manifest is the public description of a cluster that all operators agree on at creation.
-// It holds no addresses, so nodes can move without changing the cluster's ID.
+// Manifest is the public description of a cluster in one key epoch. It holds no addresses, so nodes can
+// move without changing it.
 type Manifest struct {
 	Version    int
 	ShardCount int
@@ -44,6 +46,8 @@ type Manifest struct {
 	PlatformKeys [][32]byte
 	Base         BaseSettings
 	Solana       SolanaNetwork
+	// Lineage is zero in the first manifest.
+	Lineage
 }
 
 // OperatorKeys is the public part of an operator's key file.
@@ -76,8 +80,19 @@ func NewDefaultBaseSettings() BaseSettings {
 	}
 }
 
-// ID returns the SHA-256 hash of Encode's result. It encodes the manifest, so callers cache it.
-func (m *Manifest) ID() ID { return sha256.Sum256(m.Encode()) }
+// ComputeHash returns the SHA-256 hash of Encode's result, which identifies one key epoch of one cluster.
+func (m *Manifest) ComputeHash() api.Hash { return sha256.Sum256(m.Encode()) }
+
+// ComputeClusterID returns the hash of the cluster's first manifest. It may encode m, so callers cache it.
+func (m *Manifest) ComputeClusterID() ID {
+	if m.Epoch == 0 {
+		return ID(m.ComputeHash())
+	}
+	return m.FirstHash
+}
+
+// ID is ComputeClusterID.
+func (m *Manifest) ID() ID { return m.ComputeClusterID() }
 
 // String returns the ID in hexadecimal.
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
@@ -87,12 +102,6 @@ func (m *Manifest) LocateShard(businessID string) Shard {
 	var buffer [128]byte // Holds the longest valid ID, so the conversion does not allocate.
 	digest := sha256.Sum256(append(buffer[:0], businessID...))
 	return Shard(binary.BigEndian.Uint64(digest[:]) % uint64(m.ShardCount))
-}
-
-// VerifyStatement reports whether signature is the operator's signature of statement. A statement
-// starts with a domain string of its own and the cluster ID.
-func (m *Manifest) VerifyStatement(operator Operator, statement []byte, signature [64]byte) bool {
-	return operator.IsValid() && zip215.Verify(m.Operators[operator-1].IdentityKey, statement, signature)
 }
 
 // FindOperator returns the operator that has the given identity key.
@@ -107,8 +116,8 @@ func (m *Manifest) FindOperator(identityKey [32]byte) (Operator, bool) {
 
 // Validate returns an error that names the first invalid field.
 func (m *Manifest) Validate() error {
-	if m.Version != ManifestVersion {
-		return fmt.Errorf("version = %d: expected %d", m.Version, ManifestVersion)
+	if err := m.validateLineage(); err != nil {
+		return err
 	}
 	if m.ShardCount < 1 || m.ShardCount > MaxShardCount {
 		return fmt.Errorf("shard_count = %d: expected 1 to %d", m.ShardCount, MaxShardCount)
@@ -186,18 +195,23 @@ func validateName(field, name string) error {
 // The field order of these types is part of the canonical encoding, and so of every cluster ID.
 type (
 	manifestJSON struct {
-		Version      int            `json:"version"`
-		ShardCount   int            `json:"shard_count"`
-		Operators    []operatorJSON `json:"operators"`
-		PlatformKeys []string       `json:"platform_keys"`
-		Base         baseJSON       `json:"base"`
-		Solana       SolanaNetwork  `json:"solana_network,omitzero"`
+		Version          int            `json:"version"`
+		ClusterID        api.Hash       `json:"cluster_id,omitzero"`
+		Epoch            api.KeyEpoch   `json:"epoch,omitzero"`
+		Predecessor      api.Hash       `json:"predecessor,omitzero"`
+		AbandonedWallets api.Hash       `json:"abandoned_wallets,omitzero"`
+		ShardCount       int            `json:"shard_count"`
+		Operators        []operatorJSON `json:"operators"`
+		PlatformKeys     []string       `json:"platform_keys"`
+		Base             baseJSON       `json:"base"`
+		Solana           SolanaNetwork  `json:"solana_network,omitzero"`
 	}
 	operatorJSON struct {
-		Operator      Operator `json:"operator"`
-		Name          string   `json:"name"`
-		IdentityKey   string   `json:"identity_key"`
-		EncryptionKey string   `json:"encryption_key"`
+		Operator      Operator  `json:"operator"`
+		State         SlotState `json:"state,omitzero"`
+		Name          string    `json:"name"`
+		IdentityKey   string    `json:"identity_key"`
+		EncryptionKey string    `json:"encryption_key"`
 	}
 	baseJSON struct {
 		ChainID      uint64 `json:"chain_id"`
@@ -211,14 +225,18 @@ type (
 // minimal escapes and no whitespace. It panics if a name is not UTF-8, which Validate rejects.
 func (m *Manifest) Encode() []byte {
 	document := manifestJSON{
-		Version:    m.Version,
-		ShardCount: m.ShardCount,
-		Solana:     m.Solana,
-		Base:       baseJSON{m.Base.ChainID, fmt.Sprintf("0x%x", m.Base.Token), m.Base.TokenName, m.Base.TokenVersion},
+		Version:          m.Version,
+		ClusterID:        api.Hash(m.FirstHash),
+		Epoch:            m.Epoch,
+		Predecessor:      m.PredecessorHash,
+		AbandonedWallets: m.AbandonedWalletsHash,
+		ShardCount:       m.ShardCount,
+		Solana:           m.Solana,
+		Base:             baseJSON{m.Base.ChainID, fmt.Sprintf("0x%x", m.Base.Token), m.Base.TokenName, m.Base.TokenVersion},
 	}
 	for i, keys := range m.Operators {
 		document.Operators = append(document.Operators, operatorJSON{
-			Operator(i + 1), keys.Name, hex.EncodeToString(keys.IdentityKey[:]), hex.EncodeToString(keys.EncryptionKey[:]),
+			Operator(i + 1), m.Slots[i], keys.Name, hex.EncodeToString(keys.IdentityKey[:]), hex.EncodeToString(keys.EncryptionKey[:]),
 		})
 	}
 	for _, key := range m.PlatformKeys {
@@ -258,6 +276,7 @@ func (d *manifestJSON) decode() (*Manifest, error) {
 		Solana:       d.Solana,
 		PlatformKeys: make([][32]byte, len(d.PlatformKeys)),
 		Base:         BaseSettings{ChainID: d.Base.ChainID, TokenName: d.Base.TokenName, TokenVersion: d.Base.TokenVersion},
+		Lineage:      Lineage{FirstHash: ID(d.ClusterID), Epoch: d.Epoch, PredecessorHash: d.Predecessor, AbandonedWalletsHash: d.AbandonedWallets},
 	}
 	if len(d.Operators) != OperatorCount {
 		return nil, fmt.Errorf("operators has %d entries: expected %d", len(d.Operators), OperatorCount)
@@ -267,7 +286,7 @@ func (d *manifestJSON) decode() (*Manifest, error) {
 			return nil, fmt.Errorf("operators[%d].operator = %d: expected %d", i, entry.Operator, i+1)
 		}
 		keys := &m.Operators[i]
-		keys.Name = entry.Name
+		keys.Name, m.Slots[i] = entry.Name, entry.State
 		if err := DecodeHex(keys.IdentityKey[:], fmt.Sprintf("operators[%d].identity_key", i), entry.IdentityKey); err != nil {
 			return nil, err
 		}

@@ -45,6 +45,7 @@ func TestParseManifestNamesInvalidField(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{`"version":1`, `"version":2`, "version = 2"},
 		{`"version":1`, `"version":1,"version":1`, "duplicate"},
+		{`"version":1`, `"version":1,"epoch":1`, "version = 1: expected no cluster_id, epoch"},
 		{`"shard_count":4`, `"shard_count":0`, "shard_count = 0"},
 		{`"shard_count"`, `"shards"`, `"shards"`},
 		{`"operator":2`, `"operator":3`, "operators[1].operator = 3"},
@@ -90,6 +91,7 @@ func TestVerifyStatement(t *testing.T) {
 func FuzzParseManifest(f *testing.F) {
 	manifest, _ := keyfiletest.NewCluster(1)
 	f.Add(manifest.Encode())
+	f.Add(manifest.DraftSuccessor().Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := cluster.ParseManifest(data)
 		if err != nil {

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
+)
+
+// Certificate is a proposal that three continuing operators have attested as the selected one.
+type Certificate struct {
+	Proposal  Proposal
+	Attesters OperatorSet
+	// Attestations holds that of operator i at index i-1. Only those of Attesters are encoded and verified.
+	Attestations [OperatorCount][64]byte
+}
+
+// makeAttestationStatement covers only the manifest, which holds every term of the epoch. Certificates
+// that differ in their approvals or attesters are therefore equivalent.
+func makeAttestationStatement(successor *Manifest) []byte {
+	hash := successor.ComputeHash()
+	return append([]byte("cuvane-epoch-attestation-v1\n"), hash[:]...)
+}
+
+// SignAttestation attests successor with an identity key of its predecessor. The caller must attest only
+// one successor of a manifest (K2).
+func SignAttestation(successor *Manifest, previousIdentity ed25519.PrivateKey) [64]byte {
+	return [64]byte(ed25519.Sign(previousIdentity, makeAttestationStatement(successor)))
+}
+
+func (c *Certificate) verifyAttestations(predecessor *Manifest) error {
+	successor := c.Proposal.Manifest
+	statement, continuing := makeAttestationStatement(successor), successor.SelectSlots(SlotRotated, SlotCarried)
+	for operator := range c.Attesters.All() {
+		//guard:reject K2 TestChainVectors
+		if !continuing.Contains(operator) {
+			return fmt.Errorf("operator %d is %s, and cannot attest", operator, successor.Slots[operator-1])
+		}
+		//guard:reject K2 TestChainVectors
+		if !zip215.Verify(predecessor.Operators[operator-1].IdentityKey, statement, c.Attestations[operator-1]) {
+			return fmt.Errorf("the attestation of operator %d is not a signature of this manifest by its key of epoch %d", operator, predecessor.Epoch)
+		}
+	}
+	//guard:reject K2 TestChainVectors
+	if count := c.Attesters.Len(); count < Threshold {
+		return fmt.Errorf("%d operators attested: expected at least %d", count, Threshold)
+	}
+	return nil
+}
