@@ -157,7 +157,7 @@ func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, ma
 		if manifest, err = cluster.ParseManifest(description.Manifest); err != nil {
 			return err
 		}
-		if actual := api.Hash(manifest.ID()); actual != c.clusterID {
+		if actual := api.Hash(manifest.ComputeClusterID()); actual != c.clusterID {
 			return fmt.Errorf("%w: the node's manifest has cluster ID %s, expected %s", ErrClusterMismatch, actual, c.clusterID)
 		}
 		return nil

@@ -83,7 +83,7 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 			return client.Config{}, fmt.Errorf("%s holds no PEM certificate", caFile)
 		}
 	}
-	return client.Config{URLs: []string{nodeConfig.APIURL}, ClusterID: api.Hash(manifest.ID()), RootCAs: roots, Timeout: statusTimeout}, nil
+	return client.Config{URLs: []string{nodeConfig.APIURL}, ClusterID: api.Hash(manifest.ComputeClusterID()), RootCAs: roots, Timeout: statusTimeout}, nil
 }
 
 func drainNode(ctx context.Context, nodeConfig *config.Node, caFile string, output io.Writer) error {

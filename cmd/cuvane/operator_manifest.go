@@ -82,7 +82,7 @@ func writeManifest(output io.Writer, options operatorManifestOptions, publicFile
 	for i, operator := range manifest.Operators {
 		fmt.Fprintf(output, "Operator %d: %x %q\n", i+1, operator.IdentityKey, operator.Name)
 	}
-	fmt.Fprintf(output, "Wrote %s.\nCluster ID: %s\n", options.outputFile, manifest.ID())
+	fmt.Fprintf(output, "Wrote %s.\nCluster ID: %s\n", options.outputFile, manifest.ComputeClusterID())
 	return nil
 }
 

@@ -49,7 +49,7 @@ func TestOperatorManifestIgnoresArgumentOrder(t *testing.T) {
 		outputs += output
 	}
 	manifest, err := config.LoadManifest("other.json")
-	if err != nil || strings.Count(outputs, manifest.ID().String()) != 2 {
+	if err != nil || strings.Count(outputs, manifest.ComputeClusterID().String()) != 2 {
 		t.Errorf("error = %v, outputs:\n%s", err, outputs)
 	}
 }

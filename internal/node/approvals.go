@@ -80,7 +80,7 @@ func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval Store
 	}
 	// The signed statement is the compact file with a null signature. With the own ID in it, a valid signature
 	// distinguishes a damaged cluster_id from that of another cluster.
-	ownID := api.Hash(manifest.ID())
+	ownID := api.Hash(manifest.ComputeClusterID())
 	statement := strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1)
 	statement = strings.Replace(statement, `"signature":"`+base64.StdEncoding.EncodeToString(approval.Signature)+`"`, `"signature":null`, 1)
 	isValid := len(approval.Signature) == ed25519.SignatureSize &&

@@ -22,7 +22,7 @@ func TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster(t *testing.T) {
 	settings := &config.Node{KeyFile: filepath.Join(t.TempDir(), "operator.key"), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
 	manifest, keys := keyfiletest.NewCluster(1)
 	var output strings.Builder
-	own, logger := manifest.ID(), slog.New(slog.NewTextHandler(&output, nil))
+	own, logger := manifest.ComputeClusterID(), slog.New(slog.NewTextHandler(&output, nil))
 	signApproval := func(clusterID cluster.ID, plans string) []byte {
 		fields := fmt.Sprintf(`"cluster_id":"%s","operator":1,"plans":[%s],"signature":`, api.Hash(clusterID), plans)
 		signature := ed25519.Sign(keys[0].Identity, []byte("{"+fields+"null}"))

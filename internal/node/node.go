@@ -123,7 +123,7 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("key_file = %q has no mask seeds: for a new cluster, run `cuvane operator init` first; "+
 			"if the cluster exists, restore a copy of the key file from after that command", settings.KeyFile)
 	}
-	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ID()
+	n.id, n.clusterID = cluster.NewNodeID(n.keys.Operator, settings.NodeNumber), n.manifest.ComputeClusterID()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
 		return fmt.Errorf("log_level = %q: %w", settings.LogLevel, err)

@@ -12,7 +12,7 @@ import (
 
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
 func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
-	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ID(), ledger.ReadAppliedIndex, isStateOfLog
+	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), ledger.ReadAppliedIndex, isStateOfLog
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
 	}
@@ -43,7 +43,7 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, s
 	if int(shard) >= manifest.ShardCount {
 		return disk.OriginOtherCluster, nil
 	}
-	clusterID := manifest.ID()
+	clusterID := manifest.ComputeClusterID()
 	origin, storedHead, err := ledger.FindStateOrigin(clusterID, state)
 	if origin != disk.OriginUnknown || err != nil {
 		return origin, err

@@ -60,7 +60,7 @@ func (r Replay) Run(ctx context.Context) (_ *ReplayResult, err error) {
 	if err != nil {
 		return nil, err
 	}
-	observer := &replayer{Replay: r, clusterID: r.Manifest.ID(), result: ReplayResult{Shard: r.Shard}}
+	observer := &replayer{Replay: r, clusterID: r.Manifest.ComputeClusterID(), result: ReplayResult{Shard: r.Shard}}
 	observer.ledger, err = ledger.Open(ledger.Config{
 		Manifest: r.Manifest, Shard: r.Shard, State: state, Chains: newChains(r.Manifest), Observer: observer,
 		CacheBudget: ledger.NewCacheBudget(64 << 20),

@@ -15,7 +15,7 @@ import (
 // VerifyState checks the policies, wallet addresses, pending votes and authorized withdrawals in a replica's state
 // against the signatures that it holds. It cannot tell that the latest changes are missing, and checks no payment or total.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Reader) error {
-	chains, clusterID := newChains(manifest), api.Hash(manifest.ID())
+	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
 	return ledger.VisitState(manifest, shard, chains, state, func(businessID string) ledger.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
 		v.header = Header{ClusterID: clusterID, Business: businessID}

@@ -140,7 +140,7 @@ func (v *verifier) readLines(export io.Reader) error {
 }
 
 func (v *verifier) readHeader(data []byte) error {
-	header, clusterID := &v.header, api.Hash(v.manifest.ID())
+	header, clusterID := &v.header, api.Hash(v.manifest.ComputeClusterID())
 	if err := json.Unmarshal(data, header, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}

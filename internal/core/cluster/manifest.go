@@ -91,9 +91,6 @@ func (m *Manifest) ComputeClusterID() ID {
 	return m.FirstHash
 }
 
-// ID is ComputeClusterID.
-func (m *Manifest) ID() ID { return m.ComputeClusterID() }
-
 // String returns the ID in hexadecimal.
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 

@@ -85,7 +85,7 @@ type RecordReader struct {
 
 // NewRecordReader returns a RecordReader. chains is as in Config.
 func NewRecordReader(manifest *cluster.Manifest, chains map[api.Chain]chain.Chain, businessID string) *RecordReader {
-	return &RecordReader{environment{manifest, manifest.ID(), manifest.LocateShard(businessID), chains}, business{id: businessID}}
+	return &RecordReader{environment{manifest, manifest.ComputeClusterID(), manifest.LocateShard(businessID), chains}, business{id: businessID}}
 }
 
 // DescribePayment returns a payment of the wallet with the given address, as the API shows it.

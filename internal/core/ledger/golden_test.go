@@ -123,7 +123,7 @@ func replayVersion2Log(t *testing.T, archive fs.FS, name string) (_ *fixture, st
 }
 
 func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {
-	clusterID, callCount := testManifest.ID(), 0
+	clusterID, callCount := testManifest.ComputeClusterID(), 0
 	head := StartEventChain(clusterID, "acme")
 	for _, line := range readLines(goldenStateFile) {
 		if line[0] != prefixEvent {

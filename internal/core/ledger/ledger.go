@@ -115,7 +115,7 @@ type Ledger struct {
 // Open loads a ledger from config.State, which may be empty.
 func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
-		store:    newStore(config.State, environment{config.Manifest, config.Manifest.ID(), config.Shard, config.Chains}, config.CacheBudget),
+		store:    newStore(config.State, environment{config.Manifest, config.Manifest.ComputeClusterID(), config.Shard, config.Chains}, config.CacheBudget),
 		metadata: metadata{version: logformat.EntryVersion1},
 		state:    config.State,
 		observer: config.Observer,

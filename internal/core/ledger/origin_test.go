@@ -10,7 +10,7 @@ import (
 func TestSignedRequestsShowTheirCluster(t *testing.T) {
 	f := newFixture(t)
 	f.check(f.Flush())
-	for clusterID, expected := range map[cluster.ID]disk.Origin{testManifest.ID(): disk.OriginThisCluster, {1}: disk.OriginOtherCluster} {
+	for clusterID, expected := range map[cluster.ID]disk.Origin{testManifest.ComputeClusterID(): disk.OriginThisCluster, {1}: disk.OriginOtherCluster} {
 		origin, head, err := FindStateOrigin(clusterID, f.state)
 		f.check(err)
 		expectEqual(t, "origin of the state", origin, expected)

@@ -35,7 +35,7 @@ type grantRecord struct {
 func VisitState(
 	manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, state disk.Reader, newVisitor func(businessID string) BusinessVisitor,
 ) (err error) {
-	l := &Ledger{store: newStore(state, environment{manifest, manifest.ID(), shard, chains}, NewCacheBudget(api.MaxPageSize*cacheUnitSize))}
+	l := &Ledger{store: newStore(state, environment{manifest, manifest.ComputeClusterID(), shard, chains}, NewCacheBudget(api.MaxPageSize*cacheUnitSize))}
 	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
 	authorizedGrants := make(map[grantRecord]bool)
 	l.scan(l.makeKey(prefixBusinessCounters), nil, false, func(key, _ []byte) bool {

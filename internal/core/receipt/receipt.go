@@ -45,7 +45,7 @@ func NewAcknowledgementLeaf(key api.Key, signature [64]byte) VerdictLeaf {
 	return VerdictLeaf{Key: peerproto.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
 }
 
-// Verify returns an error unless receipt proves the verdict with the given leaf. clusterID is manifest.ID().
+// Verify returns an error unless receipt proves the verdict with the given leaf. clusterID is manifest.ComputeClusterID().
 func Verify(manifest *cluster.Manifest, clusterID cluster.ID, shard cluster.Shard, leaf api.Hash, receipt *api.Receipt) error {
 	quorum := receipt.Level.GetQuorum()
 	//guard:reject I1 TestVerifyRejectsAlteredReceipts

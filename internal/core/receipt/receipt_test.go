@@ -122,7 +122,7 @@ func (f *fixture) expectReceipt(t *testing.T, r *result, level api.ReceiptLevel)
 	if r.callCount != 1 || r.err != nil || r.receipt.Level != level {
 		t.Fatalf("done had %d calls, with receipt %+v and error %v, expected one with level %q", r.callCount, r.receipt, r.err, level)
 	}
-	if err := Verify(f.manifest, f.manifest.ID(), testShard, r.Leaf, r.receipt); err != nil {
+	if err := Verify(f.manifest, f.manifest.ComputeClusterID(), testShard, r.Leaf, r.receipt); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -240,7 +240,7 @@ func TestVerifyRejectsAlteredReceipts(t *testing.T) {
 		"operator overflow": func(a *arguments) { a.Signatures[0].Operator += 256 },
 		"short signature":   func(a *arguments) { a.Signatures[0].Signature = nil },
 	} {
-		a := arguments{*authentic.receipt, f.manifest.ID(), testShard, authentic.Leaf}
+		a := arguments{*authentic.receipt, f.manifest.ComputeClusterID(), testShard, authentic.Leaf}
 		a.Signatures = slices.Clone(a.Signatures)
 		if alter(&a); Verify(f.manifest, a.clusterID, a.shard, a.leaf, &a.Receipt) == nil {
 			t.Errorf("%s: Verify accepted the receipt", name)

@@ -39,7 +39,7 @@ type Service struct {
 
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
-	s := &Service{config: config, clusterID: config.Manifest.ID()}
+	s := &Service{config: config, clusterID: config.Manifest.ComputeClusterID()}
 	s.Signings = work.NewFairQueue(maxQueuedJobs, config.Notify, s.signRoots)
 	s.Verifications = work.NewQueue(maxQueuedJobs, config.Notify, s.verifySignatures)
 	return s

@@ -92,7 +92,7 @@ type Set struct {
 
 // NewSet returns a node's shards. Each opens its stored replica in its first Run.
 func NewSet(config Config) *Set {
-	s := &Set{config: config, clusterID: config.Manifest.ID(), Alarms: alarm.NewList(config.Logger)}
+	s := &Set{config: config, clusterID: config.Manifest.ComputeClusterID(), Alarms: alarm.NewList(config.Logger)}
 	s.cacheBudget = ledger.NewCacheBudget(config.Tuning.CacheSize)
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork

@@ -69,7 +69,7 @@ func (d directory) describe(layout layout) (*Description, error) {
 		return nil, err
 	}
 	description := &Description{
-		ClusterID:       api.Hash(manifest.ID()),
+		ClusterID:       api.Hash(manifest.ComputeClusterID()),
 		CAFile:          d.getPath(caName),
 		PlatformKeyFile: d.getPath(platformKeyName),
 		ManifestFile:    d.getPath(manifestName),

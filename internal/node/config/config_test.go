@@ -149,7 +149,7 @@ func TestLoadCredentialsChecksManifest(t *testing.T) {
 	if err := errors.Join(keyfile.Create(node.KeyFile, "", keys[2]), os.WriteFile(node.ManifestFile, manifest.Encode(), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	if loaded, loadedKeys, err := node.LoadCredentials(); err != nil || loaded.ID() != manifest.ID() || loadedKeys.Operator != 3 {
+	if loaded, loadedKeys, err := node.LoadCredentials(); err != nil || loaded.ComputeClusterID() != manifest.ComputeClusterID() || loadedKeys.Operator != 3 {
 		t.Fatalf("LoadCredentials() = %v, %v, %v", loaded, loadedKeys, err)
 	}
 	if err := os.WriteFile(node.ManifestFile, otherManifest.Encode(), 0o644); err != nil {
@@ -158,7 +158,7 @@ func TestLoadCredentialsChecksManifest(t *testing.T) {
 	if _, _, err := node.LoadCredentials(); err == nil || !strings.Contains(err.Error(), "other keys for operator 3") {
 		t.Errorf("error = %v", err)
 	}
-	keys[2].ClusterID = manifest.ID()
+	keys[2].ClusterID = manifest.ComputeClusterID()
 	manifest.ShardCount++
 	if err := keys[2].CheckManifest(manifest); err == nil || !strings.Contains(err.Error(), "belong to cluster") {
 		t.Errorf("edited manifest: error = %v", err)

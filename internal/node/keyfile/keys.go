@@ -71,7 +71,7 @@ func (k *Keys) CheckManifest(manifest *cluster.Manifest) error {
 	if k.DerivePublicKeys(listed.Name) != listed {
 		return fmt.Errorf("the manifest lists other keys for operator %d (%q)", k.Operator, listed.Name)
 	}
-	if id := manifest.ID(); k.ClusterID != (cluster.ID{}) && k.ClusterID != id {
+	if id := manifest.ComputeClusterID(); k.ClusterID != (cluster.ID{}) && k.ClusterID != id {
 		return fmt.Errorf("the keys belong to cluster %s, but the manifest's ID is %s", k.ClusterID, id)
 	}
 	return nil

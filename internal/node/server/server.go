@@ -125,7 +125,7 @@ type Server struct {
 
 // New returns a server that handles peer messages at once, and HTTP after Serve.
 func New(config Config) *Server {
-	s := &Server{config: config, clusterID: api.Hash(config.Manifest.ID()), memory: newMemoryBudgets()}
+	s := &Server{config: config, clusterID: api.Hash(config.Manifest.ComputeClusterID()), memory: newMemoryBudgets()}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	coreCount := runtime.GOMAXPROCS(0)
 	s.queues.initialize(config.Backend, coreCount)

@@ -30,7 +30,7 @@ type directoryEntry struct {
 }
 
 func newDirectory(config Config) *directory {
-	d := &directory{config: config, clusterID: config.Manifest.ID(), entries: make(map[cluster.NodeID]directoryEntry)}
+	d := &directory{config: config, clusterID: config.Manifest.ComputeClusterID(), entries: make(map[cluster.NodeID]directoryEntry)}
 	// The clock orders the announcements of successive processes without any stored state.
 	d.announceSelf(uint64(time.Now().UnixMilli()))
 	return d

@@ -82,7 +82,7 @@ func FuzzHello(f *testing.F) {
 	valid := newTestClient().hello
 	payload, _ := json.Marshal(valid)
 	f.Add(appendFrame(nil, frameHello, payload))
-	clusterID := testManifest.ID()
+	clusterID := testManifest.ComputeClusterID()
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := readHello(bytes.NewReader(data))
 		if err == nil && message.From.verify(testManifest, clusterID) == nil && message.From != valid.From {

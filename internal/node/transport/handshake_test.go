@@ -29,7 +29,7 @@ func newTestClient() testClient {
 	return testClient{
 		config: Config{Manifest: testManifest, Identity: identity, Protocol: "test/1"},
 		hello: hello{
-			ClusterID: testManifest.ID(), From: signAnnouncement(testManifest.ID(), identity, self, 1),
+			ClusterID: testManifest.ComputeClusterID(), From: signAnnouncement(testManifest.ComputeClusterID(), identity, self, 1),
 			To: acceptorID, Purpose: purposeLink, Lane: LaneBulk,
 		},
 	}

@@ -116,7 +116,7 @@ func Start(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}
-	t := &Transport{config: config, clusterID: config.Manifest.ID(), instance: instanceID(rand.Uint64()), tls: tlsConfig}
+	t := &Transport{config: config, clusterID: config.Manifest.ComputeClusterID(), instance: instanceID(rand.Uint64()), tls: tlsConfig}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.problems.logger = config.Logger
 	t.directory = newDirectory(config)

@@ -50,7 +50,7 @@ func Run(ctx context.Context, options Options) (cluster.ID, error) {
 	if err != nil {
 		return cluster.ID{}, err
 	}
-	keys.ClusterID = manifest.ID()
+	keys.ClusterID = manifest.ComputeClusterID()
 
 	if !options.SkipPeers {
 		exchange := exchange{agreement: newAgreement(keys, keys.ClusterID), logger: options.Logger}

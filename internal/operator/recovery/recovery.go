@@ -99,7 +99,7 @@ func NewParticipant(settings *config.Node, logger *slog.Logger, verifyState Stat
 func NewParticipantWithKeys(
 	settings *config.Node, manifest *cluster.Manifest, keys *keyfile.Keys, logger *slog.Logger, now func() time.Time, verifyState StateVerifier,
 ) *Participant {
-	return &Participant{settings, manifest, keys, manifest.ID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now, verifyState}
+	return &Participant{settings, manifest, keys, manifest.ComputeClusterID(), cluster.NewNodeID(keys.Operator, settings.NodeNumber), logger, now, verifyState}
 }
 
 func (p *Participant) newHeader(format string) header { return header{format, api.Hash(p.clusterID)} }

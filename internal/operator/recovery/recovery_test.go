@@ -22,7 +22,7 @@ func newParticipants() (participants []*Participant) {
 	manifest.ShardCount = 3
 	for _, own := range keys {
 		participants = append(participants, &Participant{
-			manifest: manifest, keys: own, clusterID: manifest.ID(), node: cluster.NewNodeID(own.Operator, 1),
+			manifest: manifest, keys: own, clusterID: manifest.ComputeClusterID(), node: cluster.NewNodeID(own.Operator, 1),
 			logger: slog.New(slog.DiscardHandler), now: time.Now,
 			verifyState: func(*cluster.Manifest, cluster.Shard, disk.Reader) error { return nil },
 		})

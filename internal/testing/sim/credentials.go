@@ -55,7 +55,7 @@ func newCredentials(source *rand.ChaCha8, shardCount int) *credentials {
 		c.manifest.Operators[operator-1] = keys.DerivePublicKeys(fmt.Sprint("Operator ", operator))
 		c.secrets[operator-1] = signer.Secrets{Identity: keys.Identity, DecryptionKey: keys.DecryptionKey, Seeds: must(mask.NewSeeds(operator, held))}
 	}
-	c.clusterID = c.manifest.ID()
+	c.clusterID = c.manifest.ComputeClusterID()
 	return c
 }
 

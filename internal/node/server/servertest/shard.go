@@ -51,7 +51,7 @@ func newShard(platformKey [32]byte) *shard {
 		s.keys[operator-1] = must(keyfile.Generate(rand.Reader, operator))
 		s.manifest.Operators[operator-1] = s.keys[operator-1].DerivePublicKeys(fmt.Sprint("operator ", operator))
 	}
-	s.clusterID = s.manifest.ID()
+	s.clusterID = s.manifest.ComputeClusterID()
 	s.openLedger()
 	return s
 }

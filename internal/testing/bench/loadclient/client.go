@@ -94,7 +94,7 @@ func (c *Client) loadCluster(nodeIndex int) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.config.Nodes[nodeIndex].URL, err)
 	}
-	if id := api.Hash(manifest.ID()); id != c.config.ClusterID {
+	if id := api.Hash(manifest.ComputeClusterID()); id != c.config.ClusterID {
 		return fmt.Errorf("%s has cluster_id %s, expected %s", c.config.Nodes[nodeIndex].URL, id, c.config.ClusterID)
 	}
 	c.manifest, c.leaders = manifest, make([]atomic.Int32, manifest.ShardCount)

@@ -57,7 +57,7 @@ func startCluster(t *testing.T, hedgeDelay time.Duration, handle handler) *Clien
 	for i := range manifest.Operators {
 		manifest.Operators[i] = cluster.OperatorKeys{Name: strconv.Itoa(i), IdentityKey: NewKey([32]byte{byte(i)}).Public, EncryptionKey: [32]byte{9, byte(i + 1)}}
 	}
-	config := Config{ClusterID: api.Hash(manifest.ID()), RootCAs: x509.NewCertPool(), MaxConnections: 4, HedgeDelay: hedgeDelay}
+	config := Config{ClusterID: api.Hash(manifest.ComputeClusterID()), RootCAs: x509.NewCertPool(), MaxConnections: 4, HedgeDelay: hedgeDelay}
 	urls := make([]string, cluster.OperatorCount)
 	for index := range urls {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -69,7 +69,7 @@ func startCluster(t *testing.T, hedgeDelay time.Duration, handle handler) *Clien
 			publicKey, _ := hex.DecodeString(request.Header.Get(api.HeaderKey))
 			signature, _ := hex.DecodeString(request.Header.Get(api.HeaderSignature))
 			timestamp, _ := strconv.ParseInt(request.Header.Get(api.HeaderTimestamp), 10, 64)
-			if !ed25519.Verify(publicKey, api.AppendSigningText(nil, api.Hash(manifest.ID()), request.Method, request.RequestURI, timestamp, body), signature) {
+			if !ed25519.Verify(publicKey, api.AppendSigningText(nil, api.Hash(manifest.ComputeClusterID()), request.Method, request.RequestURI, timestamp, body), signature) {
 				t.Errorf("%s has an invalid signature", request.RequestURI)
 			}
 			handle(writer, index, urls)
