@@ -718,7 +718,6 @@ components:
         freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze and the `quota_exceeded` that replaces it. The time since the freeze that `freeze_id` names.}
         cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `transaction_rejected` and for `unauthenticated` after a timestamp has expired.}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
-        unsubmitted: {type: boolean, description: For `overloaded` and a missed `Cuvane-Deadline`. No copy of this HTTP request was submitted to the log.}
         reason: {$ref: "#/components/schemas/Reason"}
         limits: {$ref: "#/components/schemas/TransactionLimits"}
     TransactionLimits:

@@ -66,9 +66,6 @@ type Problem struct {
 	ClusterTime int64 `json:"cluster_time,omitzero"`
 	// IsExecuted says that an earlier copy of the signed request was executed, so the problem does not deny its effect.
 	IsExecuted bool `json:"executed,omitzero"`
-	// IsUnsubmitted accompanies a missed deadline or ProblemOverloaded if no copy of this HTTP request was submitted to the log.
-	// It says nothing about other attempts with the same signature.
-	IsUnsubmitted bool `json:"unsubmitted,omitzero"`
 	// Reason and Limits accompany ProblemTransactionRejected, as ClusterTime does, unless the request fails
 	// only because it was rejected before.
 	Reason *Reason            `json:"reason,omitzero"`

@@ -88,12 +88,14 @@ func (c *Client) requestAttestation(ctx context.Context, nodeURL string, request
 	for {
 		var answer *response
 		if answer, err = c.send(ctx, nodeURL, request, c.signCall(request, time.Now())); err == nil {
-			if err = answer.decode(&signed); answer.status != http.StatusServiceUnavailable && answer.status != http.StatusTooManyRequests {
-				break
-			}
+			err = answer.decode(&signed)
 		}
-		if sleep(ctx, attestationRetryInterval) != nil {
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		if err == nil || isProblem && !isNodeFailure(problem.Status) && problem.Status != http.StatusTooManyRequests {
 			break
+		}
+		if cause := sleep(ctx, attestationRetryInterval); cause != nil {
+			return signed, newAbandonedError(cause, err)
 		}
 	}
 	if err == nil && (signed.Operator < 1 || signed.Operator > cluster.OperatorCount || len(signed.Signature) != ed25519.SignatureSize ||

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,22 @@ var ErrOutcomeUnknown = errors.New("outcome unknown")
 // ErrAccessRevoked matches an [ErrOutcomeUnknown] that a retry with the same key cannot resolve, because the
 // key has lost its role.
 var ErrAccessRevoked = fmt.Errorf("%w: the payment may be signed, and only a key that still has the role can resume it, with the same request ID", ErrOutcomeUnknown)
+
+// ErrUnavailable matches, through errors.Is, the error of a call to which no node gave a valid answer. If the
+// call may have taken effect, the error also matches [ErrOutcomeUnknown].
+var ErrUnavailable = errors.New("no valid answer")
+
+// newAbandonedError returns the error of a call whose retries ended with cause, a context's error. lastErr is that
+// of the last attempt, or nil.
+func newAbandonedError(cause, lastErr error) error {
+	if errors.Is(cause, context.DeadlineExceeded) {
+		cause = fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	}
+	if lastErr == nil {
+		return cause
+	}
+	return fmt.Errorf("%w (last error: %s)", cause, lastErr.Error())
+}
 
 // newUnknownOutcomeError wraps cause, unless that says that nothing changed: a caller that tests for
 // *api.Problem or *InvalidTransactionError first must not mistake an unknown outcome for one.

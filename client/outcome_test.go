@@ -13,7 +13,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var failingTransfer = client.SolanaTransfer{GetBlockhash: func(context.Context) ([32]byte, error) {
@@ -64,14 +63,14 @@ func TestWithdrawalIsNoPaymentOfAnAgent(t *testing.T) {
 	expectProblem(t, err, api.ProblemRequestIDConflict)
 }
 
-func TestRejectionAfterLostAnswerIsUnknownOutcome(t *testing.T) {
+func TestUnrecordedRejectionAfterLostAnswerIsUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
-	for _, code := range []api.ProblemCode{
-		api.ProblemInvalidRequest, api.ProblemUnauthenticated, api.ProblemForbidden, api.ProblemNotFound,
-		api.ProblemRequestIDConflict, api.ProblemVersionConflict, api.ProblemTooLarge,
-	} {
+	for _, code := range []api.ProblemCode{api.ProblemUnauthenticated, api.ProblemQuotaExceeded} {
 		var requestCount atomic.Int32
-		f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if request.Method != http.MethodPut {
+				return forward()
+			}
 			if requestCount.Add(1) > 1 {
 				return newProblemReply(code)
 			}
@@ -82,6 +81,41 @@ func TestRejectionAfterLostAnswerIsUnknownOutcome(t *testing.T) {
 		expectOnlyUnknownOutcome(t, string(code), err)
 		_, err = f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
 		expectProblem(t, err, code)
+	}
+}
+
+func TestRecordedRejectionAfterLostAnswerIsDefiniteUnlessExecuted(t *testing.T) {
+	f := newFixture(t)
+	putWithLostAnswer := func(version uint64) error {
+		var hasLostAnswer atomic.Bool
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if answer := forward(); request.Method != http.MethodPut || hasLostAnswer.Swap(true) {
+				return answer
+			}
+			must(f.admin.FreezeWallet(t.Context(), "acme", "travel"))
+			return reply{status: http.StatusBadGateway}
+		})
+		_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(version))
+		return err
+	}
+	expectOnlyUnknownOutcome(t, "an edit that took effect", putWithLostAnswer(2))
+	expectProblem(t, putWithLostAnswer(9), api.ProblemVersionConflict)
+}
+
+func TestExhaustedReadIsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	f.config.Timeout = 2 * time.Second
+	admin := must(client.Connect(t.Context(), f.config))
+	for _, suffix := range []string{"/attestation", "/cluster"} {
+		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+			if strings.HasSuffix(request.URL.Path, suffix) {
+				panic(http.ErrAbortHandler)
+			}
+			return forward()
+		})
+		if _, err := admin.AttestHistory(t.Context(), "acme", api.AuditHead{}); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("without answers to %s, the error is %v, expected ErrUnavailable", suffix, err)
+		}
 	}
 }
 
@@ -98,20 +132,15 @@ func TestBuilderErrorAfterEffectIsUnknownOutcome(t *testing.T) {
 
 func TestRejectionAfterPacingIsDefinite(t *testing.T) {
 	f := newFixture(t)
-	for _, isUnsubmitted := range []bool{true, false} {
-		var requestCount atomic.Int32
-		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-			if request.Method != http.MethodPut || requestCount.Add(1) > 1 {
-				return forward()
-			}
-			return reply{status: http.StatusTooManyRequests, body: fmt.Sprintf(`{"status":429,"code":"overloaded","unsubmitted":%t}`, isUnsubmitted)}
-		})
-		if _, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(9)); isUnsubmitted {
-			expectProblem(t, err, api.ProblemVersionConflict)
-		} else {
-			expectOnlyUnknownOutcome(t, "a rejection after a plain 429", err)
+	var requestCount atomic.Int32
+	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
+		if request.Method != http.MethodPut || requestCount.Add(1) > 1 {
+			return forward()
 		}
-	}
+		return newProblemReply(api.ProblemOverloaded)
+	})
+	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(9))
+	expectProblem(t, err, api.ProblemVersionConflict)
 }
 
 func TestWithdrawalReportsItsStoredVerdictInsteadOfInvalidBytes(t *testing.T) {
@@ -141,54 +170,24 @@ func TestEditThatAProxyResendsIsNotReportedAsRejected(t *testing.T) {
 	expectOnlyUnknownOutcome(t, "an edit that took effect", err)
 }
 
-func TestTimestampThatExpiresDuringACallIsAnUnknownOutcome(t *testing.T) {
+// A proxy's first copy takes effect, and the cluster's time then steps forward.
+func TestExpiredTimestampIsAnUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
-	for timeSinceExpiry, expected := range map[time.Duration]bool{time.Millisecond: true, api.MaxClockSkew: true, api.MaxClockSkew + time.Minute: false} {
+	for _, step := range []time.Duration{time.Millisecond, time.Minute, time.Hour} {
 		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-			if request.Method != http.MethodPut {
-				return forward()
+			if answer := forward(); request.Method != http.MethodPut {
+				return answer
 			}
 			return editReply(newProblemReply(api.ProblemUnauthenticated), func(problem *api.Problem) {
-				problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + timeSinceExpiry).Milliseconds()
+				problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + step).Milliseconds()
 			})
 		})
 		_, editErr := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
 		_, paymentErr := f.wallet.StartPayment(t.Context(), "order", newIntent(1), transfer)
 		for _, err := range []error{editErr, paymentErr} {
-			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) != expected {
-				t.Errorf("%v after the expiry, the error is %v; expected an unknown outcome: %t", timeSinceExpiry, err, expected)
+			if expectOnlyUnknownOutcome(t, step.String(), err); !strings.Contains(fmt.Sprint(err), "correct the client's clock") {
+				t.Errorf("the error is %v, expected advice to correct the clock", err)
 			}
 		}
 	}
-}
-
-func TestClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
-	if err := checkClockStepBetweenCopies(t, time.Minute); err != nil {
-		t.Error(err)
-	}
-}
-
-// The second copy's answer equals that to a client whose clock is slow.
-func TestLargeClockStepBetweenResentCopiesIsAnUnknownOutcome(t *testing.T) {
-	knownbug.ExpectFailure(t, checkClockStepBetweenCopies(t, time.Hour))
-}
-
-func checkClockStepBetweenCopies(t *testing.T, step time.Duration) error {
-	f := newFixture(t)
-	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-		if answer := forward(); request.Method != http.MethodPut {
-			return answer
-		}
-		return editReply(newProblemReply(api.ProblemUnauthenticated), func(problem *api.Problem) {
-			problem.ClusterTime = getTimestamp(request) + (api.MaxClockSkew + step).Milliseconds()
-		})
-	})
-	_, err := f.admin.PutWalletPolicy(t.Context(), "acme", "travel", f.newPolicy(2))
-	if version := must(f.admin.GetWallet(t.Context(), "acme", "travel")).Policy.Version; version != 2 {
-		t.Fatalf("the policy has version %d, expected 2", version)
-	}
-	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return nil
-	}
-	return err
 }

@@ -23,13 +23,10 @@ const (
 	maxBackoff = 200 * time.Millisecond
 	// resignInterval keeps the timestamp of a long series of retries within api.MaxClockSkew.
 	resignInterval = time.Minute
-	// rejectionTimeout is how long a rejected call waits for its other attempts, which may have taken effect.
+	// rejectionTimeout is how long a call with an ambiguous rejection waits for its other attempts.
 	rejectionTimeout = time.Second
 	// stallTimeout is how long a large transfer may delay its own data, or a probe, before the call is hedged.
 	stallTimeout = time.Second
-	// clusterTimeTolerance allows for the difference between two nodes' estimates of the cluster's time, and for
-	// a forward step of that time within api.MaxClockSkew.
-	clusterTimeTolerance = 5*time.Second + api.MaxClockSkew
 )
 
 type attempt struct {
@@ -74,6 +71,7 @@ type execution struct {
 	// hasUnprovenVerdict says that a node gave a verdict without a valid receipt.
 	hasUnprovenVerdict bool
 
+	// mayHaveApplied says that a finished attempt may have taken effect.
 	mayHaveApplied bool
 	rejection      *api.Problem
 	lastErr        error
@@ -118,7 +116,7 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 				return e.reportRejection()
 			}
 			if !e.requestAttempt() {
-				return e.lastErr
+				return fmt.Errorf("%w: %w", ErrUnavailable, e.lastErr)
 			}
 		case <-e.granted:
 			e.granted = nil
@@ -305,14 +303,12 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if e.rejection = problem; e.request.observeProblem != nil {
 			e.request.observeProblem(problem)
 		}
-		if problem.IsExecuted || finished.hasExpiredInTransit(problem) { // A proxy may have sent the request more than once.
-			e.mayHaveApplied = true
-		}
+		e.mayHaveApplied = e.mayHaveApplied || problem.IsExecuted || hasExpiredTimestamp(problem) // A proxy may have sent an earlier copy.
 		e.stopWaitingForBudget()
 		e.addCredit(finished)
 		return false
 	}
-	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent) && (problem == nil || !problem.IsUnsubmitted)
+	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent)
 	e.hasUnprovenVerdict = e.hasUnprovenVerdict || errors.Is(err, errInvalidReceipt)
 	e.lastErr = err
 	if e.rejection == nil && e.granted == nil {
@@ -328,13 +324,6 @@ func (a *attempt) isStaleRead() bool {
 	return err == nil && !a.request.isMutation && time.Since(time.UnixMilli(timestamp)) > resignInterval
 }
 
-// hasExpiredInTransit reports whether problem rejects a timestamp that may have been valid when a started.
-func (a *attempt) hasExpiredInTransit(problem *api.Problem) bool {
-	timestamp, err := strconv.ParseInt(a.header.Get(api.HeaderTimestamp), 10, 64)
-	maxAge := api.MaxClockSkew + measureElapsedTime(a.startedAt) + clusterTimeTolerance
-	return err == nil && problem.ClusterTime != 0 && problem.ClusterTime-timestamp <= maxAge.Milliseconds()
-}
-
 // measureElapsedTime also reads the wall clock, because the monotonic clock stops while the machine is suspended.
 func measureElapsedTime(startedAt time.Time) time.Duration {
 	return max(time.Since(startedAt), time.Since(startedAt.Round(0)))
@@ -345,22 +334,29 @@ func isNodeFailure(status int) bool {
 	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusRequestHeaderFieldsTooLarge
 }
 
-// isRejectionAmbiguous reports whether the rejection would hide the effect of another attempt. Any code can
-// depend on state that has changed since that attempt, as when a key was revoked or the wallet was closed.
+func hasExpiredTimestamp(problem *api.Problem) bool {
+	return problem.Code == api.ProblemUnauthenticated && problem.ClusterTime != 0
+}
+
+// isRejectionAmbiguous reports whether the rejection could hide the effect of another attempt. One that the log
+// remembers holds for all copies. But it has no receipt, so it must not deny a signature that another attempt may have got.
 func (e *execution) isRejectionAmbiguous() bool {
-	switch e.rejection.Code {
-	case api.ProblemReconciliationRequired: // It says itself that the outcome is unknown.
+	code := e.rejection.Code
+	// The first code says itself that the outcome is unknown.
+	if !e.request.isMutation || code == api.ProblemReconciliationRequired || code == api.ProblemRequestIDConflict && e.request.resolvesConflict {
 		return false
-	case api.ProblemRequestIDConflict, api.ProblemTransactionRejected:
-		return e.request.isMutation && !e.request.resolvesConflict
 	}
-	return e.request.isMutation
+	isRemembered := code != api.ProblemQuotaExceeded && code != api.ProblemUnauthenticated
+	return !isRemembered || e.rejection.IsExecuted || e.request.transaction != nil
 }
 
 func (e *execution) reportRejection() error {
 	if e.isRejectionAmbiguous() && (e.mayHaveApplied || len(e.running) > 0) {
-		earlier := cmp.Or(e.lastErr, errors.New("no answer"))
-		return newUnknownOutcomeError(fmt.Errorf("one attempt ended with %s, and another with %w", earlier.Error(), e.rejection))
+		cause := fmt.Errorf("another copy of the request may have taken effect before one got %w", e.rejection)
+		if hasExpiredTimestamp(e.rejection) {
+			cause = fmt.Errorf("%w; correct the client's clock if it is slow", cause)
+		}
+		return newUnknownOutcomeError(cause)
 	}
 	if e.rejection.Code == api.ProblemQuotaExceeded {
 		return &QuotaError{Problem: e.rejection, RetryAfter: e.rejection.RetryAfter}
@@ -369,9 +365,7 @@ func (e *execution) reportRejection() error {
 }
 
 func (e *execution) abandon(cause error) error {
-	if e.lastErr != nil {
-		cause = fmt.Errorf("%w (last error: %s)", cause, e.lastErr.Error())
-	}
+	cause = newAbandonedError(cause, e.lastErr)
 	if e.request.isMutation || e.hasUnprovenVerdict {
 		return newUnknownOutcomeError(cause)
 	}

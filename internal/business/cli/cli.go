@@ -142,7 +142,7 @@ func (s *session) connectWithKey(command *cobra.Command, keyReference string) er
 		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
 	}
 	if s.client, err = s.profile.Connect(s.ctx, key, timeout); errors.Is(err, profile.ErrInvalidSettings) {
-		return err
+		return &exitError{exitInvalid, err}
 	} else if err != nil {
 		return &exitError{exitUnavailable, fmt.Errorf("connect to the cluster: %w", err)}
 	}

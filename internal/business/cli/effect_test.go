@@ -120,15 +120,12 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 
 	expectAdvice := func(command string, hasWarning bool) {
 		defer forge.Store(nil)
-		var putCount atomic.Int32
 		forge.Store(new(forgery(func(response *http.Response, body string) string {
 			if response.Request.Method != http.MethodPut {
 				return body
 			}
 			problem := api.NewProblem(api.ProblemVersionConflict, "injected")
-			if putCount.Add(1) == 1 {
-				problem = api.NewProblem(api.ProblemUnavailable, "injected")
-			}
+			problem.IsExecuted = true
 			response.StatusCode = problem.Status
 			return string(must(api.Encode(problem)))
 		})))

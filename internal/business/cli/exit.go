@@ -38,6 +38,7 @@ var problemExitCodes = map[api.ProblemCode]int{
 	api.ProblemForbidden:              exitForbidden,
 	api.ProblemNotFound:               exitNotFound,
 	api.ProblemQuotaExceeded:          exitQuotaExceeded,
+	api.ProblemIncompleteRequest:      exitUnavailable,
 	api.ProblemOverloaded:             exitUnavailable,
 	api.ProblemUnavailable:            exitUnavailable,
 }
@@ -72,7 +73,7 @@ func newExitError(err error) error {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return &exitError{max(problemExitCodes[problem.Code], exitInvalid), err}
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
 		return &exitError{exitUnavailable, err}
 	}
 	return &exitError{exitInvalid, err}

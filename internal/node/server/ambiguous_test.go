@@ -16,7 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
-func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
+func TestCallThatTookEffectUnderAnotherLeaderIsReportedAsExecuted(t *testing.T) {
 	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, entryIndex)
@@ -32,8 +32,8 @@ func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
 					return ledger.Outcome{}, server.ErrNotLeader
 				}
 			})
-			f.expect(503, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), "the outcome is unknown")
-			f.expect(409, admin, "PUT", walletPath+"/policy", newWalletPolicy(2))
+			f.expect(409, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), executedField)
+			f.expectUnexecuted(409, f.newRequest(admin, "PUT", walletPath+"/policy", newWalletPolicy(2)))
 		})
 	}
 }
@@ -78,56 +78,42 @@ func newLargeWalletPolicy(version uint64) api.WalletPolicy {
 	return policy
 }
 
-// A follower relays a second copy while the first waits for its turn.
-func TestPacedEditIsReportedAsUnsubmitted(t *testing.T) {
-	for name, entryIndex := range map[string]int{"on the leader": 0, "on a follower": 1} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, entryIndex)
-			defer f.Nodes[0].Server.FillEdits()()
-			f.expect(429, admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2), `"unsubmitted":true`)
-		})
-	}
-}
-
-func TestEditThatTookEffectIsNotReportedAsUnsubmitted(t *testing.T) {
-	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, entryIndex)
-			defer f.Nodes[4].Server.FillEdits()()
-			f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
-				return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
-					must(submit(ctx, request))
-					f.SetLeader(f.Nodes[4])
-					return ledger.Outcome{}, server.ErrNotLeader
+// The leader answers only after the follower has relayed a second copy.
+func TestFollowerPassesOnASlowRejection(t *testing.T) {
+	for _, code := range []api.ProblemCode{api.ProblemForbidden, api.ProblemVersionConflict, api.ProblemQuotaExceeded} {
+		t.Run(string(code), func(t *testing.T) {
+			f, problem := newFixture(t, 1), api.NewProblem(code, "injected")
+			var copyCount atomic.Int32
+			secondCopy := make(chan struct{})
+			f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
+				return func(ctx context.Context, _ *logformat.Request) (ledger.Outcome, error) {
+					if copyCount.Add(1) == 2 {
+						close(secondCopy)
+					}
+					select {
+					case <-secondCopy:
+					case <-ctx.Done():
+					}
+					return ledger.Outcome{Problem: problem}, ctx.Err()
 				}
 			})
-			response, err := f.httpClient.Do(f.newRequest(admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2)))
-			must(0, err)
-			defer response.Body.Close()
-			if body := must(io.ReadAll(response.Body)); response.StatusCode != 429 && response.StatusCode != 503 || bytes.Contains(body, []byte("unsubmitted")) {
-				t.Errorf("the answer is %d %s, expected an unknown outcome", response.StatusCode, body)
-			}
+			f.expect(problem.Status, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), string(code))
 		})
 	}
 }
 
-// A proxy sends the request again after it has lost the answer.
-func TestResentEditIsNotReportedAsUnsubmitted(t *testing.T) {
-	f := newFixture(t, 0)
-	request := f.newRequest(admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2))
-	sendCopy := func() (int, []byte) {
-		copied := request.Clone(t.Context())
-		copied.Body = must(request.GetBody())
-		response, err := f.httpClient.Do(copied)
-		must(0, err)
-		defer response.Body.Close()
-		return response.StatusCode, must(io.ReadAll(response.Body))
-	}
-	if status, body := sendCopy(); status != 200 {
-		t.Fatalf("the first answer is %d %s, expected 200", status, body)
-	}
-	defer f.entry.Server.FillEdits()()
-	if status, body := sendCopy(); status != 429 || bytes.Contains(body, []byte("unsubmitted")) {
-		t.Errorf("the second answer is %d %s, expected a 429 with an unknown outcome", status, body)
-	}
+func TestCallThatTookEffectGetsNoQuotaExceeded(t *testing.T) {
+	f := newFixture(t, 1)
+	var hasApplied atomic.Bool
+	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
+		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {
+			if hasApplied.Swap(true) {
+				return ledger.Outcome{Problem: api.NewProblem(api.ProblemQuotaExceeded, "injected")}, nil
+			}
+			must(submit(ctx, request))
+			f.SetLeader(f.Nodes[4])
+			return ledger.Outcome{}, server.ErrNotLeader
+		}
+	})
+	f.expect(503, agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar), "the outcome is unknown")
 }

@@ -68,32 +68,18 @@ type leaderSearch struct {
 	copyCount int
 }
 
-// selectAnswer returns the answer to the call, given that to one of its copies. An error describes only
-// that copy: another may have taken effect before the state changed, or may still do so. So it needs an error for each copy.
+// selectAnswer returns the answer to the call, given that to one of its copies. The log does not record a
+// quota_exceeded, so it describes only that copy, and the call gets it only if each copy does.
 func (l *leaderSearch) selectAnswer(answer response) response {
-	for ; l.copyCount > 1 && l.call.getRoute().prepareRead == nil && answer.deniesEffect(); l.copyCount-- {
-		switch other := l.awaitOtherReply(); {
-		case other.isCompleted():
-			return other
-		case other.deniesEffect() && answer.isUnsubmitted():
+	for ; l.copyCount > 1 && answer.isQuotaExceeded(); l.copyCount-- {
+		other, _ := l.forward.awaitReply(min(callTimeout, time.Until(l.call.deadline)))
+		if other.status != statusNotLeader {
 			answer = other
-		case other.deniesEffect() || other.isUndelivered:
-		case answer.isUnsubmitted():
-			return overloadedResponse
-		default:
-			return ambiguousResponse
+		} else if !other.isUndelivered {
+			return unavailableResponse
 		}
 	}
 	return answer
-}
-
-// awaitOtherReply returns the reply to another copy of a large change, or a zero response. Such a change can
-// wait for its turn beyond silenceTimeout, so it has several copies even without a fault.
-func (l *leaderSearch) awaitOtherReply() (other response) {
-	if l.call.hasLargeBody() {
-		other, _ = l.forward.awaitReply(min(callTimeout, time.Until(l.call.deadline)))
-	}
-	return other
 }
 
 func (l *leaderSearch) run() response {

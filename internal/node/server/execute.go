@@ -60,9 +60,8 @@ func (s *Server) parseCommand(c *call) (*logformat.Request, error) {
 		penalty := computeEditPenalty(len(c.body))
 		ticket, isAdmitted := s.editOrder.Admit(s.queues.edits, newAdmissionRequest(c, 1), penalty, c.getPacingDeadline())
 		if !isAdmitted {
-			return nil, s.newPacingProblem(c, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
+			return nil, api.NewProblem(api.ProblemOverloaded, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
-		s.admittedChanges.Add(hashSignature(c))
 		defer func() { c.editPenalty = ticket.ReleaseWithPenalty(penalty) }()
 	}
 	return logformat.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
@@ -76,11 +75,10 @@ func (s *Server) checkClientDeadline(c *call) *api.Problem {
 	}
 	now, _ := s.config.Backend.GetClusterTime()
 	if now < c.clientDeadline {
-		s.callsWithinDeadline.Add(hashSignature(c))
 		return nil
 	}
 	problem := api.NewProblem(api.ProblemIncompleteRequest, "header %s %d is not after the cluster's time %d", api.HeaderDeadline, c.clientDeadline, now)
-	problem.ClusterTime, problem.IsUnsubmitted = now, !s.mayHaveSubmittedCopy(c)
+	problem.ClusterTime = now
 	return problem
 }
 

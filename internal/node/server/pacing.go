@@ -1,7 +1,6 @@
 package server
 
 import (
-	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -89,20 +88,10 @@ func (s *Server) admitChange(c *call, queue *admission.Queue, request admission.
 	c.ticket.Release()
 	ticket, isAdmitted := queue.Admit(request, c.getPacingDeadline())
 	if !isAdmitted {
-		return ticket, s.newPacingProblem(c, "business %q has too many %s in progress: retry later", c.business, description)
+		return ticket, api.NewProblem(api.ProblemOverloaded, "business %q has too many %s in progress: retry later", c.business, description)
 	}
-	s.admittedChanges.Add(hashSignature(c))
 	return ticket, nil
 }
-
-// newPacingProblem answers a change that was shed before Backend.Submit. A proxy may have sent it before, unknown to the caller.
-func (s *Server) newPacingProblem(c *call, format string, arguments ...any) *api.Problem {
-	problem := api.NewProblem(api.ProblemOverloaded, format, arguments...)
-	problem.IsUnsubmitted = !s.mayHaveSubmittedCopy(c)
-	return problem
-}
-
-func hashSignature(c *call) uint64 { return maphash.Bytes(tenantSeed, c.signature[:]) }
 
 // isChangeSender reports whether the caller's key may send admin changes to the business, according to this node's replica.
 func (s *Server) isChangeSender(c *call, deadline time.Time) (bool, error) {

@@ -2,16 +2,13 @@ package server_test
 
 import (
 	"net/http"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 const executedField = `"executed":true`
@@ -21,6 +18,13 @@ func (f *fixture) copyRequest(request *http.Request) *http.Request {
 	copied := request.Clone(f.t.Context())
 	copied.Body = must(request.GetBody())
 	return copied
+}
+
+func (f *fixture) expectUnexecuted(status int, request *http.Request) {
+	f.t.Helper()
+	if answer := f.expectAnswer(status, request); strings.Contains(answer.body, executedField) {
+		f.t.Errorf("a request that had no effect got %s", answer.body)
+	}
 }
 
 func TestResentRequestIsReportedAsExecuted(t *testing.T) {
@@ -47,9 +51,7 @@ func TestResentRequestIsReportedAsExecuted(t *testing.T) {
 
 	rejected := f.newRequest(secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(2))
 	for range 2 {
-		if answer := f.expectAnswer(409, f.copyRequest(rejected)); strings.Contains(answer.body, executedField) {
-			t.Errorf("a request that had no effect got %s", answer.body)
-		}
+		f.expectUnexecuted(409, f.copyRequest(rejected))
 	}
 
 	f.expect(200, secondAdmin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(secondAdmin), Approvers: listPublicKeys(roleless)})
@@ -69,17 +71,6 @@ func TestResentVoteIsReportedAsExecuted(t *testing.T) {
 	f.expect(200, secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(2))
 	f.expect(200, secondAdmin, "POST", walletPath+"/freeze", nil)
 	f.expectAnswer(409, f.copyRequest(vote), executedField)
-}
-
-func TestNewLeaderReportsNoResentEditAsUnsubmitted(t *testing.T) {
-	f := newFixture(t, 4)
-	edit := f.newRequest(admin, "PUT", walletPath+"/policy", newLargeWalletPolicy(2))
-	f.expectAnswer(200, f.copyRequest(edit))
-	f.SetLeader(f.entry)
-	defer f.entry.Server.FillEdits()()
-	if answer := f.send(f.copyRequest(edit)); answer.status != 429 && answer.status != 503 || strings.Contains(answer.body, "unsubmitted") {
-		t.Errorf("the answer is %d %s, expected an unknown outcome", answer.status, answer.body)
-	}
 }
 
 // A payment's record keeps only an approver's latest retraction and retracted approval.
@@ -112,44 +103,12 @@ func TestResentDecisionIsReportedAsExecutedAfterLaterOnes(t *testing.T) {
 	f.expectAnswer(403, f.copyRequest(approvals[0]), executedField)
 }
 
-func (f *fixture) expectMissedDeadline(request *http.Request, isUnsubmitted bool) {
-	f.t.Helper()
-	copied := f.copyRequest(request)
-	copied.Header.Set(api.HeaderDeadline, "1")
-	if answer := f.expectAnswer(408, copied, "cluster_time"); strings.Contains(answer.body, "unsubmitted") != isUnsubmitted {
-		f.t.Errorf("the answer is %s, expected unsubmitted to be %t", answer.body, isUnsubmitted)
-	}
-}
-
 func TestLeaderChecksTheDeadlineOfAForwardedCall(t *testing.T) {
 	f := newFixture(t, 1)
-	f.expectMissedDeadline(f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar)), true)
+	request := f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar))
+	request.Header.Set(api.HeaderDeadline, "1")
+	f.expectAnswer(408, request, "cluster_time")
 	f.expect(404, agent, "GET", walletPath+"/payments/order", nil)
-}
-
-func TestResentTransactionIsNotReportedAsUnsubmittedAfterItsDeadline(t *testing.T) {
-	const withdrawalPath = walletPath + "/withdrawals/exit"
-	f := newFixture(t, 4)
-	f.expect(200, admin, "PUT", withdrawalPath, api.Withdrawal{Asset: api.AssetUSDC, Payee: payee, Units: api.NewUnits(200)})
-	requests := []*http.Request{
-		f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar)),
-		f.newRequest(admin, "PUT", withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: f.newPayment("exit", 200).Transaction}),
-	}
-	for _, request := range requests {
-		request.Header.Set(api.HeaderDeadline, strconv.FormatInt(time.Now().Add(time.Hour).UnixMilli(), 10))
-		runningCount, resume := blockSubmissions(f, func(*logformat.Request) bool { return true })
-		var firstCopy sync.WaitGroup
-		firstCopy.Go(func() { f.send(f.copyRequest(request)) })
-		waitUntil(t, "the first copy is submitted", func() bool { return runningCount.Load() > 0 })
-		f.expectMissedDeadline(request, false)
-		resume()
-		firstCopy.Wait()
-		f.expectAnswer(200, f.copyRequest(request))
-	}
-	f.SetLeader(f.entry)
-	for _, request := range requests {
-		f.expectMissedDeadline(request, false)
-	}
 }
 
 func TestExpiredTimestampIsReportedWithTheClusterTime(t *testing.T) {
@@ -171,16 +130,4 @@ func TestLargeUnfreezeDoesNotWaitForThePenaltyOfItsConflict(t *testing.T) {
 	}
 	f.expect(200, admin, "PUT", walletPath+"/policy?freeze_id="+conflict.FreezeID.String(), body)
 	f.expect(429, admin, "PUT", walletPath+"/policy", body)
-}
-
-func TestLaggingNewLeaderReportsNoResentPaymentAsUnsubmitted(t *testing.T) {
-	f := newFixture(t, 4)
-	request := f.newRequest(agent, "PUT", walletPath+"/payments/order", f.newPayment("order", api.Dollar))
-	f.expectAnswer(200, f.copyRequest(request))
-	earlier := newSerialFixture(t, 0)
-	if err := earlier.entry.ReadReplica(t.Context(), 0, f.entry.OwnReplica.Store); err != nil {
-		t.Fatal(err)
-	}
-	f.SetLeader(f.entry)
-	f.expectMissedDeadline(request, false)
 }

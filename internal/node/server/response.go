@@ -43,8 +43,6 @@ var (
 	overloadedResponse  = newProblemResponse(errOverloaded)
 	unavailableResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
 		"no quorum of operators answered in time, and the outcome is unknown: retry with the same request ID"))
-	ambiguousResponse = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
-		"the answer to an earlier copy of this call was lost, and the outcome is unknown: retry with the same request ID"))
 	undeliveredResponse = response{status: statusNotLeader, isUndelivered: true}
 	isolatedResponse    = newProblemResponse(api.NewProblem(api.ProblemUnavailable,
 		"this node reaches no quorum of operators, and the outcome is unknown: retry at another node with the same request ID"))
@@ -74,18 +72,12 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 	}
 }
 
-// deniesEffect reports whether the response is an error that tells its caller that the call changed nothing.
-func (r *response) deniesEffect() bool {
-	if r.status == http.StatusTooManyRequests {
-		var problem api.Problem
-		return json.Unmarshal(r.body, &problem) != nil || problem.Code != api.ProblemOverloaded || problem.IsUnsubmitted
+func (r *response) isQuotaExceeded() bool {
+	if r.status != http.StatusTooManyRequests {
+		return false
 	}
-	return r.status >= http.StatusBadRequest && r.status < http.StatusInternalServerError && !r.isCompleted()
-}
-
-func (r *response) isUnsubmitted() bool {
 	var problem api.Problem
-	return (r.status == http.StatusTooManyRequests || r.status == http.StatusRequestTimeout) && json.Unmarshal(r.body, &problem) == nil && problem.IsUnsubmitted
+	return json.Unmarshal(r.body, &problem) == nil && problem.Code == api.ProblemQuotaExceeded
 }
 
 func newInvalidRequest(err error) *api.Problem {

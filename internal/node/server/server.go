@@ -104,12 +104,8 @@ type Server struct {
 	queues queues
 	// editOrder is in front of queues.edits.
 	editOrder admission.ShedOrder
-	// admittedChanges holds the results of hashSignature for the paced changes that have had their turn.
-	admittedChanges admission.RecentSet
-	// callsWithinDeadline holds them for the calls that have met their api.HeaderDeadline.
-	callsWithinDeadline admission.RecentSet
-	verifier            batchVerifier
-	memory              memoryBudgets
+	verifier  batchVerifier
+	memory    memoryBudgets
 
 	deadlines deadlineContexts
 	forwards  forwardTable

@@ -153,7 +153,6 @@ export class ProblemError extends Error implements Problem {
   readonly freeze_age_ms?: number;
   readonly cluster_time?: number;
   readonly executed?: boolean;
-  readonly unsubmitted?: boolean;
   readonly reason?: Reason;
   readonly limits?: TransactionLimits;
 
@@ -167,7 +166,6 @@ export class ProblemError extends Error implements Problem {
     this.freeze_age_ms = problem.freeze_age_ms;
     this.cluster_time = problem.cluster_time;
     this.executed = problem.executed;
-    this.unsubmitted = problem.unsubmitted;
     this.reason = problem.reason;
     this.limits = problem.limits;
   }

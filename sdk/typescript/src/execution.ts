@@ -29,15 +29,10 @@ const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 200;
 /** Keeps the timestamp of a long series of retries within the cluster's 5 minutes. */
 const RESIGN_INTERVAL_MS = 60_000;
-/** How long a rejected call waits for its other attempts, which may have taken effect. */
+/** How long a call with an ambiguous rejection waits for its other attempts. */
 const REJECTION_TIMEOUT_MS = 1000;
 /** Like a 5xx, these say only that a node could not read the request. */
 const TRANSPORT_FAILURE_STATUSES = [408, 431];
-/**
- * A timestamp is valid for 5 minutes. The rest allows for a forward step of the cluster's time by as much, and for the
- * difference between the nodes' estimates of that time.
- */
-const MAX_TIMESTAMP_AGE_MS = 605_000;
 
 /** The state that all calls to one cluster share. */
 export interface Session {
@@ -78,10 +73,8 @@ interface Attempt {
   timestamp: number;
 }
 
-/** Reports whether `problem` rejects a timestamp that may have been valid when `attempt` started. */
-function hasExpiredInTransit(attempt: Attempt, problem: ProblemError): boolean {
-  const elapsedMs = measureElapsedMs(attempt.startedAt, attempt.wallStartedAt);
-  return (problem.cluster_time ?? Infinity) - attempt.timestamp <= MAX_TIMESTAMP_AGE_MS + elapsedMs;
+function hasExpiredTimestamp(problem: ProblemError): boolean {
+  return problem.code === "unauthenticated" && problem.cluster_time !== undefined;
 }
 
 /** Also reads the wall clock, because the monotonic clock stops while the machine is suspended. */
@@ -119,6 +112,7 @@ class Execution<T> {
   /** The end of the backoff, which the failure of an earlier attempt does not shorten. */
   #nextRoundAt = 0;
   #isSettled = false;
+  /** Says that a finished attempt may have taken effect. */
   #mayHaveApplied = false;
   /** Says that a node gave a verdict without a valid receipt. */
   #hasUnprovenVerdict = false;
@@ -340,7 +334,7 @@ class Execution<T> {
         this.#attemptClass = problem === undefined ? "unavailable" : "overloaded";
       }
       this.#isOverloaded ||= problem !== undefined;
-      this.#mayHaveApplied ||= !isConnectError(error) && !(error instanceof ProblemError && error.unsubmitted === true);
+      this.#mayHaveApplied ||= !isConnectError(error);
       this.#hasUnprovenVerdict ||= error instanceof InvalidReceiptError;
       this.#lastError = `${node.url}: ${getErrorMessage(error)}`;
     } else {
@@ -350,7 +344,7 @@ class Execution<T> {
       }
       this.#rejection = problem;
       // A proxy may have sent the request more than once.
-      this.#mayHaveApplied ||= problem.executed === true || hasExpiredInTransit(attempt, problem);
+      this.#mayHaveApplied ||= problem.executed === true || hasExpiredTimestamp(problem);
       this.call.observeProblem?.(problem);
       this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#addCredit(attempt);
@@ -364,18 +358,23 @@ class Execution<T> {
   }
 
   /**
-   * Reports whether a rejection would hide the effect of another attempt. Any code can depend on state that has
-   * changed since that attempt. `reconciliation_required` says itself that the outcome is unknown.
+   * Reports whether a rejection could hide the effect of another attempt. One that the log remembers holds for all
+   * copies. But it has no receipt, so it must not deny a signature that another attempt may have got.
    */
-  #isAmbiguous({ code }: ProblemError): boolean {
-    const isResolved =
-      (code === "request_id_conflict" || code === "transaction_rejected") && this.call.resolvesConflict;
-    return this.call.isMutation && code !== "reconciliation_required" && !isResolved;
+  #isAmbiguous({ code, executed }: ProblemError): boolean {
+    const { isMutation, resolvesConflict, needsDeadline: isSubmission } = this.call;
+    // The first code says itself that the outcome is unknown.
+    if (!isMutation || code === "reconciliation_required" || (code === "request_id_conflict" && resolvesConflict)) {
+      return false;
+    }
+    const isRemembered = code !== "quota_exceeded" && code !== "unauthenticated";
+    return !isRemembered || executed === true || isSubmission === true;
   }
 
   #reportRejection(rejection: ProblemError): void {
     if (this.#isAmbiguous(rejection) && (this.#mayHaveApplied || this.#running.size > 0)) {
-      const message = `one attempt ended with ${this.#lastError}, and another with ${rejection.message}`;
+      const advice = hasExpiredTimestamp(rejection) ? "; correct the client's clock if it is slow" : "";
+      const message = `another copy of the request may have taken effect before one got ${rejection.message}${advice}`;
       this.#abandon(new Error(message, { cause: rejection }));
     } else {
       this.#fail(rejection);

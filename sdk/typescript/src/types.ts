@@ -293,8 +293,6 @@ export interface Problem {
   freeze_age_ms?: number;
   /** Unix milliseconds. Accompanies a missed deadline or an expired timestamp. */
   cluster_time?: number;
-  /** Accompanies a missed deadline or `overloaded` if no copy of this HTTP request was submitted to the log. */
-  unsubmitted?: boolean;
   /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */
   executed?: boolean;
   /** Accompanies `transaction_rejected`, as `limits` and `cluster_time` do, unless the request was only rejected before. */

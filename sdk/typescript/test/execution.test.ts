@@ -8,6 +8,7 @@ import { ClusterClock } from "../src/clock.js";
 import { executeCall, type Call, type Session } from "../src/execution.js";
 import { Router } from "../src/router.js";
 import { decodeResponse, Transport, type HttpResponse } from "../src/transport.js";
+import type { Problem } from "../src/types.js";
 
 const URLS = [1, 2, 3, 4, 5].map((operator) => `https://node${operator}.invalid`);
 const STEP_MS = 20;
@@ -195,65 +196,43 @@ test("only reads and payments are signed again during an outage", async (context
   assert.deepEqual(signatureCounts, [2, 2, 1]);
 });
 
-for (const [unsubmitted, expectedName] of [
-  [true, "ProblemError"],
-  [undefined, "OutcomeUnknownError"],
-] as const) {
-  test(`a rejection after a 429 with unsubmitted = ${unsubmitted} throws ${expectedName}`, async () => {
-    const responses = [{ ...OK, status: 429, body: JSON.stringify({ status: 429, code: "overloaded", unsubmitted }) }];
-    const send: Transport["send"] = () => Promise.resolve(responses.pop() ?? createProblem(409, "version_conflict"));
-    const transport = Object.assign(new Transport(undefined), { send });
-    const session = {
-      transport,
-      clock: new ClusterClock(),
-      router: new Router(URLS),
-      hedgeDelayMs: 60_000,
-      timeoutMs: 60_000,
-    };
-    const route = { shard: 0, signRequest: () => ({}) };
-    const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
-    await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name: expectedName });
-  });
-}
-
-test("the rejection of a request that a proxy had sent before throws OutcomeUnknownError", async () => {
-  const body = JSON.stringify({ status: 409, code: "version_conflict", executed: true });
-  const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 409, body });
-  const transport = Object.assign(new Transport(undefined), { send });
+/** Runs a mutation whose attempts get `problems`, in order. */
+function executeWithProblems(problems: Omit<Problem, "detail">[], overrides?: Partial<Call<object>>): Promise<object> {
+  const responses = problems.map((problem) => ({ ...OK, status: problem.status, body: JSON.stringify(problem) }));
+  const send: Transport["send"] = () => Promise.resolve(responses.shift() ?? OK);
   const session = {
-    transport,
+    transport: Object.assign(new Transport(undefined), { send }),
     clock: new ClusterClock(),
     router: new Router(URLS),
     hedgeDelayMs: 60_000,
     timeoutMs: 60_000,
   };
-  const route = { shard: 0, signRequest: () => ({}) };
+  const route = { shard: 0, signRequest: () => ({ "Cuvane-Timestamp": "1000000" }) };
   const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
-  const result = executeCall(session, { ...call, accept: decodeResponse });
+  return executeCall(session, { ...call, accept: decodeResponse, ...overrides });
+}
+
+test("after a lost attempt, only the remembered rejection of a call without a transaction is definite", async () => {
+  const lost = { status: 503, code: "unavailable" } as const;
+  const forbidden = { status: 403, code: "forbidden" } as const;
+  await assert.rejects(executeWithProblems([lost, forbidden]), { name: "ProblemError" });
+  const unknown = { name: "OutcomeUnknownError" };
+  await assert.rejects(executeWithProblems([lost, forbidden], { needsDeadline: true }), unknown);
+  await assert.rejects(executeWithProblems([lost, { status: 429, code: "quota_exceeded" }]), unknown);
+});
+
+test("the rejection of a request that a proxy had sent before throws OutcomeUnknownError", async () => {
+  const result = executeWithProblems([{ status: 409, code: "version_conflict", executed: true }]);
   await assert.rejects(result, { name: "OutcomeUnknownError" });
-  // The rebuild of an expired authorization needs the rejection's code.
   await assert.rejects(result, (error: Error) => ((error.cause as Error).cause as Error).name === "ProblemError");
 });
 
-test("a timestamp that expires during a call throws OutcomeUnknownError", async () => {
-  for (const [clusterTime, name] of [
-    [1_300_001, "OutcomeUnknownError"],
-    [1_600_000, "OutcomeUnknownError"],
-    [1_660_000, "ProblemError"],
-  ] as const) {
-    const body = JSON.stringify({ status: 401, code: "unauthenticated", cluster_time: clusterTime });
-    const send: Transport["send"] = () => Promise.resolve({ ...OK, status: 401, body });
-    const transport = Object.assign(new Transport(undefined), { send });
-    const session = {
-      transport,
-      clock: new ClusterClock(),
-      router: new Router(URLS),
-      hedgeDelayMs: 60_000,
-      timeoutMs: 60_000,
-    };
-    const route = { shard: 0, signRequest: () => ({ "Cuvane-Timestamp": "1000000" }) };
-    const call = { method: "PUT", target: "/", body: "", holdMs: 0, isMutation: true, route } as const;
-    await assert.rejects(executeCall(session, { ...call, accept: decodeResponse }), { name });
+test("an expired timestamp throws OutcomeUnknownError, however old it is", async () => {
+  for (const clusterTime of [1_300_001, 1_600_000, 5_000_000]) {
+    await assert.rejects(executeWithProblems([{ status: 401, code: "unauthenticated", cluster_time: clusterTime }]), {
+      name: "OutcomeUnknownError",
+      message: /correct the client's clock/,
+    });
   }
 });
 

@@ -207,21 +207,18 @@ test("a node cannot pass off an earlier payment's transaction, even for the same
   assert.equal(await getSignedTotal(fixture), "2.000000");
 });
 
-test("any rejection after a lost answer is an unknown outcome", async (context) => {
-  const { agent, adminKey, business, policy, proxies } = await createProxiedFixture(context);
-  const edit = (): Promise<unknown> =>
-    agent.withKey(adminKey).putWalletPolicy(business, "buyer", { ...policy, version: 2 });
-  for (const [status, code] of [
-    [400, "invalid_request"],
-    [409, "request_id_conflict"],
-    [413, "too_large"],
-  ] as const) {
+test("a rejection after a lost answer is an unknown outcome only if the edit took effect", async (context) => {
+  const { admin, agent, adminKey, business, policy, proxies } = await createProxiedFixture(context);
+  const editWithLostAnswer = (version: number): Promise<unknown> => {
     proxies.requests.length = 0;
-    proxies.intercept = ({ forward }) =>
-      proxies.requests.length === 1 ? forward().then(() => "reset") : createProblem(status, code);
-    await assert.rejects(edit(), OutcomeUnknownError);
-    await assert.rejects(edit(), { name: "ProblemError", code });
-  }
+    return agent.withKey(adminKey).putWalletPolicy(business, "buyer", { ...policy, version });
+  };
+  proxies.intercept = async ({ forward }) => {
+    const reply = await forward();
+    return proxies.requests.length === 1 ? admin.freezeWallet(business, "buyer").then(() => "reset" as const) : reply;
+  };
+  await assert.rejects(editWithLostAnswer(2), OutcomeUnknownError);
+  await assert.rejects(editWithLostAnswer(9), { name: "ProblemError", code: "version_conflict" });
 });
 
 test("a quota ends a call without a retry", async (context) => {
