@@ -53,7 +53,7 @@ func (s *session) createBusiness(id string, options *businessOptions) error {
 
 func (o *businessOptions) buildPolicy(s *session) (_ *api.BusinessPolicy, err error) {
 	if o.file != "" {
-		return policyfile.Read[api.BusinessPolicy](o.file)
+		return policyfile.Read[api.BusinessPolicy](o.file, s.printMessage)
 	}
 	if o.policy.AdminQuorum < 1 {
 		return nil, fmt.Errorf("--admin-quorum is %d, expected at least 1", o.policy.AdminQuorum)

@@ -86,7 +86,7 @@ type comparison struct {
 
 // compare returns the policy in force and the file's, the latter with the former's version.
 func (t *policyTarget[P]) compare(path string) (current, edited *P, result comparison, err error) {
-	if edited, result.baseHash, err = policyfile.ReadWithBaseHash[P](path); err != nil {
+	if edited, result.baseHash, err = policyfile.ReadWithBaseHash[P](path, t.printMessage); err != nil {
 		return nil, nil, result, fmt.Errorf("read a policy for %s: %w", t.name, err)
 	}
 	if current, err = t.get(); err != nil {

@@ -46,6 +46,7 @@ wallets, so it also resumes an interrupted run.`,
 	flags.StringSliceVar(&options.agents, "agent", nil, "an agent's `key`: hex, a name or a file; repeatable")
 	flags.StringArrayVar(&options.payees, "payee", nil, "an allowed `address`; repeatable")
 	flags.StringVar(&options.payeesFile, "payees-file", "", "a CSV `file` of allowed addresses")
+	flags.StringVar(&options.payeeRows.Column, "payees-column", "", "the `header` of the addresses in --payees-file")
 	flags.StringArrayVar(&options.conditions, "payees-where", nil, "allow only the rows of --payees-file with this `COLUMN=VALUE`; repeatable")
 	flags.BoolVar(&options.payeeRows.AcceptsAll, "payees-accept-all", false, "allow the rows of --payees-file whatever their other columns say")
 	addTextFlag(command, &options.policy.PerPaymentLimit, "per-payment-limit", "the largest payment in `dollars`")
@@ -53,10 +54,10 @@ wallets, so it also resumes an interrupted run.`,
 	addOptionalAmountFlag(command, &options.approvalAbove, "approval-above", "require one approver above this many `dollars`")
 	command.MarkFlagsOneRequired("file", "agent")
 	command.MarkFlagsRequiredTogether("agent", "per-payment-limit", "daily-cap")
-	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-where", "payees-accept-all", "approval-above")
+	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "approval-above")
 	registerCompletion(command, "chain", completeWords(api.ChainSolana.String(), api.ChainBase.String()))
 	return defineRemote(command, func(s *session, ids []string) error {
-		for name, fileFlag := range map[string]string{"payees-where": "payees-file", "payees-accept-all": "payees-file", "ids-header": "ids-file"} {
+		for name, fileFlag := range map[string]string{"payees-column": "payees-file", "payees-where": "payees-file", "payees-accept-all": "payees-file", "ids-header": "ids-file"} {
 			if flags.Changed(name) && !flags.Changed(fileFlag) {
 				return fmt.Errorf("--%s needs --%s", name, fileFlag)
 			}
@@ -71,7 +72,7 @@ wallets, so it also resumes an interrupted run.`,
 
 func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error) {
 	if o.file != "" {
-		return policyfile.Read[api.WalletPolicy](o.file)
+		return policyfile.Read[api.WalletPolicy](o.file, s.printMessage)
 	}
 	for _, text := range o.payees {
 		payee, err := api.ParseAddress(text)
@@ -88,9 +89,11 @@ func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error)
 		o.payeeRows.Where[column] = value
 	}
 	if o.payeesFile != "" {
-		payees, err := policyfile.ReadPayees(o.payeesFile, o.payeeRows)
+		payees, err := policyfile.ReadPayees(o.payeesFile, o.payeeRows, s.printMessage)
 		if errors.Is(err, policyfile.ErrAmbiguousRows) {
 			return nil, fmt.Errorf("%w: select rows with --payees-where COLUMN=VALUE, or pass --payees-accept-all to ignore that text", err)
+		} else if errors.Is(err, policyfile.ErrAmbiguousColumn) {
+			return nil, fmt.Errorf("%w: correct the file, or name the column with --payees-column HEADER", err)
 		} else if err != nil {
 			return nil, err
 		}

@@ -51,7 +51,7 @@ func hasExclusionRemark(text string) bool {
 
 // checkUnambiguous returns ErrAmbiguousRows unless all text beside the selected addresses is a condition or a
 // label. It reports several causes at once, because AcceptsAll overrides them all.
-func (p *payeeRows) checkUnambiguous(selected []row, conditions map[int]string) error {
+func (p *payeeRows) checkUnambiguous(selected, skipped []row, conditions map[int]string) error {
 	causes := p.listAmbiguousCells(selected, conditions)
 	for _, r := range p.titles {
 		if hasExclusionRemark(r.getText()) {
@@ -60,6 +60,11 @@ func (p *payeeRows) checkUnambiguous(selected []row, conditions map[int]string) 
 	}
 	for _, r := range p.remarks {
 		causes.add(ambiguityKind{reason: "remark", hasExclusion: hasExclusionRemark(r.getText())}, "line %d is the remark %.80q", r.line, r.getText())
+	}
+	if len(conditions) == 0 {
+		for _, r := range skipped {
+			causes.add(ambiguityKind{reason: "no address"}, "line %d is %.80q, which has no address", r.line, r.getText())
+		}
 	}
 	return causes.buildError()
 }

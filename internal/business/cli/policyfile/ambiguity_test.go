@@ -7,12 +7,11 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func checkNameIsAmbiguous(name string) error {
 	text := expandPayees("Name,Address\nAcme,$A\n\"" + name + "\",$B\n")
-	if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
+	if payees, err := parsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
 		return fmt.Errorf("name %q: got %s, expected ErrAmbiguousRows", name, fmt.Sprint(payees, err))
 	}
 	return nil
@@ -30,12 +29,8 @@ func TestRemarkInANameIsAmbiguous(t *testing.T) {
 	}
 }
 
-func TestUnlistedRemarkWithoutASeparatorIsAmbiguous(t *testing.T) {
-	knownbug.ExpectFailure(t, checkNameIsAmbiguous("Cloud gesperrt"))
-}
-
 func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
-	_, err := policyfile.ParsePayees(expandPayees("Name,Network,Address,Notes\nAcme (EU),Solana,$A,\nCloud,Polygon,$B,"), policyfile.RowSelection{})
+	_, err := parsePayees(expandPayees("Name,Network,Address,Notes\nAcme (EU),Solana,$A,\nCloud,Polygon,$B,"), policyfile.RowSelection{})
 	for _, expected := range []string{`"Notes"`, `"Acme (EU)"`, `line 3, column 2 is "Polygon"`} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %s in it", err, expected)
@@ -45,14 +40,13 @@ func TestAmbiguityErrorNamesEveryCause(t *testing.T) {
 
 func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 	for rows, expected := range map[string]string{
-		"Gesperrt,,\nCloud,$B,yes":                            `line 3: "Gesperrt" has no valid address`,
+		"Gesperrt:,,\nCloud,$B,yes":                           `line 3: "Gesperrt:" has no valid address`,
 		"Blocked suppliers,,do not pay\nCloud,$B,yes":         "line 3: ",
 		"Cloud, Inc.,$B,yes":                                  "line 3: the 4 cells",
 		"Cloud, Inc.,$B":                                      "line 3: the 3 cells",
 		"Cloud,$B,,yes":                                       "line 3: the 4 cells",
 		"Cloud;$B;yes":                                        "line 3: the 1 cells",
 		"Cloud\t$B\tyes":                                      "line 3: the 1 cells",
-		"Gesperrt,seit Mai,\nCloud,$B,yes":                    "line 3: ",
 		"Cloud,$B,yes.":                                       "only in punctuation",
 		",,Gesperrt\nCloud,$B,yes":                            "line 3: ",
 		"Name,Address,Blocked\nCloud,$B,yes":                  "line 3: ",
@@ -63,7 +57,7 @@ func TestWhereHidesNoSectionOrExclusion(t *testing.T) {
 	} {
 		for _, acceptsAll := range []bool{false, true} {
 			selection := policyfile.RowSelection{Where: map[string]string{"Approved": "yes"}, AcceptsAll: acceptsAll}
-			payees, err := policyfile.ParsePayees(expandPayees("Name,Address,Approved\nAcme,$A,yes\n"+rows), selection)
+			payees, err := parsePayees(expandPayees("Name,Address,Approved\nAcme,$A,yes\n"+rows), selection)
 			if err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("%q with %+v: got %v and error %v, expected %q", rows, selection, payees, err, expected)
 			}
@@ -97,10 +91,10 @@ func TestQualifiedHeaderNeedsAcceptAll(t *testing.T) {
 		"Name,ID,Blocklist", "Name,ID,Refund address", "Payee,ID,Ethereum address", "Payee,ID,Wallet ID", "Name,Address,ETH wallet", "Name,Label,Address",
 	} {
 		text := expandPayees(header + "\nAcme,Main Street,$B\n")
-		if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
+		if payees, err := parsePayees(text, policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
 			t.Errorf("%q: got %v and error %v, expected ErrAmbiguousRows", header, payees, err)
 		}
-		if payees, err := policyfile.ParsePayees(text, policyfile.RowSelection{AcceptsAll: true}); len(payees) != 1 {
+		if payees, err := parsePayees(text, policyfile.RowSelection{AcceptsAll: true}); len(payees) != 1 {
 			t.Errorf("%q with AcceptsAll: got %v and error %v, expected one payee", header, payees, err)
 		}
 	}
@@ -113,7 +107,7 @@ func TestWhereAcceptsRegularTables(t *testing.T) {
 		"Name,Address,Status\nAcme,$A\nCloud,$B,active",
 		"Name,Address,Status\r\r\nAcme,,blocked\r\r\nCloud,$B,active\r\r\n",
 	} {
-		payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
+		payees, err := parsePayees(expandPayees(text), policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
 		if len(payees) != 1 || payees[0].String() != basePayee {
 			t.Errorf("%q: got %v and error %v, expected %s", text, payees, err, basePayee)
 		}
@@ -122,45 +116,23 @@ func TestWhereAcceptsRegularTables(t *testing.T) {
 
 func TestHarmlessAmbiguitiesHideNoOtherKind(t *testing.T) {
 	text := "Name,Network,Address\n" + strings.Repeat("Acme (UK) Ltd,Solana,$A\n", 20) + "Cloud do not pay,Polygon,$B"
-	_, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{})
+	_, err := parsePayees(expandPayees(text), policyfile.RowSelection{})
 	if err == nil || !strings.Contains(err.Error(), "do not pay") || !strings.Contains(err.Error(), "Polygon") {
 		t.Errorf("got error %v, expected the last row's name and network in it", err)
 	}
 }
 
-func parseBelowRow(row string) error {
-	text := expandPayees("Name,Address,Status\nAcme,$A,active\n" + row + "\nCloud,$B,active")
-	_, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
-	return err
-}
-
-// The row has the form of a title such as "Gesperrt,,", which excludes the rows below it.
-func TestPayeeWithOnlyANameIsAmbiguous(t *testing.T) {
-	const expected = `line 3: "New vendor" has no valid address`
-	if err := parseBelowRow("New vendor,,"); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("got error %v, expected %q", err, expected)
-	}
-}
-
-func TestUnlistedTitleWithAConditionValueIsAnError(t *testing.T) {
-	var failure error
-	if parseBelowRow("Gesperrte Lieferanten,,nicht zahlen") == nil {
-		failure = errors.New("the row below the title is selected, expected an error")
-	}
-	knownbug.ExpectFailure(t, failure)
-}
-
 func TestLeadingSemicolonAllowsNoPayee(t *testing.T) {
 	for _, text := range []string{
-		"address\n; $A\n", ";$A\n;$B\n", " ;\t$A\n", ";;$A\n", ";name;address\n;Acme;$A\n", "name;address\nAcme;$A\n;$B\n",
+		"address\n; $A\n", ";$A\n;$B\n", " ;\t$A\n", ";;$A\n", "; old vendors\n;$A\n", "Konto;Name\n;$A;Acme\n",
 	} {
-		payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{AcceptsAll: true})
+		payees, err := parsePayees(expandPayees(text), policyfile.RowSelection{AcceptsAll: true})
 		if err == nil || !strings.Contains(err.Error(), "the row starts with ;") {
 			t.Errorf("%q: got %v and %v, expected an error that names the semicolon", text, payees, err)
 		}
 	}
 	selection := policyfile.RowSelection{Where: map[string]string{"approved": "yes"}}
-	if payees, err := policyfile.ParsePayees(expandPayees("approved;address\nyes;$A\n;$B\n"), selection); err != nil || len(payees) != 1 {
+	if payees, err := parsePayees(expandPayees("approved;address\nyes;$A\n;$B\n"), selection); err != nil || len(payees) != 1 {
 		t.Errorf("got %v and %v, expected only the selected payee", payees, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 const (
@@ -13,8 +14,10 @@ const (
 		`lieferant|firma|empfänger|fournisseur|société|proveedor|empresa|fornitore|fornecedor|leverancier`
 	labelWords   = `name|label|id|number|no\.?|e-?mail|address|chain|network|nom|nombre|nome|naam`
 	addressWords = `ad+resse?|wallet|account|solana|sol|base|evm|usdc|crypto|blockchain|pub(lic)?|key|pay(ment|out)?|to|deposit|receiving|destination`
-	headerAdvice = `give the payees' column, and no other, the header "payee"`
 )
+
+// ErrAmbiguousColumn matches the error for a table that needs RowSelection.Column.
+var ErrAmbiguousColumn = errors.New("the payees' column is ambiguous")
 
 var (
 	// addressHeader matches the header of any column of addresses, and payeeHeader one that can
@@ -63,7 +66,8 @@ func isKnownHeader(cell string) bool {
 	return labelHeader.MatchString(cell) || unqualifiedAddressHeader.MatchString(cell)
 }
 
-func (t *table) selectColumn() (int, error) {
+// selectColumn returns the column of addresses whose header is name or, if name is empty, that can only be the payees'.
+func (t *table) selectColumn(name string) (int, error) {
 	columns := slices.Sorted(maps.Keys(t.firstRows))
 	if len(columns) == 0 {
 		return 0, errors.New("no cell holds a valid address, expected CSV text with one payee in each row")
@@ -71,19 +75,21 @@ func (t *table) selectColumn() (int, error) {
 	var named []int
 	for _, r := range t.rows[:slices.Min(slices.Collect(maps.Values(t.firstRows)))] {
 		for _, column := range columns {
-			if payeeHeader.MatchString(r.getCell(column)) {
+			if cell := r.getCell(column); name == "" && payeeHeader.MatchString(cell) || name != "" && strings.EqualFold(cell, name) {
 				named = append(named, column)
 			}
 		}
 	}
-	switch {
-	case len(columns) == 1:
-		return columns[0], nil
+	switch named = slices.Compact(named); {
 	case len(named) == 1:
 		return named[0], nil
+	case name != "":
+		return 0, fmt.Errorf("the header %.60q must be above exactly one column with valid addresses", name)
+	case len(columns) == 1:
+		return columns[0], nil
 	}
-	return 0, fmt.Errorf("line %d: columns %d and %d both hold addresses: %s",
-		t.rows[max(t.firstRows[columns[0]], t.firstRows[columns[1]])].line, columns[0]+1, columns[1]+1, headerAdvice)
+	return 0, fmt.Errorf("line %d: columns %d and %d both hold addresses, so %w",
+		t.rows[max(t.firstRows[columns[0]], t.firstRows[columns[1]])].line, columns[0]+1, columns[1]+1, ErrAmbiguousColumn)
 }
 
 // checkAddressColumn returns an error if the header suggests that another column, whose addresses are
@@ -100,8 +106,8 @@ func (p *payeeRows) checkAddressColumn() error {
 		hasBetterName := isUnqualified && !unqualifiedAddressHeader.MatchString(selectedName) && !holdsLabels
 		for _, r := range p.rows {
 			if cell := r.getCell(column); hasBetterName || embeddedAddress.MatchString(cell) {
-				return fmt.Errorf("line %d, column %d: %.80q under %.40q is not a valid address, and the valid ones are under %.40q: correct it, or %s",
-					r.line, column+1, cell, name, selectedName, headerAdvice)
+				return fmt.Errorf("line %d, column %d: %.80q under %.40q is not a valid address, and the valid ones are under %.40q, so %w",
+					r.line, column+1, cell, name, selectedName, ErrAmbiguousColumn)
 			}
 		}
 	}
@@ -119,6 +125,7 @@ func (p *payeeRows) hasOtherText(column int) bool {
 func (p *payeeRows) explainUnexpectedHeader(column int) string {
 	name := p.header.getCell(column)
 	switch isComment := p.header.isComment() && len(p.header.listValues()) == 1; {
+	case column == p.addressColumn && p.isColumnDeclared:
 	case column == p.addressColumn:
 		if hasExclusionRemark(name) || !isComment && !unqualifiedAddressHeader.MatchString(normalizeWords(name)) {
 			return `may restrict the addresses, unlike the header "address"`

@@ -29,80 +29,57 @@ type table struct {
 	// firstRows maps each column that holds an address to the index of the first such row.
 	firstRows    map[int]int
 	addressCount int
-	err          error
+	// maxValueCount is the largest number of non-empty cells in a row.
+	maxValueCount int
+	err           error
 }
 
-// ReadPayees parses the CSV file at path with ParsePayees.
-func ReadPayees(path string, selection RowSelection) ([]api.Address, error) {
+// ReadPayees parses the CSV file at path with ParsePayees, and calls printNote with each note.
+func ReadPayees(path string, selection RowSelection, printNote NotePrinter) ([]api.Address, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
-	payees, err := ParsePayees(string(text), selection)
+	payees, notes, err := ParsePayees(string(text), selection)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, note := range notes {
+		printNote("%s: %s", path, note)
 	}
 	return payees, nil
 }
 
-// ParsePayees returns the distinct addresses of a table's selected rows, in order. It skips titles, the
-// header, totals, blank rows and leading comments. Any other selected row without an address is an error.
-func ParsePayees(text string, selection RowSelection) ([]api.Address, error) {
+// ParsePayees returns the distinct addresses of a table's selected rows, in order. No rule can tell every
+// remark from a name, so notes has the name of each allowed payee and the text of each row without an address.
+func ParsePayees(text string, selection RowSelection) (payees []api.Address, notes []string, _ error) {
 	best := splitTable(text, ',')
 	for _, delimiter := range ";\t|" {
 		if !strings.ContainsRune(text, delimiter) {
 			continue
 		}
-		if candidate := splitTable(text, delimiter); candidate.addressCount > best.addressCount {
+		// The counts are equal if each address is alone in its row, because cells lose their surrounding tabs.
+		candidate := splitTable(text, delimiter)
+		isTie := candidate.addressCount == best.addressCount && best.addressCount > 0
+		if candidate.addressCount > best.addressCount || isTie && delimiter == '\t' && candidate.maxValueCount > best.maxValueCount {
 			best = candidate
 		}
 	}
 	if best.err != nil {
-		return nil, best.err
+		return nil, nil, fmt.Errorf("expected CSV text: %w", best.err)
 	}
-	column, err := best.selectColumn()
+	rows, err := best.classifyRows(strings.TrimSpace(selection.Column))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	rows, err := best.classifyRows(column)
-	if err != nil {
-		return nil, err
-	}
-	payees, err := rows.selectPayees(selection)
-	if err != nil {
-		return nil, err
-	}
-	if err := best.checkLeadingDelimiters(column, payees); err != nil {
-		return nil, err
-	}
-	return payees, nil
-}
-
-// checkLeadingDelimiters returns an error if the row of one of payees starts with a delimiter that is also a comment marker.
-func (t *table) checkLeadingDelimiters(column int, payees []api.Address) error {
-	if !commentMarker.MatchString(string(t.delimiter)) {
-		return nil
-	}
-	isSelected := make(map[api.Address]bool, len(payees))
-	for _, payee := range payees {
-		isSelected[payee] = true
-	}
-	for _, r := range t.rows {
-		if r.cells[0] != "" {
-			continue
-		}
-		if address, err := api.ParseAddress(r.getCell(column)); err == nil && isSelected[address] {
-			return fmt.Errorf("line %d: the row starts with %c, which can mark a comment or an empty first cell: "+
-				"delete the row, fill that cell, or delete the empty column", r.line, t.delimiter)
-		}
-	}
-	return nil
+	return rows.selectPayees(selection)
 }
 
 func splitTable(text string, delimiter rune) table {
 	t := table{delimiter: delimiter, firstRows: make(map[int]int)}
 	t.rows, t.err = splitRows(text, delimiter)
 	for index, r := range t.rows {
+		t.maxValueCount = max(t.maxValueCount, len(r.listValues()))
 		for column, cell := range r.cells {
 			if !addressShape.MatchString(cell) {
 				continue
@@ -128,14 +105,19 @@ func hasMergedRows(cell string) bool {
 	return strings.Contains(cell, "\n") && delimitedAddress.MatchString(cell)
 }
 
-func (t *table) classifyRows(column int) (*payeeRows, error) {
-	p := &payeeRows{addressColumn: column}
+// classifyRows finds the column of addresses by itself if columnName is empty.
+func (t *table) classifyRows(columnName string) (*payeeRows, error) {
+	column, err := t.selectColumn(columnName)
+	if err != nil {
+		return nil, err
+	}
+	p := &payeeRows{delimiter: t.delimiter, addressColumn: column, isColumnDeclared: columnName != ""}
 	dataStart := t.firstRows[column]
 	if headerIndex := t.findHeader(column); headerIndex >= 0 {
 		p.header, dataStart = t.rows[headerIndex], headerIndex+1
 	}
 	for index, r := range t.rows {
-		switch cell := r.getCell(column); {
+		switch cell, marker := r.getCell(column), r.findCommentMarker(p.header); {
 		case slices.ContainsFunc(r.cells, hasMergedRows):
 			return nil, fmt.Errorf("line %d: a quoted cell spans several lines and holds a row with an address: delete the stray quotes", r.line)
 		case slices.Equal(r.cells, p.header.cells):
@@ -145,15 +127,18 @@ func (t *table) classifyRows(column int) (*payeeRows, error) {
 			}
 		case index < dataStart && !isPayeeReference(cell):
 			p.titles = append(p.titles, r)
-		case !r.isComment() || formulaError.MatchString(cell):
+		case marker == "" || formulaError.MatchString(cell):
 			p.rows = append(p.rows, r)
 		case addressShape.MatchString(r.getText()):
-			return nil, fmt.Errorf("line %d: the row starts with %s and holds an address: delete the row, or the %[2]s", r.line, commentMarker.FindString(r.cells[0]))
+			return nil, fmt.Errorf("line %d: the row starts with %s and holds an address: delete the row, or the %[2]s", r.line, marker)
 		case len(p.rows) == 0:
 			p.titles = append(p.titles, r)
 		default: // A comment can be the title of the rows below it.
 			p.remarks = append(p.remarks, r)
 		}
+	}
+	if p.isColumnDeclared {
+		return p, nil
 	}
 	return p, p.checkAddressColumn()
 }

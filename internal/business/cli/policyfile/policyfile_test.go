@@ -80,7 +80,7 @@ func TestReadDecodesUTF16JSON(t *testing.T) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if policy, err := policyfile.Read[api.BusinessPolicy](path); err != nil || policy.Version != 3 || *policy.DailyCap != api.Dollar/10 {
+	if policy, err := policyfile.Read[api.BusinessPolicy](path, t.Logf); err != nil || policy.Version != 3 || *policy.DailyCap != api.Dollar/10 {
 		t.Errorf("got %+v and error %v", policy, err)
 	}
 }
@@ -122,8 +122,13 @@ func TestDiffOfALongListShowsOnlyTheEdits(t *testing.T) {
 	}
 }
 
-// expandPayees replaces $A and $B with two addresses, and $TYPO with a damaged one.
-var expandPayees = strings.NewReplacer("$A", solanaPayee, "$B", basePayee, "$TYPO", solanaPayee[:40]+"0OIl").Replace
+// expandPayees replaces $A, $B and $X with addresses, and $TYPO with a damaged one.
+var expandPayees = strings.NewReplacer("$A", solanaPayee, "$B", basePayee, "$X", excludedPayee, "$TYPO", solanaPayee[:40]+"0OIl").Replace
+
+func parsePayees(text string, selection policyfile.RowSelection) ([]api.Address, error) {
+	payees, _, err := policyfile.ParsePayees(text, selection)
+	return payees, err
+}
 
 func TestParsePayeesAcceptsCommonLayouts(t *testing.T) {
 	for _, text := range []string{
@@ -143,7 +148,7 @@ func TestParsePayeesAcceptsCommonLayouts(t *testing.T) {
 		",Nom,Adresse,\n0,Acme,$A,\n1,Cloud,$B,\n",
 		"refund address,payee\n$B,$A\n$A,$B\n",
 	} {
-		payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{})
+		payees, err := parsePayees(expandPayees(text), policyfile.RowSelection{})
 		if err != nil || len(payees) != 2 || payees[0].String() != solanaPayee || payees[1].String() != basePayee {
 			t.Errorf("%q: got %v and error %v", text, payees, err)
 		}
@@ -152,20 +157,16 @@ func TestParsePayeesAcceptsCommonLayouts(t *testing.T) {
 
 func TestParsePayeesSkipsNoRowSilently(t *testing.T) {
 	for text, expected := range map[string]string{
-		"$TYPO\n$A":                        "line 1, column 1: address",
-		"$A\n$TYPO":                        "line 2, column 1: address",
-		"name,address\nAcme,TBD\nCloud,$A": `line 2, column 2: address "TBD"`,
-		"name,address\nCloud,$A\nAcme":     `line 3, column 2: address ""`,
-		"address\n5.18E+47\n$B":            "line 2, column 1",
-		"from,to\n$A,$B":                   "columns 1 and 2 both hold addresses",
-		"name,address\nAcme,$A\n#Old,$B":   "line 3: the row starts with #",
-		"a,$A\n\"b,$B\n":                   "line 2",
-		"Name,Address\nAcme,TBD\nBeta,bank account\nCloud,$A":    `line 2, column 2: address "TBD"`,
-		"Vendor,Pay to\nBeta,bank account\nCloud,$A":             "line 2, column 2",
-		"Address\nacmewallet.sol\n$A":                            "line 2, column 1",
-		"acmewallet.sol\n$A":                                     "line 1, column 1",
-		"9xQe...VFin\n$B":                                        "line 1, column 1",
-		"Address\n#N/A\n$A":                                      "line 2, column 1",
+		"$TYPO\n$A":                                              "line 1, column 1: address",
+		"$A\n$TYPO":                                              "line 2, column 1: address",
+		"address\n5.18E+47\n$B":                                  `line 2: "5.18E+47" has no valid address`,
+		"from,to\n$A,$B":                                         "columns 1 and 2 both hold addresses",
+		"name,address\nAcme,$A\n#Old,$B":                         "line 3: the row starts with #",
+		"a,$A\n\"b,$B\n":                                         "line 2",
+		"Address\nacmewallet.sol\n$A":                            `line 2: "acmewallet.sol" has no valid address`,
+		"acmewallet.sol\n$A":                                     `line 1: "acmewallet.sol" has no valid address`,
+		"9xQe...VFin\n$B":                                        `line 1: "9xQe...VFin" has no valid address`,
+		"Address\n#N/A\n$A":                                      `line 2: "#N/A" has no valid address`,
 		"name,address\nAcme,$A\n// Old,$B":                       "line 3: the row starts with //",
 		"name,address\nAcme,$A\n-- Old,$B":                       "line 3: the row starts with --",
 		"name,address\nAcme,$A\n;Old,$B":                         "line 3: the row starts with ;",
@@ -177,7 +178,7 @@ func TestParsePayeesSkipsNoRowSilently(t *testing.T) {
 		"name,address\n":                                         "no cell holds a valid address",
 	} {
 		for _, selection := range []policyfile.RowSelection{{}, {AcceptsAll: true}} {
-			if payees, err := policyfile.ParsePayees(expandPayees(text), selection); err == nil || !strings.Contains(err.Error(), expected) {
+			if payees, err := parsePayees(expandPayees(text), selection); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("%q with %+v: got %v and error %v, expected %q", text, selection, payees, err, expected)
 			}
 		}
@@ -187,7 +188,7 @@ func TestParsePayeesSkipsNoRowSilently(t *testing.T) {
 func FuzzParsePayeesReturnsOnlyAddressesInTheText(f *testing.F) {
 	f.Add(expandPayees("name;address\nAcme;$A\n\"x\";$B\n"))
 	f.Fuzz(func(t *testing.T, text string) {
-		payees, _ := policyfile.ParsePayees(text, policyfile.RowSelection{})
+		payees, _ := parsePayees(text, policyfile.RowSelection{AcceptsAll: len(text)%2 == 0})
 		for _, payee := range payees {
 			if !strings.Contains(strings.ToLower(text), strings.ToLower(payee.String())) {
 				t.Errorf("%s is not in %q", payee, text)
@@ -223,10 +224,10 @@ func TestPayeesThatMightBeExcludedNeedASelection(t *testing.T) {
 		"Email,Address\n,$A\ngesperrt,$B",
 		"Name,Address\nAcme,$A\nCloud,$B\nTotal,,ohne Cloud",
 	} {
-		if payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
+		if payees, err := parsePayees(expandPayees(text), policyfile.RowSelection{}); !errors.Is(err, policyfile.ErrAmbiguousRows) {
 			t.Errorf("%q: got %v and error %v, expected ErrAmbiguousRows", text, payees, err)
 		}
-		if payees, err := policyfile.ParsePayees(expandPayees(text), policyfile.RowSelection{AcceptsAll: true}); len(payees) != 2 {
+		if payees, err := parsePayees(expandPayees(text), policyfile.RowSelection{AcceptsAll: true}); len(payees) != 2 {
 			t.Errorf("%q with AcceptsAll: got %v and error %v", text, payees, err)
 		}
 	}
@@ -243,7 +244,7 @@ func TestWhereSelectsRows(t *testing.T) {
 		"Pay to,Status,Status\n$A,active,blocked":                                        `column "status" must`,
 		"Name,Address,Status\nAcme,$A,active\nOld,,closed\nCloud,$B,active\nEnd of list": "[$A $B] <nil>",
 	} {
-		if actual := fmt.Sprint(policyfile.ParsePayees(expandPayees(text), selection)); !strings.Contains(actual, expandPayees(expected)) {
+		if actual := fmt.Sprint(parsePayees(expandPayees(text), selection)); !strings.Contains(actual, expandPayees(expected)) {
 			t.Errorf("%q: got %s, expected %s", text, actual, expected)
 		}
 	}

@@ -35,13 +35,13 @@ type Policy interface {
 type PayeeReader func(name string, selection RowSelection) ([]api.Address, error)
 
 // Read parses the policy file at path. An absent version is returned as 0.
-func Read[P Policy](path string) (*P, error) {
-	policy, _, err := ReadWithBaseHash[P](path)
+func Read[P Policy](path string, printNote NotePrinter) (*P, error) {
+	policy, _, err := ReadWithBaseHash[P](path, printNote)
 	return policy, err
 }
 
 // ReadWithBaseHash is like Read, and also returns the hash in the comment of FormatBaseHash, or "".
-func ReadWithBaseHash[P Policy](path string) (_ *P, baseHash string, _ error) {
+func ReadWithBaseHash[P Policy](path string, printNote NotePrinter) (_ *P, baseHash string, _ error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, "", err
@@ -50,7 +50,7 @@ func ReadWithBaseHash[P Policy](path string) (_ *P, baseHash string, _ error) {
 		if !filepath.IsAbs(name) {
 			name = filepath.Join(filepath.Dir(path), name)
 		}
-		return ReadPayees(name, selection)
+		return ReadPayees(name, selection, printNote)
 	})
 	if err != nil {
 		return nil, "", fmt.Errorf("%s: %w", path, err)

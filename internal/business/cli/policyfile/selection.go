@@ -1,17 +1,28 @@
 package policyfile
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
 )
 
+var (
+	// chainConditionHeader matches the header of a column that holds only a chain's name or ID.
+	chainConditionHeader = regexp.MustCompile(`(?i)^(chain|network)([ _-]?id)?$`)
+	// titleShape matches text that is no payee's name, such as "[old]", "/*" or "Old:".
+	titleShape = regexp.MustCompile(`^[^\pL\pN\x{fffd}]|[:：]$`)
+)
+
 // RowSelection says which rows of a table are allowed payees. The zero value accepts only a table
 // in which nothing could exclude a row.
 type RowSelection struct {
+	// Column is the header of the addresses, in any case. If it is empty, the table must make their column evident.
+	Column string
 	// Where maps headers to the values that a row must have under them. Both ignore case.
 	Where map[string]string
 	// AcceptsAll allows every row that matches Where, whatever its other columns say.
@@ -24,31 +35,49 @@ type payeeRows struct {
 	titles, remarks, rows []row
 	header                row
 	addressColumn         int
+	isColumnDeclared      bool
+	delimiter             rune
 }
 
-// selectPayees returns the distinct addresses of the selected rows, in order.
-func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, _ error) {
+// selectPayees returns the results of ParsePayees.
+func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, notes []string, _ error) {
 	conditions, err := p.resolveConditions(selection.Where)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var selected, skipped []row
+	payees, selected, skipped, err := p.partitionRows(conditions)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = cmp.Or(p.checkLeadingDelimiters(selected), p.checkSkippedRows(skipped, selected, conditions), p.checkRowAlignment(selected, conditions))
+	if err == nil && !selection.AcceptsAll {
+		err = p.checkUnambiguous(selected, skipped, conditions)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return payees, p.listNotes(selected, skipped), nil
+}
+
+// partitionRows returns the rows with an address that match conditions, their distinct addresses, and the rows without one.
+func (p *payeeRows) partitionRows(conditions map[int]string) (payees []api.Address, selected, skipped []row, _ error) {
 	firstRows := make(map[api.Address]row)
 	for _, r := range p.rows {
-		isSelected := r.matchesConditions(conditions)
-		payee, err := api.ParseAddress(r.getCell(p.addressColumn))
+		isSelected, cell := r.matchesConditions(conditions), r.getCell(p.addressColumn)
+		payee, err := api.ParseAddress(cell)
 		first, isRepeated := firstRows[payee]
 		switch {
-		case err != nil && isSelected:
-			return nil, fmt.Errorf("line %d, column %d: %w", r.line, p.addressColumn+1, err)
+		case err != nil && isSelected && isMalformedAddress(cell):
+			return nil, nil, nil, fmt.Errorf("line %d, column %d: %w", r.line, p.addressColumn+1, err)
 		case !isSelected && r.resemblesConditions(conditions):
-			return nil, fmt.Errorf("line %d: %.120q differs from the selected values %.40q only in punctuation or spacing: correct it, or use a distinct value",
+			return nil, nil, nil, fmt.Errorf("line %d: %.120q differs from the selected values %.40q only in punctuation or spacing: correct it, or use a distinct value",
 				r.line, r.getText(), slices.Sorted(maps.Values(conditions)))
 		case err != nil:
 			skipped = append(skipped, r)
 			continue
+		case !isSelected && p.differsOnlyInChain(r, conditions):
 		case isRepeated && first.matchesConditions(conditions) != isSelected:
-			return nil, newSelectionConflictError(first.line, r.line, payee.String())
+			return nil, nil, nil, newSelectionConflictError(first.line, r.line, payee.String())
 		case !isRepeated:
 			if firstRows[payee] = r; isSelected {
 				payees = append(payees, payee)
@@ -59,20 +88,42 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 		}
 	}
 	if len(payees) == 0 {
-		return nil, fmt.Errorf("no row has the selected values %.40q", slices.Sorted(maps.Values(conditions)))
+		return nil, nil, nil, fmt.Errorf("no row has the selected values %.40q and an address", slices.Sorted(maps.Values(conditions)))
 	}
-	if err := p.checkSkippedRows(skipped, selected, conditions); err != nil {
-		return nil, err
-	}
-	if err := p.checkRowAlignment(selected, conditions); err != nil {
-		return nil, err
-	}
-	if !selection.AcceptsAll {
-		if err := p.checkUnambiguous(selected, conditions); err != nil {
-			return nil, err
+	return payees, selected, skipped, nil
+}
+
+// isMalformedAddress reports whether an invalid cell was meant as an address, unlike a bank account's number.
+func isMalformedAddress(cell string) bool {
+	return strings.HasPrefix(strings.ToLower(cell), "0x") || embeddedAddress.MatchString(cell)
+}
+
+// differsOnlyInChain reports whether r would match conditions on another chain. An address book repeats an
+// address for each chain, so such a row does not exclude it.
+func (p *payeeRows) differsOnlyInChain(r row, conditions map[int]string) bool {
+	for column, value := range conditions {
+		cell := r.getCell(column)
+		namesChain := chainConditionHeader.MatchString(p.header.getCell(column)) && plainName.MatchString(cell)
+		if !namesChain && !strings.EqualFold(cell, value) {
+			return false
 		}
 	}
-	return payees, nil
+	return !hasExclusionRemark(r.getText())
+}
+
+// checkLeadingDelimiters returns an error if a selected row starts with a delimiter that may be a comment marker.
+// It is an empty cell only in a row that fits a header of several columns.
+func (p *payeeRows) checkLeadingDelimiters(selected []row) error {
+	if !commentMarker.MatchString(string(p.delimiter)) {
+		return nil
+	}
+	isTable := len(p.header.listValues()) > 1
+	for _, r := range selected {
+		if r.cells[0] == "" && (!isTable || len(r.cells) > len(p.header.cells)) {
+			return fmt.Errorf("line %d: the row starts with %c and fits no header of several columns, so it may be a comment: delete the row, or the %[2]c", r.line, p.delimiter)
+		}
+	}
+	return nil
 }
 
 // resolveConditions returns where with column indexes in place of headers.
@@ -112,11 +163,14 @@ func (r row) resemblesConditions(conditions map[int]string) bool {
 	return true
 }
 
-// checkSkippedRows returns an error if a row without a valid address, which conditions do not select, may say
+// checkSkippedRows returns an error if a row without a valid address may say
 // something about a selected row: it quotes that row's address, or it starts the section or table that has the row.
 func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int]string) error {
-	selectedLines := make(map[string]int)
+	selectedLines, isValueOfPayee := make(map[string]int), make(map[string]bool)
 	for _, r := range selected {
+		for _, cell := range r.cells {
+			isValueOfPayee[cell] = true
+		}
 		selectedLines[strings.ToLower(r.getCell(p.addressColumn))] = r.line
 	}
 	for _, r := range slices.Concat(p.titles, skipped) {
@@ -127,7 +181,7 @@ func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int
 		}
 	}
 	for _, r := range skipped {
-		if r.line < selected[len(selected)-1].line && p.mayStartSection(r, conditions) {
+		if r.line < selected[len(selected)-1].line && p.mayStartSection(r, conditions, isValueOfPayee) {
 			return fmt.Errorf("line %d: %.80q has no valid address, and may be the title or header of the rows below it: "+
 				"if they are payees, delete that line or complete it, and otherwise delete the rows too", r.line, r.getText())
 		}
@@ -135,19 +189,21 @@ func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int
 	return nil
 }
 
-// checkRowAlignment returns an error if a row with an address may miss conditions only because its cells are in
+// checkRowAlignment returns an error if a row with an address may be omitted only because its cells are in
 // the wrong columns.
 func (p *payeeRows) checkRowAlignment(selected []row, conditions map[int]string) error {
 	narrowest := slices.MinFunc(selected, func(a, b row) int { return len(a.cells) - len(b.cells) })
 	maxWidth := max(len(p.header.cells), len(narrowest.cells)) // All rows but the header may end with a delimiter.
 	for _, r := range p.rows {
-		if r.matchesConditions(conditions) || !embeddedAddress.MatchString(r.getText()) {
+		_, err := api.ParseAddress(r.getCell(p.addressColumn))
+		if err == nil && r.matchesConditions(conditions) || !embeddedAddress.MatchString(r.getText()) {
 			continue
 		}
 		isMisaligned := len(r.cells) > maxWidth
-		if _, err := api.ParseAddress(r.getCell(p.addressColumn)); err != nil {
+		if err != nil {
+			isMisaligned = isMisaligned || len(r.cells) < len(p.header.cells)
 			for column := range conditions {
-				isMisaligned = isMisaligned || len(r.cells) < len(p.header.cells) || embeddedAddress.MatchString(r.getCell(column))
+				isMisaligned = isMisaligned || embeddedAddress.MatchString(r.getCell(column))
 			}
 		}
 		if isMisaligned {
@@ -158,20 +214,19 @@ func (p *payeeRows) checkRowAlignment(selected []row, conditions map[int]string)
 	return nil
 }
 
-// mayStartSection distinguishes a title or a second header from an excluded payee whose address is missing.
-func (p *payeeRows) mayStartSection(r row, conditions map[int]string) bool {
-	hasConditionValue := false
+// mayStartSection distinguishes a title or a second header from a payee without an address.
+func (p *payeeRows) mayStartSection(r row, conditions map[int]string, isValueOfPayee map[string]bool) bool {
 	for column, cell := range r.cells {
 		if cell != "" && strings.EqualFold(cell, p.header.getCell(column)) {
 			return true
 		}
-		_, hasCondition := conditions[column]
-		if column == 0 && !hasCondition && hasExclusionRemark(cell) {
-			return true
-		}
-		hasConditionValue = hasConditionValue || hasCondition && cell != ""
 	}
-	return !hasConditionValue || r.followsBlankRow || len(r.listValues()) == 1 || isKnownHeader(r.cells[0]) || isKnownHeader(r.getCell(p.addressColumn))
+	column := r.findFirstValueColumn()
+	_, hasCondition := conditions[column]
+	firstValue := r.cells[column]
+	isLoneTitle := len(r.listValues()) == 1 && (hasCondition || column == p.addressColumn || titleShape.MatchString(firstValue))
+	startsWithTitle := !hasCondition && (hasExclusionRemark(firstValue) || isKnownHeader(firstValue) && !isValueOfPayee[firstValue])
+	return r.followsBlankRow || isLoneTitle || startsWithTitle || isKnownHeader(r.getCell(p.addressColumn))
 }
 
 func newSelectionConflictError(line, otherLine int, address string) error {

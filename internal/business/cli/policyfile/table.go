@@ -39,7 +39,20 @@ func (r row) listValues() []string {
 
 func (r row) getText() string { return strings.Join(r.listValues(), " ") }
 
-func (r row) isComment() bool { return commentMarker.MatchString(r.cells[0]) }
+func (r row) findFirstValueColumn() int {
+	return slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })
+}
+
+// findCommentMarker returns the marker with which r starts, or "". It ignores the empty columns that precede header.
+func (r row) findCommentMarker(header row) string {
+	column := r.findFirstValueColumn()
+	if column < 0 || len(header.cells) > 0 && column > header.findFirstValueColumn() {
+		return ""
+	}
+	return commentMarker.FindString(r.cells[column])
+}
+
+func (r row) isComment() bool { return r.findCommentMarker(row{}) != "" }
 
 func isInteger(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
 
