@@ -1,0 +1,124 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
+// storedLog is one line of testdata/version-3-logs.jsonl.zst, which testdata/README.md describes.
+type storedLog struct {
+	Name     string          `json:"name"`
+	Manifest json.RawMessage `json:"manifest"`
+	Shard    cluster.Shard   `json:"shard"`
+	// Entries are in hexadecimal, from index 1 on.
+	Entries []string `json:"entries"`
+	// StateHashes maps an index to the result of hashState after that entry. It always has the last index.
+	StateHashes map[uint64]string `json:"state_hashes"`
+	// Writes maps an index to keys and values, in hexadecimal, that are stored before that entry. They use up a
+	// change quota in place of 512 MiB of requests.
+	Writes map[uint64]map[string]string `json:"writes"`
+}
+
+// If this test fails, logs of entry version 3 would replay to another state than their replicas have.
+func TestVersion3LogsGiveTheirStates(t *testing.T) {
+	file, err := os.Open("testdata/version-3-logs.jsonl.zst")
+	checkError(t, err)
+	defer file.Close()
+	reader, err := zstd.NewReader(file)
+	checkError(t, err)
+	defer reader.Close()
+	logCount := 0
+	for decoder := json.NewDecoder(reader); decoder.More(); logCount++ {
+		var log storedLog
+		checkError(t, decoder.Decode(&log))
+		t.Run(log.Name, func(t *testing.T) {
+			t.Parallel()
+			replayStoredLog(t, &log, false)
+			replayStoredLog(t, &log, true)
+		})
+	}
+	if expected := 502; logCount != expected {
+		t.Errorf("the file has %d logs, expected %d", logCount, expected)
+	}
+}
+
+// replayStoredLog checks each of log.StateHashes. If restarts is set, it opens the ledger again after each.
+func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
+	manifest, err := cluster.ParseManifest(log.Manifest)
+	checkError(t, err)
+	config := ledger.Config{
+		Manifest: manifest, Shard: log.Shard, State: memorydisk.New().State(), Observer: ledger.NoObserver{},
+		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(manifest.Base)},
+	}
+	replica := openReplica(t, config)
+	for i, entry := range log.Entries {
+		index := uint64(i + 1)
+		if writes := log.Writes[index]; writes != nil {
+			checkError(t, replica.Flush())
+			batch := config.State.NewBatch()
+			for key, value := range writes {
+				batch.Set(decodeHex(t, key), decodeHex(t, value))
+			}
+			checkError(t, batch.Commit())
+			replica = openReplica(t, config)
+		}
+		checkError(t, replica.Apply(index, decodeHex(t, entry)))
+		expected, hasHash := log.StateHashes[index]
+		if !hasHash && i < len(log.Entries)-1 {
+			continue
+		}
+		checkError(t, replica.Flush())
+		if actual := hashState(t, config.State); actual != expected {
+			t.Fatalf("the state after index %d has hash %s, expected %s (restarts: %t)", index, actual, expected, restarts)
+		}
+		if restarts {
+			replica = openReplica(t, config)
+		}
+	}
+}
+
+func openReplica(t *testing.T, config ledger.Config) *ledger.Ledger {
+	config.CacheBudget = ledger.NewCacheBudget(64 << 20)
+	replica, err := ledger.Open(config)
+	checkError(t, err)
+	return replica
+}
+
+func decodeHex(t *testing.T, text string) []byte {
+	data, err := hex.DecodeString(text)
+	checkError(t, err)
+	return data
+}
+
+// hashState returns the first four bytes of a hash of all keys and values. The metadata is among them, so it
+// covers the hash chain of the verdicts too.
+func hashState(t *testing.T, state disk.Reader) string {
+	hasher := sha256.New()
+	checkError(t, state.Scan(nil, nil, false, func(key, value []byte) bool {
+		fmt.Fprintf(hasher, "%d %d %s%s", len(key), len(value), key, value)
+		return true
+	}))
+	return hex.EncodeToString(hasher.Sum(nil)[:4])
+}
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
