@@ -571,7 +571,12 @@ paths:
       summary: Approve or reject a payment, or retract an approval (approvers)
       description: >-
         An approver counts once, one rejection is final, and another intent is a 409. `retract` removes the caller's
-        approval, and makes its approvals with an earlier timestamp a 409. A payment that is signing or final is returned unchanged.
+        approval. A payment that is signing or final is returned unchanged.
+      parameters:
+        - name: previous
+          in: query
+          description: The caller's entry in the payment's `decision_ids`, if it has one. A mismatch is a 409 `version_conflict`.
+          schema: {$ref: "#/components/schemas/Hash"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}
@@ -1116,6 +1121,10 @@ components:
         approval_digest: {$ref: "#/components/schemas/Hash"}
         approvals_required: {type: integer}
         approved_by: {$ref: "#/components/schemas/Keys"}
+        decision_ids:
+          type: object
+          description: For an open payment, outside events. The ID of each current approver's latest decision, by its key.
+          additionalProperties: {$ref: "#/components/schemas/Hash"}
         may_have_other_signature: {type: boolean, description: Only in lists of payments. A log that a recovery dropped may have signed this request ID too.}
         latest_timestamp: {type: integer, format: int64, description: "For an `approved` payment, outside lists and events. The timestamp of the `PUT` that completes it must exceed this."}
         created_at: {$ref: "#/components/schemas/Time"}

@@ -96,6 +96,9 @@ type Payment struct {
 
 	ApprovalsRequired int   `json:"approvals_required,omitzero"`
 	ApprovedBy        []Key `json:"approved_by,omitempty"`
+	// DecisionIDs identifies the latest decision of each current approver that has made one. It is set until the payment
+	// is sealed or refused, except in events. See PreviousDecisionParameter.
+	DecisionIDs map[Key]Hash `json:"decision_ids,omitempty"`
 	// MayHaveOtherSignature is set only in lists of payments. It says that a log which a recovery has dropped may have
 	// signed this request ID too.
 	MayHaveOtherSignature bool `json:"may_have_other_signature,omitzero"`
@@ -159,6 +162,10 @@ const (
 	// DecisionRetract takes back the caller's own approval, unless signing has started.
 	DecisionRetract Decision = "retract"
 )
+
+// PreviousDecisionParameter is the query parameter in which a decision names the one that it replaces: its key's entry
+// in Payment.DecisionIDs. A key's first decision on a payment omits it.
+const PreviousDecisionParameter = "previous"
 
 // DecisionRequest is the body of POST .../approvals. It repeats the intent that the approver saw.
 type DecisionRequest struct {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -49,23 +48,27 @@ func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duratio
 	})
 }
 
-// DecidePayment approves or rejects a payment, or retracts the caller's approval. intent is what the
-// approver saw; if it is not the payment's, the error is a request_id_conflict problem. A payment that
+// DecidePayment sends the caller's first decision on a payment; [Client.ReplaceDecision] sends a later one. intent is
+// what the approver saw; if it is not the payment's, the error is a request_id_conflict problem. A payment that
 // is signing or final is returned unchanged, so check the result's status.
 func (c *Client) DecidePayment(
 	ctx context.Context, business, wallet, requestID string, decision api.Decision, intent api.Intent,
 ) (*api.Payment, error) {
+	return c.ReplaceDecision(ctx, business, wallet, requestID, decision, intent, api.Hash{})
+}
+
+// ReplaceDecision is like [Client.DecidePayment] for a caller that may have decided before. previous is the caller's entry in
+// the DecisionIDs of the payment that it saw, or zero without one. If the caller has decided since, the error is a
+// version_conflict problem: show the payment to the approver again.
+func (c *Client) ReplaceDecision(
+	ctx context.Context, business, wallet, requestID string, decision api.Decision, intent api.Intent, previous api.Hash,
+) (*api.Payment, error) {
 	request := c.newCall(http.MethodPost, paymentPath+"/approvals", business, wallet, requestID).
 		withBody(api.DecisionRequest{Decision: decision, Intent: intent}, api.MaxPaymentBodySize)
-	payment, err := fetch[api.Payment](ctx, c, request, nil)
-	// A stop must work from any clock, but one that was only delayed stays void. An approval must not override
-	// a decision that its sender has not seen.
-	if conflict, _ := errors.AsType[*api.Problem](err); conflict != nil && conflict.LatestTimestamp > time.Now().UnixMilli() && decision != api.DecisionApprove {
-		repeated := *request
-		repeated.latestTimestamp = conflict.LatestTimestamp
-		return fetch[api.Payment](ctx, c, &repeated, nil)
+	if previous != (api.Hash{}) {
+		request.target += "?" + api.PreviousDecisionParameter + "=" + previous.String()
 	}
-	return payment, err
+	return fetch[api.Payment](ctx, c, request, nil)
 }
 
 // CancelPayment cancels a payment that is pending_approval or approved. It returns any other

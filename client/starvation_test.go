@@ -157,42 +157,6 @@ func TestApprovedPaymentFollowsClockThatIsAhead(t *testing.T) {
 	}
 }
 
-func TestOnlyStopsFollowALaterDecision(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	pending := must(f.wallet.StartPayment(ctx, "order", newIntent(200), transfer))
-	conflict := api.NewProblem(api.ProblemVersionConflict, "injected")
-	conflict.LatestTimestamp = time.Now().Add(4 * time.Minute).UnixMilli()
-	for _, decision := range []api.Decision{api.DecisionApprove, api.DecisionRetract, api.DecisionReject} {
-		conflict.LatestTimestamp++
-		f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-			if getTimestamp(request) <= conflict.LatestTimestamp {
-				return reply{status: conflict.Status, body: string(must(api.Encode(conflict)))}
-			}
-			return forward()
-		})
-		if _, err := f.approver.DecidePayment(ctx, "acme", "travel", "order", decision, pending.Intent); (err != nil) != (decision == api.DecisionApprove) {
-			t.Errorf("DecidePayment(%s) = %v, expected an error only for an approval", decision, err)
-		}
-	}
-}
-
-func TestDelayedStopIsNotSignedAgain(t *testing.T) {
-	f := newFixture(t)
-	pending := must(f.wallet.StartPayment(t.Context(), "order", newIntent(200), transfer))
-	var firstTimestamp atomic.Int64
-	f.intercept(func(_ int, request *http.Request, forward func() reply) reply {
-		if firstTimestamp.CompareAndSwap(0, getTimestamp(request)); getTimestamp(request) != firstTimestamp.Load() {
-			return forward()
-		}
-		conflict := api.NewProblem(api.ProblemVersionConflict, "injected")
-		conflict.LatestTimestamp = time.Now().UnixMilli()
-		return reply{status: conflict.Status, body: string(must(api.Encode(conflict)))}
-	})
-	if payment, err := f.approver.DecidePayment(t.Context(), "acme", "travel", "order", api.DecisionReject, pending.Intent); err == nil {
-		t.Errorf("status is %s, expected a version_conflict", payment.Status)
-	}
-}
-
 // The first signed request meets an outage that outlasts its authorization.
 func TestOutageDoesNotResendExpiredBytes(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()

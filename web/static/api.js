@@ -59,14 +59,17 @@ export async function fetchResource(path, parameters = {}, timeoutMs = undefined
 }
 
 /**
- * Sends a decision on exactly the intent in payment. The cluster rejects it if that is not the payment's.
+ * Sends a decision on exactly the intent in payment. The cluster rejects it if that is not the payment's, or if
+ * approver has decided since payment was read.
  * @param {Payment} payment
  * @param {Decision} decision
+ * @param {string} approver
  * @returns {Promise<Payment>}
  */
-export async function decidePayment(payment, decision) {
+export async function decidePayment(payment, decision, approver) {
   const path = `wallets/${encodeURIComponent(payment.wallet)}/payments/${encodeURIComponent(payment.request_id)}/approvals`;
   const body = JSON.stringify({ decision, intent: payment.intent });
   const deadline = Date.now() + serverClockOffsetMs + REQUEST_TIMEOUT_MS;
-  return /** @type {Payment} */ (await sendRequest(`${path}?deadline=${deadline}`, { method: "POST", body }));
+  const previous = payment.decision_ids?.[approver] ?? "";
+  return /** @type {Payment} */ (await sendRequest(`${path}?deadline=${deadline}&previous=${previous}`, { method: "POST", body }));
 }

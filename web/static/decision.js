@@ -104,7 +104,7 @@ function openDecisionDialog(payment, decision, session, reloadList) {
     setSending(true);
     closeButton.textContent = "Close";
     message.replaceChildren(createNotice("Your decision is sent and cannot be canceled. Waiting for the cluster…", ""));
-    const outcome = await decidePayment(payment, decision).then((decided) => describeOutcome(decided, decision, session), describeFailure);
+    const outcome = await decidePayment(payment, decision, session.key).then((decided) => describeOutcome(decided, decision, session), describeFailure);
     setSending(false);
     if (outcome.isSuccess) {
       dialog.close();
@@ -152,6 +152,9 @@ function describeOutcome(payment, decision, session) {
  * @returns {Outcome}
  */
 function describeFailure(error) {
+  if (error instanceof ProblemError && error.code === "version_conflict") {
+    return { text: "This attempt had no effect, because an earlier one or another decision of your key was recorded. Close this dialog, and check the payment." };
+  }
   const isRejected = error instanceof ProblemError && error.code !== "outcome_unknown";
   const effect = isRejected ? "This attempt had no effect." : "Your decision may or may not have been recorded. It is safe to send it again.";
   return { text: `${effect} ${describeError(error)}`, canRetry: true };

@@ -25,6 +25,7 @@ export interface Payment {
   reason?: { code: string; message: string };
   approvals_required?: number;
   approved_by?: string[];
+  decision_ids?: Record<string, string>;
   created_at: string;
   decided_at?: string;
   expires_at?: string;

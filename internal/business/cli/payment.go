@@ -126,7 +126,8 @@ func (s *session) decide(wallet, requestID string, options *decisionOptions) err
 		if err := s.confirm(options.isConfirmed, question); err != nil {
 			return err
 		}
-		if payment, err = s.client.DecidePayment(s.ctx, s.business, wallet, requestID, options.decision, intent); err != nil {
+		previous := payment.DecisionIDs[s.client.PublicKey()]
+		if payment, err = s.client.ReplaceDecision(s.ctx, s.business, wallet, requestID, options.decision, intent, previous); err != nil {
 			return err
 		}
 	}

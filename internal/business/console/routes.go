@@ -117,7 +117,7 @@ func (s *Server) listPayments(request *http.Request) (_ any, err error) {
 	}), nil
 }
 
-// decidePayment signs the intent that the page displayed, and never one that it fetches itself. It signs nothing after
+// decidePayment signs the intent and the previous decision that the page displayed, and fetches neither. It signs nothing after
 // the parameter deadline, a Unix time in milliseconds: the page has given up by then, and the person may have decided otherwise.
 func (s *Server) decidePayment(request *http.Request) (any, error) {
 	wallet, requestID := request.PathValue("wallet"), request.PathValue("request_id")
@@ -126,13 +126,19 @@ func (s *Server) decidePayment(request *http.Request) (any, error) {
 	if err := errors.Join(err, api.CheckID("wallet", wallet), api.CheckID("request_id", requestID), api.Decode(body, &decision)); err != nil {
 		return nil, newInvalidRequest(err)
 	}
+	var previous api.Hash
+	if text := request.URL.Query().Get(api.PreviousDecisionParameter); text != "" {
+		if err := previous.UnmarshalText([]byte(text)); err != nil {
+			return nil, api.NewProblem(api.ProblemInvalidRequest, "%s: %v", api.PreviousDecisionParameter, err)
+		}
+	}
 	deadline, err := strconv.ParseInt(request.URL.Query().Get("deadline"), 10, 64)
 	if err != nil || deadline <= time.Now().UnixMilli() {
 		return nil, api.NewProblem(api.ProblemInvalidRequest, "the decision did not reach cuvane console before its deadline")
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), time.UnixMilli(deadline))
 	defer cancel()
-	return s.Client.DecidePayment(ctx, s.Business, wallet, requestID, decision.Decision, decision.Intent)
+	return s.Client.ReplaceDecision(ctx, s.Business, wallet, requestID, decision.Decision, decision.Intent, previous)
 }
 
 type healthReport struct {

@@ -120,7 +120,7 @@ func (s *Server) newErrorResponse(c *call, err error) response {
 func appendSignedPayment(body []byte, p *api.Payment) ([]byte, bool) {
 	isSealed := p.Signature != nil && p.Day != "" && len(p.Signers) > 0 && p.ApprovalDigest != api.Hash{} && !p.DecidedAt.IsZero()
 	if !isSealed || p.Withdrawal != nil || p.Transaction != nil ||
-		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy) > 0 || p.MayHaveOtherSignature || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
+		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy)+len(p.DecisionIDs) > 0 || p.MayHaveOtherSignature || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
 		return body, false
 	}
 	body = appendString(body, `{"request_id":`, p.RequestID)

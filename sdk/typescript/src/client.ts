@@ -12,7 +12,7 @@ import {
   type Resource,
   type WaitOptions,
 } from "./connection.js";
-import { formatValue, ProblemError, TimeoutError } from "./errors.js";
+import { formatValue, TimeoutError } from "./errors.js";
 import { computePageLimit, DEFAULT_PAGE_SIZE, List } from "./list.js";
 import type {
   AgentRotation,
@@ -190,31 +190,20 @@ export class Client {
   /**
    * Approves or rejects a payment, or retracts the caller's approval. `payment.intent` is what the approver saw,
    * and must be the stored one. A payment that is signing or final is returned unchanged, so check its status.
+   * If the caller has decided since `payment` was read, the error is a `version_conflict`.
    */
   async decidePayment(
     business: string,
-    payment: Pick<Payment, "wallet" | "request_id" | "intent">,
+    payment: Pick<Payment, "wallet" | "request_id" | "intent" | "decision_ids">,
     decision: "approve" | "reject" | "retract",
     options?: CallOptions,
   ): Promise<Payment> {
-    const body = { decision, intent: normalizeIntent(payment.intent) };
-    const send = (latestTimestamp?: number): Promise<Payment> =>
-      this.#connection.request("POST", [business, payment.wallet, payment.request_id], {
-        ...options,
-        suffix: "/approvals",
-        body,
-        latestTimestamp,
-      });
-    try {
-      return await send();
-    } catch (error) {
-      // A stop must work from any clock, but one that was only delayed stays void. An approval must not override
-      // a decision that its sender has not seen.
-      if (error instanceof ProblemError && (error.latest_timestamp ?? 0) > Date.now() && decision !== "approve") {
-        return send(error.latest_timestamp);
-      }
-      throw error;
-    }
+    return this.#connection.request("POST", [business, payment.wallet, payment.request_id], {
+      ...options,
+      suffix: "/approvals",
+      query: { previous: payment.decision_ids?.[this.publicKey] },
+      body: { decision, intent: normalizeIntent(payment.intent) },
+    });
   }
 
   /** Cancels a `pending_approval` or `approved` payment. It returns any other unchanged, so check the status. */

@@ -105,6 +105,8 @@ export interface Payment {
   approval_digest?: string;
   approvals_required?: number;
   approved_by?: PublicKey[];
+  /** Identifies each approver's latest decision, while the payment is open. */
+  decision_ids?: Record<PublicKey, string>;
   /** Only in lists of payments. A log that a recovery dropped may have signed this request ID too. */
   may_have_other_signature?: boolean;
   /** Unix milliseconds. Only a request with a later timestamp completes an `approved` payment. */

@@ -230,8 +230,8 @@ test("a quota ends a call without a retry", async (context) => {
   await assert.rejects(wallet.pay("order-1", INTENT, builder), OutcomeUnknownError);
 });
 
-test("an approved payment and a stop follow a clock that is ahead, and an approval does not", async (context) => {
-  const { wallet, agent, approver, business, proxies } = await createProxiedFixture(context);
+test("an approved payment follows a clock that is ahead", async (context) => {
+  const { wallet, approver, business, proxies } = await createProxiedFixture(context);
   const intent = { ...INTENT, amount: "200" };
   const approved = await approver.decidePayment(
     business,
@@ -242,22 +242,6 @@ test("an approved payment and a stop follow a clock that is ahead, and an approv
   proxies.intercept = ({ timestamp, forward }) =>
     timestamp > latest ? forward() : { status: 202, body: JSON.stringify({ ...approved, latest_timestamp: latest }) };
   assert.equal((await wallet.startPayment("order-1", intent, builder)).status, "signed");
-
-  const conflict = { status: 409, code: "version_conflict", detail: "injected", latest_timestamp: latest };
-  proxies.intercept = ({ timestamp }) =>
-    timestamp > latest
-      ? { status: 200, body: JSON.stringify(approved) }
-      : { status: 409, body: JSON.stringify(conflict) };
-  await assert.rejects(agent.decidePayment(business, approved, "approve"), { code: "version_conflict" });
-  await agent.decidePayment(business, approved, "retract");
-  await agent.decidePayment(business, approved, "reject");
-
-  let delayedTimestamp: number | undefined;
-  proxies.intercept = ({ timestamp }) =>
-    (delayedTimestamp ??= timestamp) === timestamp
-      ? { status: 409, body: JSON.stringify({ ...conflict, latest_timestamp: Date.now() }) }
-      : { status: 200, body: JSON.stringify(approved) };
-  await assert.rejects(agent.decidePayment(business, approved, "reject"), { code: "version_conflict" });
 });
 
 test("an outage that outlasts an authorization leads to fresh bytes", async (context) => {
