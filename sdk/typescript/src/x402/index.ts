@@ -1,10 +1,8 @@
-import type { PaymentRequired, SchemeNetworkClient } from "@x402/core/types";
+import type { SchemeNetworkClient } from "@x402/core/types";
 import { x402Client, x402HTTPClient } from "@x402/fetch";
 
 import { combineSignals, runWithSignals } from "../abort.js";
 import {
-  formatValue,
-  getErrorMessage,
   isProblem,
   NoPayableOfferError,
   OutcomeUnknownError,
@@ -14,6 +12,8 @@ import {
   wrapErrorAfterEffect,
 } from "../errors.js";
 import type { Payment } from "../types.js";
+import { checkRequiredExtensions } from "./extensions.js";
+import { describeRejection, readPaymentRequired } from "./response.js";
 import type { PurchaseScheme } from "./scheme.js";
 
 export type { X402Purchase } from "./offer.js";
@@ -44,7 +44,7 @@ interface PurchaseEffect {
  *
  * The stock `wrapFetchWithPayment` turns every error of a scheme into a plain Error, which hides an
  * unknown outcome. This function throws the SDK's own errors. Once the seller may hold the payment, a
- * network error or any status but 2xx is an OutcomeUnknownError, whose `cause` is that error or the Response.
+ * network error or a status of 400 or more is an OutcomeUnknownError, whose `cause` is that error or the Response.
  * If the seller rejects a payment that has expired, a retry cannot help, and the error is an UnusablePaymentError.
  */
 export async function fetchPurchase(
@@ -58,12 +58,18 @@ export async function fetchPurchase(
     throw new TypeError(`the request already has the header ${presetHeader}, which fetchPurchase sets`);
   }
   const signals = [scheme.purchase.signal, init?.signal, input instanceof Request ? input.signal : null];
+  // A seller can answer 402 before a streamed body ends, and a payment cannot be sent with a body that has failed.
+  const body = await runWithSignals(
+    signals,
+    async (signal) => request.body && new Response(request.body.pipeThrough(new TransformStream(), { signal })).blob(),
+  );
+  const { referrer, referrerPolicy } = request; // fetch resets both if it gets any option.
   const sendRequest = async (paymentHeaders: Record<string, string> = {}): Promise<Response> => {
     const headers = new Headers(request.headers);
     Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
     const { signal, release } = combineSignals(signals);
     try {
-      const response = await fetch(request.clone(), { ...init, body: undefined, headers, signal });
+      const response = await fetch(request, { ...init, body, headers, referrer, referrerPolicy, signal });
       signalSources.set(response.body ?? response, [...signals, input]);
       signalRegistry.register(response.body ?? response, release);
       return response;
@@ -97,6 +103,7 @@ async function completePurchase(
         );
       }
       const required = await readPaymentRequired(client, response, signal);
+      checkRequiredExtensions(required.extensions);
       const accepts = [await scheme.selectOffer(required, { signal })];
       paymentHeaders = client.encodePaymentSignatureHeader(await client.createPaymentPayload({ ...required, accepts }));
     } catch (error) {
@@ -109,7 +116,8 @@ async function completePurchase(
   }
 
   const response = await withUnknownOutcome(sendRequest(paymentHeaders));
-  if (response.ok) {
+  // The stock seller settles for any status below 400. A redirect arrives here with `redirect: "manual"`.
+  if (response.status < 400) {
     return response;
   }
   const rejection = await describeRejection(client, response, signal);
@@ -136,8 +144,12 @@ function describeFailure(error: unknown, { payment, isSigned }: PurchaseEffect):
 function createStockClient(scheme: PurchaseScheme, signal: AbortSignal, effect: PurchaseEffect): x402HTTPClient {
   const boundScheme: SchemeNetworkClient = {
     ...scheme,
-    createPaymentPayload: async (x402Version, requirements) => {
-      const payload = await scheme.createPaymentPayload(x402Version, requirements, { signal, waitsForApproval: false });
+    createPaymentPayload: async (x402Version, requirements, context) => {
+      const payload = await scheme.createPaymentPayload(x402Version, requirements, {
+        ...context,
+        signal,
+        waitsForApproval: false,
+      });
       effect.isSigned = true;
       return payload;
     },
@@ -148,34 +160,4 @@ function createStockClient(scheme: PurchaseScheme, signal: AbortSignal, effect: 
       .registerV1(scheme.networkV1, boundScheme)
       .setSpendControls({ maxAmountPerPayment: false }), // selectOffer has applied maxAmount or the stock limit.
   );
-}
-
-/** Version 2 puts the offers in a header, and its body need not be JSON. Version 1 puts them in the body. */
-async function readPaymentRequired(
-  client: x402HTTPClient,
-  response: Response,
-  signal: AbortSignal,
-): Promise<PaymentRequired> {
-  const body: unknown = await response.json().catch(() => signal.throwIfAborted());
-  try {
-    const required = client.getPaymentRequiredResponse((name) => response.headers.get(name), body);
-    JSON.stringify(required); // The payment's header repeats the seller's fields, so they must be encodable.
-    return required;
-  } catch (error) {
-    throw new NoPayableOfferError([`the response with HTTP status 402 is not x402: ${getErrorMessage(error)}`]);
-  }
-}
-
-/** Includes the reason that the seller gives in its settlement header or with its new offers, if any. */
-async function describeRejection(client: x402HTTPClient, response: Response, signal: AbortSignal): Promise<string> {
-  const { status, headers } = response;
-  let reason: string | undefined;
-  try {
-    reason = client.getPaymentSettleResponse((name) => headers.get(name)).errorReason;
-  } catch {
-    if (status === 402) {
-      reason = (await readPaymentRequired(client, response.clone(), signal).catch(() => undefined))?.error;
-    }
-  }
-  return `the seller answered the payment with HTTP status ${status}${reason ? ` and reason ${formatValue(reason)}` : ""}`;
 }

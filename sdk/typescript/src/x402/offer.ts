@@ -9,8 +9,8 @@ import type { Amount, Chain, Intent, SignedPayment } from "../types.js";
 import { checkPayeeChain, normalizeIntent } from "../validation.js";
 import type { TransactionBuilder } from "../wallet.js";
 
-/** Bounds the dry runs and the length of the error that one seller can cause. */
-const MAX_OFFER_COUNT = 100;
+/** Bounds the dry runs, and the reasons in an error, that one seller can cause. */
+export const MAX_OFFER_COUNT = 100;
 /** The values of `extra.paymentFlow` that the stock client accepts, with the default first. */
 const PAYMENT_FLOWS: unknown[] = ["authorization", "upfront", "escrow"];
 
@@ -59,8 +59,8 @@ export function parseOffers(
   if (x402Version !== 1 && x402Version !== 2) {
     throw new NoPayableOfferError([`x402Version is ${formatValue(x402Version)}, expected 1 or 2`]);
   }
-  if (!Array.isArray(accepts) || accepts.length === 0 || accepts.length > MAX_OFFER_COUNT) {
-    throw new NoPayableOfferError([`the seller's accepts must be an array of 1 to ${MAX_OFFER_COUNT} offers`]);
+  if (!Array.isArray(accepts) || accepts.length === 0) {
+    throw new NoPayableOfferError(["the seller's accepts must be an array of at least one offer"]);
   }
   const offers: Offer[] = [];
   const reasons: string[] = [];
@@ -73,7 +73,7 @@ export function parseOffers(
   }
   const [cheapest, ...others] = offers.sort(compareOffers);
   if (cheapest === undefined) {
-    throw new NoPayableOfferError(reasons);
+    throw new NoPayableOfferError(reasons.slice(0, MAX_OFFER_COUNT));
   }
   return [cheapest, ...others];
 }
@@ -95,7 +95,7 @@ function parseOffer(
 ): Offer {
   const { scheme, network, asset, payTo } = requirements;
   const extra = { ...requirements.extra };
-  const [expectedNetwork, amount] =
+  const [expectedNetwork, price] =
     x402Version === 1 ? [adapter.networkV1, requirements.maxAmountRequired] : [adapter.network, requirements.amount];
   if (scheme !== "exact") {
     throw new TypeError(`the seller's scheme is ${formatValue(scheme)}, expected "exact"`);
@@ -110,12 +110,17 @@ function parseOffer(
       `the seller's extra.paymentFlow is ${formatValue(extra.paymentFlow)}, expected one of ${formatValue(PAYMENT_FLOWS)}`,
     );
   }
+  const amount = Number.isSafeInteger(price) ? String(price) : price;
   if (typeof amount !== "string" || !/^[0-9]{1,20}$/.test(amount)) {
-    throw new TypeError(`the seller's amount ${formatValue(amount)} must be a decimal string of micro-dollars`);
+    throw new TypeError(`the seller's amount ${formatValue(amount)} must be a decimal integer of micro-dollars`);
   }
-  const intent = normalizeIntent({ asset: "USDC", payee: payTo, amount: formatAmount(BigInt(amount)), description });
+  // x402 clients and facilitators ignore the EIP-55 checksum of payTo.
+  const payee = /^0x/.test(payTo) ? payTo.toLowerCase() : payTo;
+  const intent = normalizeIntent({ asset: "USDC", payee, amount: formatAmount(BigInt(amount)), description });
   checkPayeeChain(intent.payee, adapter.chain);
-  const terms = adapter.parseTerms({ ...requirements, network: adapter.network, amount, extra });
+  const timeout: unknown = requirements.maxTimeoutSeconds;
+  const maxTimeoutSeconds = typeof timeout === "string" ? Number(timeout) : requirements.maxTimeoutSeconds;
+  const terms = adapter.parseTerms({ ...requirements, network: adapter.network, amount, maxTimeoutSeconds, extra });
   if (maxAmount !== undefined && BigInt(amount) > parseAmount(maxAmount)) {
     throw new RangeError(`the seller's price ${intent.amount} exceeds maxAmount ${maxAmount} (raise it to accept)`);
   }

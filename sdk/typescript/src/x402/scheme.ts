@@ -14,7 +14,8 @@ import { ignoreProblem, PendingApprovalError, UnusablePaymentError, withUnknownO
 import type { SignedPayment } from "../types.js";
 import { isSameIntent } from "../validation.js";
 import type { Wallet } from "../wallet.js";
-import { parseOffers, type ChainAdapter, type Offer, type X402Purchase } from "./offer.js";
+import { buildExtensions } from "./extensions.js";
+import { MAX_OFFER_COUNT, parseOffers, type ChainAdapter, type Offer, type X402Purchase } from "./offer.js";
 
 /** The stock x402 client's limit on one payment. */
 const DEFAULT_MAX_AMOUNT = "1";
@@ -72,9 +73,9 @@ export function createScheme(wallet: Wallet, settings: X402Purchase, adapter: Ch
     },
     createPaymentPayload: async (x402Version, requirements, options) => {
       const [offer] = parseOffers(adapter, purchase, { x402Version, accepts: [requirements] });
-      const payload = await payOffer(wallet, purchase, adapter, offer, options);
+      const result = await payOffer(wallet, purchase, adapter, offer, options);
       const { scheme, network } = requirements;
-      return { x402Version, ...(x402Version === 1 && { scheme, network }), payload };
+      return { x402Version, ...(x402Version === 1 && { scheme, network }), ...result };
     },
     findExpiredPayment: (options) =>
       runWithSignals([purchase.signal, options?.signal], async (signal) => {
@@ -104,7 +105,7 @@ async function findPayableOffer(
       stored.status === "signed" && transaction !== undefined && findMismatch?.(transaction) === undefined;
     return matching.find(isSatisfied) ?? matching[0];
   }
-  for (const offer of offers) {
+  for (const offer of offers.slice(0, MAX_OFFER_COUNT)) {
     if ((await ignoreProblem(wallet.checkPayment({ intent: offer.intent }, { signal })))?.allowed) {
       return offer;
     }
@@ -121,8 +122,8 @@ async function payOffer(
   purchase: X402Purchase,
   adapter: ChainAdapter,
   offer: Offer,
-  { signal: callSignal, waitsForApproval = true }: PayloadOptions = {},
-): Promise<Record<string, unknown>> {
+  { signal: callSignal, waitsForApproval = true, extensions }: PayloadOptions = {},
+): Promise<Omit<PaymentPayloadResult, "x402Version">> {
   const payment = await runWithSignals([purchase.signal, callSignal], (signal) =>
     waitsForApproval
       ? wallet.pay(purchase.purchaseId, offer.intent, offer.build, { signal })
@@ -131,7 +132,8 @@ async function payOffer(
   if (payment.status !== "signed") {
     throw new PendingApprovalError(payment);
   }
-  return withUnknownOutcome(encodeSignedPayment(adapter, offer, payment));
+  const payload = await withUnknownOutcome(encodeSignedPayment(adapter, offer, payment));
+  return { payload, extensions: buildExtensions(extensions, payment) };
 }
 
 async function encodeSignedPayment(
