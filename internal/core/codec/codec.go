@@ -22,6 +22,14 @@ func AppendBytes[T ~[]byte | ~string](destination []byte, value T) []byte {
 	return append(binary.AppendUvarint(destination, uint64(len(value))), value...)
 }
 
+// AppendUvarints appends each of values as a varint.
+func AppendUvarints(destination []byte, values ...uint64) []byte {
+	for _, value := range values {
+		destination = binary.AppendUvarint(destination, value)
+	}
+	return destination
+}
+
 // AppendBool appends one byte, 1 for true and 0 for false.
 func AppendBool(destination []byte, value bool) []byte {
 	if value {

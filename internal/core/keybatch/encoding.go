@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -34,7 +35,7 @@ func (k *State) Append(data []byte) []byte {
 			data = codec.AppendBytes(data, contribution)
 		}
 	}
-	if k.CreationVersion >= logformat.EntryVersion2 || k.Accepted|k.Excluded != 0 {
+	if k.CreationVersion.Has(rule.KeyAcceptances) || k.Accepted|k.Excluded != 0 {
 		data = append(data, byte(k.CreationVersion), byte(k.Accepted), byte(k.TimedOut), byte(k.Excluded))
 	}
 	return data

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -110,11 +111,11 @@ func (k *State) Apply(e *Environment, message *logformat.KeyMessage) *State {
 func (k *State) expectsMessage(message *logformat.KeyMessage, version logformat.EntryVersion) bool {
 	sender, data, hasKeys := message.Operator, message.Data, k.PublicKeys != nil
 	//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect ledger.TestNewKeyMessagesNeedEntryVersion2
-	awaitsVerdicts := version >= logformat.EntryVersion2 && hasKeys && !k.IsFinal()
+	awaitsVerdicts := version.Has(rule.KeyAcceptances) && hasKeys && !k.IsFinal()
 	switch message.Kind {
 	case logformat.KeyDealing:
 		dealingVersion := byte(dkg.DealingVersion1)
-		if version >= logformat.EntryVersion2 {
+		if version.Has(rule.KeyAcceptances) {
 			dealingVersion = dkg.DealingVersion2
 		}
 		return k.AwaitsDealing(sender) && len(data) > 0 && data[0] == dealingVersion
@@ -145,7 +146,7 @@ func (k *State) expectsMessage(message *logformat.KeyMessage, version logformat.
 
 func (k *State) expectsRepairRequest(target cluster.Operator, data []byte, version logformat.EntryVersion) bool {
 	helpers, expected := cluster.OperatorSet(data[0]), data[:1]
-	if version >= logformat.EntryVersion2 {
+	if version.Has(rule.KeyAcceptances) {
 		expected = k.EncodeRepairRequest(target, helpers)
 	}
 	//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/work"
@@ -162,7 +163,7 @@ func (p *Participant) HandleKeyBatch(batch *keybatch.State) {
 func (p *Participant) reviewOldBatches() {
 	for range maxReviewedBatches {
 		batch := p.config.Ledger.FindKeySummary(p.reviewID)
-		if batch == nil || batch.CreationVersion >= logformat.EntryVersion2 {
+		if batch == nil || batch.CreationVersion.Has(rule.KeyAcceptances) {
 			p.reviewID = 0
 			return
 		}

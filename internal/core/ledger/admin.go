@@ -4,6 +4,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // applyChange executes an admin request whose signature is valid. requestKey is its hash.
@@ -51,7 +52,7 @@ func (l *Ledger) applyChange(request *logformat.Request, requestKey indexKey) an
 	default:
 		l.applyFreeze(b, request)
 	}
-	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && l.version < logformat.EntryVersion2 {
+	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && !l.hasRule(rule.RememberedRejections) {
 		l.set(requestKey[:], nil)
 	}
 	return a
@@ -103,7 +104,7 @@ func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
 			l.commitChange(b, c)
 		}
 	}
-	if l.version >= logformat.EntryVersion3 {
+	if l.hasRule(rule.UnknownOutcomes) {
 		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
 		l.endReservationsAfterLoss()
 		l.markUnfinishedWallets()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // The tags of the verdicts that the head's hash covers.
@@ -48,7 +49,7 @@ func (l *Ledger) applyWindow(window []logformat.Command) {
 			l.applyCommand(command)
 			continue
 		}
-		if l.version >= logformat.EntryVersion3 && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
+		if l.hasRule(rule.VerifiedRecords) && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
 			l.verifyRecords(window[i:], signatures[i:])
 		}
 		l.applyRecord(record, signatures[i].isValid)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -23,7 +24,7 @@ func (l *Ledger) resolveDecision(request *logformat.Request) answer {
 	case request.Intent != p.record.Intent:
 		problem = newIntentConflict(p)
 	//guard:reject I1 TestVersion2LogsGiveTheirStates
-	case p.Phase.isAwaiting() && l.version < logformat.EntryVersion3:
+	case p.Phase.isAwaiting() && !l.hasRule(rule.DecisionOrder):
 		problem = p.checkDecisionOrder(request)
 	}
 	return answer{problem: problem, payment: p}
@@ -36,10 +37,10 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	}
 	p, r := a.payment, &a.payment.record
 	l.expireIfOverdue(p)
-	isOrdered := l.version >= logformat.EntryVersion3 && request.Kind == logformat.DecidePayment
+	isOrdered := l.hasRule(rule.DecisionOrder) && request.Kind == logformat.DecidePayment
 	//guard:reject I3 TestApprovals only=isAwaiting
 	if !p.Phase.isAwaiting() {
-		if l.version >= logformat.EntryVersion3 && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
+		if l.hasRule(rule.DecisionOrder) && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
 			l.recordLateDecision(p, request)
 		}
 		return a

@@ -20,6 +20,8 @@ type business struct {
 	// lastChange and lastUnsigned are the heads of linked lists of events (see eventLinks).
 	lastChange, lastUnsigned uint64
 	signed                   policy.DayTotal[api.Amount]
+	// Fields is stored with the counters above, at the Flush after the business is marked dirty.
+	Fields codec.Fields
 
 	// The fields below are not stored. Open computes the sum and the counts again from the open payments.
 	reserved                 api.Amount
@@ -84,8 +86,8 @@ func (s *store) loadBusinessByNumber(number uint32) *business {
 }
 
 func (b *business) appendCounters(data []byte) []byte {
-	data = appendUvarints(data, uint64(b.number), b.eventCount, b.lastChange, b.lastUnsigned)
-	return b.signed.Append(append(data, b.eventHead[:]...))
+	data = codec.AppendUvarints(data, uint64(b.number), b.eventCount, b.lastChange, b.lastUnsigned)
+	return append(b.signed.Append(append(data, b.eventHead[:]...)), b.Fields...)
 }
 
 func (b *business) readCounters(d *codec.Decoder) {
@@ -93,19 +95,20 @@ func (b *business) readCounters(d *codec.Decoder) {
 	b.lastChange, b.lastUnsigned = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(b.eventHead[:])
 	b.signed.Read(d)
+	b.Fields = d.ReadFields(TagLimit)
 }
 
 func (s *store) saveAdminState(b *business) {
-	data := appendUvarints(codec.AppendKeys(nil, b.senders), b.lastChangeByKind[:version1KindCount]...)
-	data = appendUvarints(data, uint64(len(b.walletsByApproverCount)))
+	data := codec.AppendUvarints(codec.AppendKeys(nil, b.senders), b.lastChangeByKind[:version1KindCount]...)
+	data = codec.AppendUvarints(data, uint64(len(b.walletsByApproverCount)))
 	for _, approverCount := range slices.Sorted(maps.Keys(b.walletsByApproverCount)) {
-		data = appendUvarints(data, uint64(approverCount), uint64(b.walletsByApproverCount[approverCount]))
+		data = codec.AppendUvarints(data, uint64(approverCount), uint64(b.walletsByApproverCount[approverCount]))
 	}
-	data = appendUvarints(data, uint64(len(b.walletsByList)))
+	data = codec.AppendUvarints(data, uint64(len(b.walletsByList)))
 	for _, name := range slices.Sorted(maps.Keys(b.walletsByList)) {
-		data = appendUvarints(codec.AppendBytes(data, name), uint64(b.walletsByList[name]))
+		data = codec.AppendUvarints(codec.AppendBytes(data, name), uint64(b.walletsByList[name]))
 	}
-	data = appendUvarints(data, uint64(len(b.proposals)))
+	data = codec.AppendUvarints(data, uint64(len(b.proposals)))
 	var frozenIndexes []uint64
 	for i := range b.proposals {
 		if data = b.proposals[i].append(data); b.proposals[i].isFrozenPolicy {
@@ -113,12 +116,12 @@ func (s *store) saveAdminState(b *business) {
 		}
 	}
 	if laterKinds := b.lastChangeByKind[version1KindCount:]; slices.Max(laterKinds) > 0 || len(frozenIndexes) > 0 {
-		data = appendUvarints(codec.AppendKeys(data, b.provenAdmins), laterKinds...)
+		data = codec.AppendUvarints(codec.AppendKeys(data, b.provenAdmins), laterKinds...)
 	} else if len(b.provenAdmins) > 0 {
 		data = codec.AppendKeys(data, b.provenAdmins)
 	}
 	if len(frozenIndexes) > 0 {
-		data = appendUvarints(appendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
+		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
 	}
 	s.set(s.makeBusinessKey(prefixAdminState, b.number), data)
 }

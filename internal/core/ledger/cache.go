@@ -102,3 +102,9 @@ func (c *cache[K, V]) trim() {
 	}
 	c.excessCost = min(c.excessCost, 1)
 }
+
+// prefetchSlot starts to load the table slot of hash into the CPU cache.
+func (c *cache[K, V]) prefetchSlot(hash hashtable.Hash) { c.entries.Prefetch(hash) }
+
+// peek returns a value whose key probably has hash, or the zero value. It does not count as a use.
+func (c *cache[K, V]) peek(hash hashtable.Hash) V { return c.entries.Peek(hash).value }

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -27,6 +28,7 @@ type ChangeRecord struct {
 	Cause api.Hash
 	// RevokedAgent, if set beside Cause, is stored instead of the content. See DeriveContent.
 	RevokedAgent *api.Key
+	Fields       codec.Fields
 	// content is the encoded policy, list of wallets, withdrawal or rotation that Kind calls for.
 	content []byte
 	// created is set by newCreationChange, so that committing need not encode or hash the policies again.
@@ -78,7 +80,7 @@ func newCreationChange(businessID string, wallets []api.NewWallet) *ChangeRecord
 	created, hashes := make([]createdWallet, len(wallets)), []byte(nil)
 	const typicalWalletSize, maxItemSize = 64, 40
 	content := make([]byte, 0, len(wallets)*typicalWalletSize+countItems(wallets)*maxItemSize)
-	content = appendUvarints(content, uint64(len(wallets)))
+	content = codec.AppendUvarints(content, uint64(len(wallets)))
 	for i := range wallets {
 		w := &created[i]
 		w.NewWallet = &wallets[i]
@@ -135,18 +137,18 @@ func (c *ChangeRecord) append(data []byte) []byte {
 	if c.RevokedAgent != nil {
 		content = nil
 	}
-	data = appendUvarints(codec.AppendBytes(codec.AppendBytes(data, c.Wallet), content), uint64(c.Required))
+	data = codec.AppendUvarints(codec.AppendBytes(codec.AppendBytes(data, c.Wallet), content), uint64(c.Required))
 	data = codec.AppendBool(appendCalls(data, c.Calls), c.FreezeAll != nil)
 	if c.FreezeAll != nil {
 		data = c.FreezeAll.Append(data)
 	}
-	if c.Cause != (api.Hash{}) {
+	if c.Cause != (api.Hash{}) || c.Fields != "" {
 		data = append(data, c.Cause[:]...)
 	}
 	if c.RevokedAgent != nil {
 		data = append(data, c.RevokedAgent[:]...)
 	}
-	return data
+	return append(data, c.Fields...)
 }
 
 func (c *ChangeRecord) read(d *codec.Decoder) {
@@ -168,6 +170,7 @@ func (c *ChangeRecord) read(d *codec.Decoder) {
 		c.RevokedAgent = new(api.Key)
 		d.ReadFixed(c.RevokedAgent[:])
 	}
+	c.Fields = d.ReadFields(TagLimit)
 }
 
 // commitChange puts a change into effect and appends its event.
@@ -205,7 +208,7 @@ func (l *Ledger) storeChange(b *business, c *ChangeRecord) {
 	switch c.Kind {
 	case api.ChangeBusinessPolicy:
 		change := l.describeChange(c, l.head.Time)
-		if l.version >= logformat.EntryVersion2 {
+		if l.hasRule(rule.LockoutProtection) {
 			b.provenAdmins = b.selectProven(change.BusinessPolicy.Admins, change.SentBy)
 		}
 		l.updateDataLoss(b, c, change.BusinessPolicy)

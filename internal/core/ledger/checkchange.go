@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -23,7 +24,7 @@ type changeCheck struct {
 // which it does not change.
 func (l *Ledger) checkChange(request *logformat.Request) changeCheck {
 	check := l.checkChangeByKind(request)
-	if check.problem == nil && !check.isInEffect && l.version >= logformat.EntryVersion2 {
+	if check.problem == nil && !check.isInEffect && l.hasRule(rule.LockoutProtection) {
 		check.problem = newInvalidRequest(l.checkNewKeys(check.business, request))
 	}
 	return check
@@ -48,7 +49,7 @@ func (l *Ledger) checkChangeByKind(request *logformat.Request) changeCheck {
 		return l.checkRotation(request)
 	default:
 		//guard:require I1 TestPlatformOnlyFreezes TestVersion1KnowsNoWithdrawalRotationOrPlatformFreeze only=l.
-		if b := l.loadBusiness(request.Business); b != nil && l.version >= logformat.EntryVersion2 && l.isPlatformKey(request.Key) {
+		if b := l.loadBusiness(request.Business); b != nil && l.hasRule(rule.PlatformFreeze) && l.isPlatformKey(request.Key) {
 			return changeCheck{business: b, isInEffect: b.policy.Frozen}
 		}
 		b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
@@ -136,7 +137,7 @@ func (l *Ledger) checkWalletPolicy(request *logformat.Request) changeCheck {
 func (l *Ledger) checkPolicySchema(w *wallet, request *logformat.Request) *api.Problem {
 	key, schema := policy.FindRemovedKey(&w.policy.WalletPolicy, request.WalletPolicy)
 	//guard:reject I4 TestEarlierClientCannotRemoveAFeeCap
-	if l.version >= logformat.EntryVersion3 && request.GetPolicySchema() < schema {
+	if l.hasRule(rule.PolicySchema) && request.GetPolicySchema() < schema {
 		return api.NewProblem(api.ProblemInvalidRequest,
 			"this edit would remove %s, which the client may not know: upgrade the client, or remove the key on purpose with the query %s=%d",
 			key, api.PolicySchemaParameter, schema)

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
@@ -82,7 +83,7 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 		if _, exists := l.loadWalletRecord(key); exists {
 			continue
 		}
-		if l.version >= logformat.EntryVersion2 {
+		if l.hasRule(rule.WalletCount) {
 			l.walletCount++
 		}
 		batch := fillingBatches[w.Chain]
@@ -94,7 +95,7 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 		stored := codec.NewDecoder(w.content) // The cached policy must equal what a restart would load.
 		created := &wallet{walletKey: key, policy: policy.NewWallet(policy.ReadWallet(&stored)), walletRecord: walletRecord{
 			chainID: w.Chain, chain: l.chains[w.Chain], key: KeyRef{batch.ID, len(batch.Wallets)},
-			firstPolicyHash: w.hash, lastChange: b.eventCount, hasNoPayloadKeys: l.version >= logformat.EntryVersion2,
+			firstPolicyHash: w.hash, lastChange: b.eventCount, hasNoPayloadKeys: l.hasRule(rule.MemoIndex),
 		}}
 		l.saveWalletRecord(key, created.walletRecord)
 		l.setShared(l.makeWalletKey(prefixWalletPolicy, key), w.content)
@@ -105,7 +106,7 @@ func (l *Ledger) createWallets(b *business, wallets []createdWallet) {
 	for _, batch := range batches {
 		// The event chain covers the signed requests that created the business and these wallets.
 		context := append(l.appendShardLabel(nil, "cuvane-key-batch-v1\n"), b.eventHead[:]...)
-		batch.Batch = l.makeDKGBatch(batch, sha256.Sum256(appendUvarints(context, uint64(batch.ID), batch.DealingAttempt)))
+		batch.Batch = l.makeDKGBatch(batch, sha256.Sum256(codec.AppendUvarints(context, uint64(batch.ID), batch.DealingAttempt)))
 		l.markUnconfirmed(batch.ID)
 		l.saveKeyBatch(batch)
 	}

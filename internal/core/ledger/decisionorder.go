@@ -174,11 +174,11 @@ func (o *callOrder) hasCallOrder() bool {
 }
 
 func (o *callOrder) appendCallOrder(data []byte) []byte {
-	data = appendUvarints(codec.AppendBool(data, o.hasLateStop), uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
+	data = codec.AppendUvarints(codec.AppendBool(data, o.hasLateStop), uint64(o.conflictTimestamp), o.approvalCount, uint64(len(o.decisions)))
 	for _, t := range o.decisions {
-		data = appendUvarints(append(data, t.approver[:]...),
+		data = codec.AppendUvarints(append(data, t.approver[:]...),
 			uint64(t.latestTimestamp), uint64(t.retractionTimestamp), uint64(t.voidTimestamp), uint64(t.signedAt))
-		data = appendUvarints(appendUvarints(data, uint64(t.evictedTimestamp), uint64(len(t.fingerprints))), t.fingerprints...)
+		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(t.evictedTimestamp), uint64(len(t.fingerprints))), t.fingerprints...)
 	}
 	return data
 }

@@ -92,7 +92,7 @@ func (s *store) loadPendingRefusals(business uint32) (pending pendingRefusals, f
 }
 
 func (l *Ledger) savePendingRefusals(b *business, pending pendingRefusals) {
-	l.set(l.makeBusinessKey(prefixPendingRefusals, b.number), appendUvarints(nil, pending.startTime, pending.lastSequence))
+	l.set(l.makeBusinessKey(prefixPendingRefusals, b.number), codec.AppendUvarints(nil, pending.startTime, pending.lastSequence))
 }
 
 // loadUnsignedSince returns nil if sequence is zero or its event precedes startTime.
@@ -155,7 +155,7 @@ func (l *Ledger) supersedeRefusal(b *business, sequence uint64, event *Event) {
 	p.record.Refusal.Detail = string(refusalCode)
 	l.chargeRestoredPayment(p, event.Time)
 	l.finishPayment(p)
-	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), appendUvarints(nil, b.eventCount))
+	l.set(l.makeSerialKey(prefixSuperseded, b.number, sequence), codec.AppendUvarints(nil, b.eventCount))
 }
 
 // chargeDiscardedSeal charges the current time once, for the same reason. On the day of the seal, only the sliding windows lack it.

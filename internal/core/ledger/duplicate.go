@@ -5,7 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // No two open or sealed payments of a wallet have the same payload. A payment can be found by its payload
@@ -21,7 +21,7 @@ import (
 // the key that c needs, or zero if its memo serves.
 func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicate *Payment, payloadKey indexKey) {
 	w := c.wallet
-	hasMemo := l.version >= logformat.EntryVersion2 && len(accepted.Memo) > 0
+	hasMemo := l.hasRule(rule.MemoIndex) && len(accepted.Memo) > 0
 	hasOwnMemo := hasMemo && string(accepted.Memo) == c.requestID
 	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo only=hasNoPayloadKeys
 	if !hasOwnMemo || !w.hasNoPayloadKeys {

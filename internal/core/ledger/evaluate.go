@@ -6,6 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -70,7 +71,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		return verdict{refusal: refusal}
 	}
 	usage := w.getUsage(b, now)
-	if b.policy.DailyCap == nil && l.version >= logformat.EntryVersion3 {
+	if b.policy.DailyCap == nil && l.hasRule(rule.SaturatingTotals) {
 		usage.BusinessTotal = b.reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
 	}
 	if w.spending.NeedsPayeeTotal(w.policy, &c.intent.Payee, now) {
@@ -93,7 +94,7 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 
 func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
 	w, limits := c.wallet, c.wallet.policy.GetChainLimits(now)
-	limits.AllowsUnexecutable = l.version < logformat.EntryVersion2
+	limits.AllowsUnexecutable = !l.hasRule(rule.ExecutableTransactions)
 	return l.checkTransfer(c, w.makeTransfer(c.intent), limits)
 }
 
@@ -111,7 +112,7 @@ func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chai
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.record.RequestID}}
 	}
 	v := verdict{payload: accepted.Payload, payloadKey: key}
-	if l.version >= logformat.EntryVersion2 {
+	if l.hasRule(rule.TransactionTerms) {
 		v.transactionTerms = transactionTerms{accepted.Fee, accepted.ValidUntil, key == indexKey{}}
 	}
 	return v
@@ -123,7 +124,7 @@ func (l *Ledger) hasRefusalQuota(w *wallet, now int64) bool {
 
 func (l *Ledger) hasAwaitingQuota(b *business, w *wallet) bool {
 	hasRoomInShard := l.awaitingCount < MaxAwaitingPerShard
-	if l.version >= logformat.EntryVersion2 {
+	if l.hasRule(rule.FairAwaitingQuota) {
 		hasRoomInShard = hasFairShare(b.awaitingCount, l.awaitingCount, MaxAwaitingPerShard)
 	}
 	//guard:require I7 TestQuotasGive429AndLeaveNoRecord TestBusinessAndShardBoundPendingPayments

@@ -46,15 +46,15 @@ func (e *Event) append(data []byte) []byte {
 	if e.SequenceOffset == 0 {
 		data = append(data, eventVersion)
 	} else {
-		data = appendUvarints(append(data, eventVersionWithOffset), e.SequenceOffset)
+		data = codec.AppendUvarints(append(data, eventVersionWithOffset), e.SequenceOffset)
 	}
-	data = appendUvarints(data, uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.inSubset)
+	data = codec.AppendUvarints(data, uint64(e.Time), e.links.inWallet, e.links.inBusiness, e.links.inSubset)
 	if e.Payment != nil {
 		return e.Payment.append(append(data, eventKindPayment), e.Time)
 	}
 	if c := e.Pending; c != nil {
 		data = codec.AppendBytes(codec.AppendBytes(append(append(data, eventKindPending), c.ID[:]...), c.Kind), c.Wallet)
-		return appendUvarints(codec.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli()))
+		return codec.AppendUvarints(codec.AppendKeys(data, c.SentBy), uint64(c.Required), uint64(c.Time.UnixMilli()))
 	}
 	return e.Change.append(append(data, eventKindChange))
 }
@@ -112,7 +112,7 @@ func ExtendEventChain(head api.Hash, event []byte) api.Hash {
 
 // appendEvent stores event at the current log time, with the sequence b.eventCount+1.
 func (l *Ledger) appendEvent(b *business, event Event) {
-	event.Time, event.SequenceOffset = l.head.Time, l.getSequenceOffset()
+	event.Time, event.SequenceOffset = l.head.Time, l.sequenceOffset
 	l.indexIfDelayed(b, &event)
 	l.buffer = event.append(l.buffer[:0])
 	b.eventCount++

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // HasExecuted reports whether the state shows that a copy of request took effect or was counted as a vote. request
@@ -20,7 +21,7 @@ func (l *Ledger) hasExecuted(request *logformat.Request) bool {
 	if request.Kind != logformat.DecidePayment && request.Kind != logformat.CancelPayment && request.Kind != logformat.SignWithdrawal {
 		_, isStored := l.get(l.copyIndexKey(makeAdminRequestKey(request.AppendSigningText(nil, l.clusterID), request.Key)))
 		// Entry version 1 also stores rejected edits under that key.
-		return isStored && l.version >= logformat.EntryVersion2 || l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
+		return isStored && l.hasRule(rule.RememberedRejections) || l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
 	}
 	p := l.findRequestedPayment(request)
 	if p == nil {

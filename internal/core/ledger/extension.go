@@ -54,7 +54,7 @@ func (l *Ledger) NewExtensionCheck() (*ExtensionCheck, error) {
 // hashSeal hashes the fields of a sealed payment that recording its signature does not change.
 func hashSeal(business uint32, record PaymentRecord) [sha256.Size]byte {
 	record.Status, record.Signature, record.Refusal = api.StatusSigning, nil, nil
-	data := appendUvarints(binary.BigEndian.AppendUint32(nil, business), uint64(record.DecidedAt))
+	data := codec.AppendUvarints(binary.BigEndian.AppendUint32(nil, business), uint64(record.DecidedAt))
 	return sha256.Sum256(record.append(data, record.DecidedAt))
 }
 

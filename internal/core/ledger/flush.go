@@ -31,7 +31,7 @@ func (l *Ledger) Flush() error {
 	}
 	l.flushHeadHistory()
 	l.drainWrites(batch)
-	batch.Set(l.makeKey(prefixMetadata), l.appendMetadata(l.buffer[:0]))
+	batch.Set(l.makeKey(prefixMetadata), l.metadata.append(l.buffer[:0]))
 	if err := batch.Commit(); err != nil {
 		l.fail(fmt.Errorf("flush at index %d: %w", l.head.Index, err))
 		return l.err

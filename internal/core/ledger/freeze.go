@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A freeze ends the withdrawals that were authorized before it, and the earlier votes to lift it. A new policy
@@ -27,7 +28,7 @@ func isFrozenPolicy(request *logformat.Request) bool {
 // key has none, or else the platform could block all withdrawals. b may be nil.
 func (l *Ledger) canRenewFreeze(b *business, request *logformat.Request) bool {
 	//guard:require I1 TestPlatformCannotBlockWithdrawals only=hasRole
-	return l.version >= logformat.EntryVersion3 && isFreeze(request) && b.hasRole(request.Key, roleAdmin)
+	return l.hasRule(rule.FreezeRenewal) && isFreeze(request) && b.hasRole(request.Key, roleAdmin)
 }
 
 // newFreezeChange returns the next, frozen version of a wallet's policy, or of b's if walletID is empty.
@@ -71,7 +72,7 @@ func (l *Ledger) applyFreeze(b *business, request *logformat.Request) {
 // recordFrozenVersion stores the time of c, a change that has taken effect, if it is a frozen policy. w is c's wallet or nil.
 func (l *Ledger) recordFrozenVersion(b *business, w *wallet, c *ChangeRecord) {
 	isFrozen := c.Kind == api.ChangeBusinessPolicy && b.policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.policy.Frozen
-	if isFrozen && l.version >= logformat.EntryVersion3 {
+	if isFrozen && l.hasRule(rule.FreezeRenewal) {
 		renewal := freezeRenewal{logTime: l.head.Time, id: c.ID, stampLag: l.stampLag}
 		//guard:effect I5 TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze
 		l.set(l.makeFreezeRenewalKey(b, c.Wallet), renewal.append(nil))
@@ -90,9 +91,9 @@ type freezeRenewal struct {
 }
 
 func (r *freezeRenewal) append(data []byte) []byte {
-	data = append(appendUvarints(data, r.version, uint64(r.logTime)), r.id[:]...)
+	data = append(codec.AppendUvarints(data, r.version, uint64(r.logTime)), r.id[:]...)
 	if r.stampLag != 0 {
-		data = appendUvarints(data, uint64(r.stampLag))
+		data = codec.AppendUvarints(data, uint64(r.stampLag))
 	}
 	return data
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // From entry version 2 on, the state holds the hash after every entry, so that a peer's head of any age
@@ -36,14 +36,14 @@ func findStoredHash(block []byte, index uint64) []byte {
 }
 
 func (l *Ledger) loadHeadHistory() {
-	if l.version >= logformat.EntryVersion2 {
+	if l.hasRule(rule.HeadHistory) {
 		l.history.current, _ = l.getFlushed(makeHashBlockKey(l.head.Index))
 	}
 }
 
 // recordHead adds the head of the entry that has just been applied.
 func (l *Ledger) recordHead() {
-	if l.version < logformat.EntryVersion2 {
+	if !l.hasRule(rule.HeadHistory) {
 		return
 	}
 	h, offset := &l.history, int(l.head.Index%hashesPerBlock)*storedHashSize
@@ -62,7 +62,7 @@ func (l *Ledger) flushHeadHistory() {
 
 // GetComparableHead returns the head's index and hash, or zeros before the first entry of version 2.
 func (l *Ledger) GetComparableHead() (index uint64, hash [32]byte) {
-	if l.version < logformat.EntryVersion2 || l.err != nil {
+	if !l.hasRule(rule.HeadHistory) || l.err != nil {
 		return 0, hash
 	}
 	return l.head.Index, l.head.Hash

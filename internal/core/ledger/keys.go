@@ -135,12 +135,5 @@ func (s *store) makeUnconfirmedKey(operator cluster.Operator, id logformat.KeyBa
 // readSerial returns the number that ends a key.
 func readSerial(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func appendUvarints(data []byte, values ...uint64) []byte {
-	for _, value := range values {
-		data = binary.AppendUvarint(data, value)
-	}
-	return data
-}
-
 // readBusinessNumber returns the number that follows the prefix of a key.
 func readBusinessNumber(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }

@@ -6,7 +6,10 @@
 // running maximum of the entries' stamps, in Unix milliseconds.
 //
 // Open payments are in memory. Everything else is loaded on demand through bounded caches, so
-// memory and the time to open do not grow with history. keys.go describes the stored layout.
+// memory and the time to open do not grow with history.
+//
+// This package holds the transitions. Package record has the stored encodings, state the keys and caches, query
+// the lists, and inspect the offline readers.
 package ledger
 
 import (
@@ -23,6 +26,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // maxIdleBufferSize keeps one large admin request from enlarging Ledger.buffer permanently.
@@ -64,6 +68,7 @@ type metadata struct {
 	// losses is only appended to, so a Lister can share it.
 	losses       []dataLoss
 	supersession supersessionProgress
+	Fields       codec.Fields
 }
 
 // Ledger is the state machine of one shard. It is not safe for concurrent use. After a disk error
@@ -116,17 +121,15 @@ type Ledger struct {
 func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		store:    newStore(config.State, environment{config.Manifest, config.Manifest.ComputeClusterID(), config.Shard, config.Chains}, config.CacheBudget),
-		metadata: metadata{version: logformat.EntryVersion1},
 		state:    config.State,
 		observer: config.Observer,
 		hasher:   sha256.New(),
 	}
 	l.verifySignatures = l.verifyRecordedSignatures
 	l.prefetcher = prefetcher{store: &l.store, index: &l.index, state: config.State}
-	l.head.Hash = sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
-	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
-	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
-	l.decode(l.makeKey(prefixUnstampedCount), l.readUnstampedCount)
+	l.version, l.head.Hash = logformat.EntryVersion1, sha256.Sum256(l.appendShardLabel(nil, "cuvane-log-v1\n"))
+	l.decode(l.makeKey(prefixMetadata), l.metadata.read)
+	l.stampLag, l.unstampedCount = int64(l.loadNumber(l.makeKey(prefixStampLag))), l.loadNumber(l.makeKey(prefixUnstampedCount))
 	l.flushedIndex = l.head.Index
 	l.loadHeadHistory()
 	l.loadOpenPayments()
@@ -160,19 +163,12 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 		l.head.Time, l.version = max(l.head.Time, stamp), max(l.version, logformat.ReadEntryVersion(entry))
 		l.recordStampLag(l.head.Time - stamp)
 		if l.version != previousVersion {
-			l.updateDeadlines(nil)
-		}
-		if l.version >= logformat.EntryVersion3 && previousVersion < logformat.EntryVersion3 {
-			//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
-			l.deriveDecisionTimes()
-			l.markUnverifiedEvents()
-			//guard:effect I3 TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment
-			l.deriveDataLosses()
+			l.upgradeState(previousVersion)
 		}
 		//guard:effect I4 TestUncommittedRefusalsEndWithAnUnknownOutcome
 		l.runSupersessionStep(previousTime, stamp)
 		//guard:require I4 TestRestartedRecoveryChargesTheCurrentDay
-		if stamp != 0 || l.version < logformat.EntryVersion3 { // See endReservationsAfterLoss.
+		if stamp != 0 || !l.hasRule(rule.UnknownOutcomes) { // See endReservationsAfterLoss.
 			l.expireOverduePayments()
 		}
 		l.expireRejections()
@@ -195,6 +191,25 @@ func (l *Ledger) Apply(index uint64, entry []byte) (err error) {
 		l.buffer = nil
 	}
 	return l.err
+}
+
+func (l *Ledger) hasRule(r rule.Rule) bool { return l.version.Has(r) }
+
+// upgradeState runs in the first entry of a later version, and derives the state that its new rules need.
+func (l *Ledger) upgradeState(previous logformat.EntryVersion) {
+	isNew := func(r rule.Rule) bool { return l.hasRule(r) && !previous.Has(r) }
+	l.updateDeadlines(nil)
+	if isNew(rule.DecisionOrder) {
+		//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
+		l.deriveDecisionTimes()
+	}
+	if isNew(rule.VerifiedRecords) {
+		l.markUnverifiedEvents()
+	}
+	if isNew(rule.UnknownOutcomes) {
+		//guard:effect I3 TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment
+		l.deriveDataLosses()
+	}
 }
 
 func truncate[T any](items []T) []T {
@@ -230,106 +245,104 @@ func (l *Ledger) IsCurrent(p *Payment) bool {
 }
 
 // Close returns the ledger's share of the cache budget. The ledger must not be used afterwards.
-func (l *Ledger) Close() {
-	l.wallets.budget.cost.Add(-int64(l.businesses.cost + l.wallets.cost + l.keyBatches.cost))
-}
+func (l *Ledger) Close() { l.releaseCaches() }
 
 // TrimCaches evicts cached objects if all ledgers together exceed the cache budget. Apply and the reads
 // call it, so the owner needs to call it only for an idle ledger. While Apply runs it does nothing,
 // because Apply may hold an object that it has changed but not yet marked dirty.
 func (l *Ledger) TrimCaches() {
 	if !l.isApplying {
-		l.businesses.trim()
-		l.wallets.trim()
-		l.keyBatches.trim()
+		l.trimCaches()
 	}
 }
 
-func (l *Ledger) appendMetadata(data []byte) []byte {
-	data = append(append(data, byte(l.version)), l.head.Hash[:]...)
-	data = appendUvarints(data, l.head.Index, uint64(l.head.Time),
-		uint64(l.businessCount), uint64(l.lastPayment), uint64(l.lastKeyBatch))
-	if data = appendUvarints(data, l.freezeNonces[:]...); l.sequenceOffset > 0 || len(l.losses) > 0 {
-		data = appendUvarints(data, l.walletCount, l.sequenceOffset)
-	} else if l.walletCount > 0 {
-		data = appendUvarints(data, l.walletCount)
+func (m *metadata) append(data []byte) []byte {
+	hasAllNumbers := len(m.losses) > 0 || m.version.Has(rule.TaggedFields)
+	data = append(append(data, byte(m.version)), m.head.Hash[:]...)
+	data = codec.AppendUvarints(data, m.head.Index, uint64(m.head.Time),
+		uint64(m.businessCount), uint64(m.lastPayment), uint64(m.lastKeyBatch))
+	if data = codec.AppendUvarints(data, m.freezeNonces[:]...); m.sequenceOffset > 0 || hasAllNumbers {
+		data = codec.AppendUvarints(data, m.walletCount, m.sequenceOffset)
+	} else if m.walletCount > 0 {
+		data = codec.AppendUvarints(data, m.walletCount)
 	}
-	if len(l.losses) > 0 {
-		data = appendUvarints(data, uint64(l.supersession.businessCount), uint64(l.supersession.lastBusiness))
+	if hasAllNumbers {
+		data = codec.AppendUvarints(data, uint64(m.supersession.businessCount), uint64(m.supersession.lastBusiness))
 	}
-	for _, loss := range l.losses {
-		data = appendUvarints(data, loss.startTime, loss.sequenceOffset)
+	if m.version.Has(rule.TaggedFields) {
+		data = codec.AppendBytes(data, m.Fields)
+	}
+	for _, loss := range m.losses {
+		data = codec.AppendUvarints(data, loss.startTime, loss.sequenceOffset)
 	}
 	return data
 }
 
-func (l *Ledger) readMetadata(d *codec.Decoder) {
-	l.version = logformat.EntryVersion(d.ReadVersion(uint8(logformat.CurrentEntryVersion)))
-	d.ReadFixed(l.head.Hash[:])
-	l.head.Index, l.head.Time, l.businessCount = d.ReadUvarint(), int64(d.ReadUvarint()), uint32(d.ReadUvarint())
-	l.lastPayment, l.lastKeyBatch = logformat.PaymentID(d.ReadUvarint()), logformat.KeyBatchID(d.ReadUvarint())
-	for i := range l.freezeNonces {
-		l.freezeNonces[i] = d.ReadUvarint()
+func (m *metadata) read(d *codec.Decoder) {
+	m.version = logformat.EntryVersion(d.ReadVersion(uint8(logformat.CurrentEntryVersion)))
+	d.ReadFixed(m.head.Hash[:])
+	m.head.Index, m.head.Time, m.businessCount = d.ReadUvarint(), int64(d.ReadUvarint()), uint32(d.ReadUvarint())
+	m.lastPayment, m.lastKeyBatch = logformat.PaymentID(d.ReadUvarint()), logformat.KeyBatchID(d.ReadUvarint())
+	for i := range m.freezeNonces {
+		m.freezeNonces[i] = d.ReadUvarint()
 	}
 	if d.Len() > 0 {
-		l.walletCount = d.ReadUvarint()
+		m.walletCount = d.ReadUvarint()
 	}
 	if d.Len() > 0 {
-		l.sequenceOffset = d.ReadUvarint()
+		m.sequenceOffset = d.ReadUvarint()
 	}
 	if d.Len() > 0 {
-		l.supersession = supersessionProgress{uint32(d.ReadUvarint()), uint32(d.ReadUvarint())}
+		m.supersession = supersessionProgress{uint32(d.ReadUvarint()), uint32(d.ReadUvarint())}
+	}
+	if m.version.Has(rule.TaggedFields) {
+		m.Fields = d.ReadSizedFields(TagLimit)
 	}
 	for d.Len() > 0 && d.Err() == nil {
-		l.losses = append(l.losses, dataLoss{d.ReadUvarint(), d.ReadUvarint()})
+		m.losses = append(m.losses, dataLoss{d.ReadUvarint(), d.ReadUvarint()})
 	}
 }
 
 // ReadAppliedIndex returns the log index that a flushed state reflects.
-func ReadAppliedIndex(state disk.Reader) (uint64, error) {
-	index, _, err := ReadLastApplied(state)
+func ReadAppliedIndex(reader disk.Reader) (uint64, error) {
+	index, _, err := ReadLastApplied(reader)
 	return index, err
 }
 
 // ReadLastApplied returns a flushed state's index and the last stamp that it has applied. Before
 // logformat.EntryVersion3, stamp is the log time, which may be later.
-func ReadLastApplied(state disk.Reader) (index uint64, stamp int64, err error) {
-	l := &Ledger{store: newStore(state, environment{}, nil)}
-	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
-	l.decode(l.makeKey(prefixStampLag), l.readStampLag)
-	return l.head.Index, l.head.Time - l.stampLag, l.err
+func ReadLastApplied(reader disk.Reader) (index uint64, stamp int64, err error) {
+	s := newStore(reader, environment{}, nil)
+	head, lag := s.loadMetadata().head, s.loadNumber(s.makeKey(prefixStampLag))
+	return head.Index, head.Time - int64(lag), s.err
 }
 
 // ReadUnstampedCount returns how many entries a flushed state has applied since the last stamped one.
 // Before logformat.EntryVersion3, it returns 0.
-func ReadUnstampedCount(state disk.Reader) (uint64, error) {
-	l := &Ledger{store: newStore(state, environment{}, nil)}
-	l.decode(l.makeKey(prefixUnstampedCount), l.readUnstampedCount)
-	return l.unstampedCount, l.err
+func ReadUnstampedCount(reader disk.Reader) (uint64, error) {
+	s := newStore(reader, environment{}, nil)
+	count := s.loadNumber(s.makeKey(prefixUnstampedCount))
+	return count, s.err
 }
-
-func (l *Ledger) readUnstampedCount(d *codec.Decoder) { l.unstampedCount = d.ReadUvarint() }
 
 func (l *Ledger) updateUnstampedCount(hasStamp bool) {
 	switch {
-	case !hasStamp && l.version >= logformat.EntryVersion3:
+	case !hasStamp && l.hasRule(rule.StampTracking):
 		l.unstampedCount++
-		l.set(l.makeKey(prefixUnstampedCount), appendUvarints(nil, l.unstampedCount))
+		l.set(l.makeKey(prefixUnstampedCount), codec.AppendUvarints(nil, l.unstampedCount))
 	case hasStamp && l.unstampedCount > 0:
 		l.unstampedCount = 0
 		l.delete(l.makeKey(prefixUnstampedCount))
 	}
 }
 
-func (l *Ledger) readStampLag(d *codec.Decoder) { l.stampLag = int64(d.ReadUvarint()) }
-
 func (l *Ledger) recordStampLag(lag int64) {
-	if l.version < logformat.EntryVersion3 || lag == l.stampLag {
+	if !l.hasRule(rule.StampTracking) || lag == l.stampLag {
 		return
 	}
 	if l.stampLag = lag; lag == 0 {
 		l.delete(l.makeKey(prefixStampLag))
 	} else {
-		l.set(l.makeKey(prefixStampLag), appendUvarints(nil, uint64(lag)))
+		l.set(l.makeKey(prefixStampLag), codec.AppendUvarints(nil, uint64(lag)))
 	}
 }

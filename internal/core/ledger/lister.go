@@ -11,7 +11,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -36,10 +35,7 @@ type Lister struct {
 	caller     api.Key
 	businessID string
 	now        int64
-	// sequenceOffset is the SequenceOffset of the shard's next event.
-	sequenceOffset uint64
-	losses         []dataLoss
-	version        logformat.EntryVersion
+	metadata
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*wallet
 	budget        int
@@ -61,11 +57,15 @@ func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*List
 	if err := l.Flush(); err != nil {
 		return nil, err
 	}
-	snapshot := l.state.NewSnapshot()
+	return NewLister(l.state.NewSnapshot(), l.environment, l.metadata, caller, businessID, now), nil
+}
+
+// NewLister takes ownership of snapshot, whose metadata is meta. now is the cluster's Unix time in milliseconds.
+func NewLister(snapshot disk.Snapshot, e environment, meta metadata, caller api.Key, businessID string, now int64) *Lister {
 	return &Lister{
-		store: newStore(snapshot, l.environment, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		version: l.version, caller: caller, businessID: businessID, now: max(now, l.head.Time), sequenceOffset: l.getSequenceOffset(), losses: l.losses,
-	}, nil
+		store: newStore(snapshot, e, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
+		metadata: meta, caller: caller, businessID: businessID, now: max(now, meta.head.Time),
+	}
 }
 
 // Close releases the snapshot.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
-	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // The kinds of cursor in a list of payments.
@@ -77,7 +77,7 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 
 // findLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
 func (r *Lister) findLastUnverifiedEvent(b *business) (sequence uint64) {
-	if r.version < logformat.EntryVersion3 {
+	if !r.version.Has(rule.VerifiedRecords) {
 		return b.eventCount
 	}
 	r.decode(r.makeBusinessKey(prefixLastUnverified, b.number), func(d *codec.Decoder) { sequence = d.ReadUvarint() })

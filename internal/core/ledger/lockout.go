@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -45,7 +46,7 @@ func (l *Ledger) checkNewKeys(b *business, request *logformat.Request) error {
 // recordPossession notes that the caller of an admin request, whose signature is valid, holds its key.
 func (l *Ledger) recordPossession(request *logformat.Request) {
 	b := l.loadBusiness(request.Business)
-	if l.version >= logformat.EntryVersion2 && b.hasRole(request.Key, roleAdmin) && !slices.Contains(b.provenAdmins, request.Key) {
+	if l.hasRule(rule.LockoutProtection) && b.hasRole(request.Key, roleAdmin) && !slices.Contains(b.provenAdmins, request.Key) {
 		b.provenAdmins = append(b.provenAdmins, request.Key)
 		l.saveAdminState(b)
 	}
@@ -60,7 +61,7 @@ func (b *business) selectProven(admins, signers []api.Key) []api.Key {
 // checkLockout returns a problem if c would leave b without a quorum of admins who have shown that they
 // hold their keys. document is c's business policy, or nil if c is of another kind.
 func (l *Ledger) checkLockout(b *business, document *api.BusinessPolicy, c *ChangeRecord) *api.Problem {
-	if document == nil || l.version < logformat.EntryVersion2 {
+	if document == nil || !l.hasRule(rule.LockoutProtection) {
 		return nil
 	}
 	signers := listCallers(c.Calls)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
@@ -52,7 +54,7 @@ func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 	switch p := l.findSealedPayment(record.Payment); {
 	case p == nil || len(record.Signature) > maxSignatureSize:
 	//guard:reject I3 TestRecordNeedsAValidSignature only=isValid
-	case !isValid && l.version >= logformat.EntryVersion3:
+	case !isValid && l.hasRule(rule.VerifiedRecords):
 		l.hasForgedRecord = true
 	case record.Signature == nil:
 		l.failPayment(p, record.Faulty)
@@ -120,7 +122,7 @@ func (l *Ledger) HasForgedRecord() bool { return l.hasForgedRecord }
 func (l *Ledger) markUnverifiedEvents() {
 	for number := range l.businessCount {
 		if b := l.loadBusinessByNumber(number + 1); b != nil {
-			l.set(l.makeBusinessKey(prefixLastUnverified, b.number), appendUvarints(nil, b.eventCount))
+			l.set(l.makeBusinessKey(prefixLastUnverified, b.number), codec.AppendUvarints(nil, b.eventCount))
 		}
 	}
 }

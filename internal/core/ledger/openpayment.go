@@ -44,13 +44,13 @@ func (l *Ledger) deleteOpenRecord(p *Payment) {
 func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
 	p.dirtyPosition = 0
 	baseTime := max(p.record.EvaluatedAt, p.record.DecidedAt)
-	data := appendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
+	data := codec.AppendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
 	data = p.Evaluation.Request.AppendSignedCall(p.record.append(data, baseTime))
 	if p.Phase == PhaseSealed {
 		data = append(codec.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
 	}
 	if p.transactionTerms != (transactionTerms{}) || p.hasCallOrder() {
-		data = codec.AppendBool(appendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
+		data = codec.AppendBool(codec.AppendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
 	}
 	if p.hasCallOrder() {
 		data = p.appendCallOrder(data)

@@ -9,16 +9,16 @@ import (
 
 // FindStateOrigin tells from the latest signed change of each business whether a flushed state belongs
 // to the cluster clusterID. It also returns the state's head.
-func FindStateOrigin(clusterID cluster.ID, state disk.Reader) (origin disk.Origin, head Head, err error) {
-	l := &Ledger{store: newStore(state, environment{}, NewCacheBudget(0))}
-	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
-	for number := l.businessCount; number > 0 && origin != disk.OriginThisCluster && l.err == nil; number-- {
-		if b := l.loadBusinessByNumber(number); b != nil {
-			origin = max(origin, l.findBusinessOrigin(clusterID, b))
+func FindStateOrigin(clusterID cluster.ID, reader disk.Reader) (origin disk.Origin, head Head, err error) {
+	s := newStore(reader, environment{}, NewCacheBudget(0))
+	meta := s.loadMetadata()
+	for number := meta.businessCount; number > 0 && origin != disk.OriginThisCluster && s.err == nil; number-- {
+		if b := s.loadBusinessByNumber(number); b != nil {
+			origin = max(origin, s.findBusinessOrigin(clusterID, b))
 		}
-		l.businesses.trim()
+		s.trimCaches()
 	}
-	return origin, l.head, l.err
+	return origin, meta.head, s.err
 }
 
 func (s *store) findBusinessOrigin(clusterID cluster.ID, b *business) disk.Origin {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A resolvedRequest is a PUT of a payment that needs an evaluation, with the objects that it refers to.
@@ -51,7 +52,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 		return s, answer{problem: newIntentConflict(p), isPermanent: true}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
 	case (p.Phase != PhaseApproved || request.Timestamp <= p.conflictTimestamp) && !bytes.Equal(p.transaction, request.Transaction):
-		hasConflictTimestamp := l.version >= logformat.EntryVersion3
+		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
 		if hasConflictTimestamp && p.Phase.isReserved() && request.Timestamp > p.getLatestTimestamp() {
 			s.conflicting = p
 		}
@@ -60,7 +61,7 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 			request.RequestID, p.record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
 	case p.Phase != PhaseApproved || request.Timestamp <= p.getLatestTimestamp():
-		if l.version >= logformat.EntryVersion3 && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
+		if l.hasRule(rule.ConflictTimestamps) && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
 			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
 			s.conflicting = p
 		}
@@ -164,7 +165,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 // otherwise zero. An outage can cause that fault, so it costs neither an approval nor, if the transaction was
 // valid at the request's timestamp, a new request ID.
 func (l *Ledger) findPastExpiry(w *wallet, request *logformat.Request) int64 {
-	if l.version < logformat.EntryVersion3 {
+	if !l.hasRule(rule.ReplaceableExpiredBytes) {
 		return 0
 	}
 	limits := w.policy.GetChainLimits(0)

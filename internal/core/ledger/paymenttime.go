@@ -5,7 +5,7 @@ import (
 	"sort"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
-	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // The time filters of a list apply to a payment's DecidedAt, but events are ordered by the time at which its
@@ -31,8 +31,8 @@ func (s *store) makeDelayKey(b *business, record *PaymentRecord) []byte {
 }
 
 func (l *Ledger) indexIfDelayed(b *business, event *Event) {
-	if l.version >= logformat.EntryVersion3 && event.isDelayedPayment() {
-		l.set(l.makeDelayKey(b, event.Payment), appendUvarints(nil, uint64(event.Time)))
+	if l.hasRule(rule.DelayedRecordIndex) && event.isDelayedPayment() {
+		l.set(l.makeDelayKey(b, event.Payment), codec.AppendUvarints(nil, uint64(event.Time)))
 	}
 }
 

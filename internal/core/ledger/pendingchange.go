@@ -6,6 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // The limits on changes that wait for a quorum of admins.
@@ -37,7 +38,7 @@ func (p *proposal) isExpired(now int64) bool { return now >= p.createdAt+Proposa
 
 func (p *proposal) append(data []byte) []byte {
 	data = append(append(data, p.id[:]...), p.proposer[:]...)
-	return appendUvarints(codec.AppendBytes(codec.AppendBytes(data, p.kind), p.wallet), uint64(p.createdAt))
+	return codec.AppendUvarints(codec.AppendBytes(codec.AppendBytes(data, p.kind), p.wallet), uint64(p.createdAt))
 }
 
 func (p *proposal) read(d *codec.Decoder) {
@@ -76,7 +77,7 @@ func (s *store) loadProposal(b *business, id api.Hash) *ChangeRecord {
 func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *logformat.Request, isReplay bool) answer {
 	now := l.head.Time
 	summary := proposal{id: c.ID, kind: c.Kind, wallet: c.Wallet, proposer: request.Key, createdAt: now}
-	summary.isFrozenPolicy = l.version >= logformat.EntryVersion3 && isFrozenPolicy(request)
+	summary.isFrozenPolicy = l.hasRule(rule.FreezeRenewal) && isFrozenPolicy(request)
 	index := b.findProposal(c.ID, now)
 	if c.Required = b.policy.GetQuorum(); index >= 0 {
 		summary, c.Calls = b.proposals[index], l.loadProposal(b, c.ID).Calls
@@ -101,7 +102,7 @@ func (l *Ledger) voteForChange(b *business, c *ChangeRecord, request *logformat.
 		l.commitChange(b, c)
 		return answer{business: b}
 	}
-	if hasVoted && l.version >= logformat.EntryVersion3 {
+	if hasVoted && l.hasRule(rule.IdempotentVotes) {
 		return answer{pending: l.describeChange(c, summary.createdAt)}
 	}
 	data := c.append(nil)

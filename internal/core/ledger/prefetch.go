@@ -98,7 +98,7 @@ func (p *prefetcher) runPrefetchSteps() {
 func (p *prefetcher) prefetchFirstSlot(t *prefetchTarget) {
 	if t.request != nil {
 		t.hash = hashtable.HashKey(t.request.Business)
-		p.store.businesses.entries.Prefetch(t.hash)
+		p.store.businesses.prefetchSlot(t.hash)
 	} else {
 		t.hash = hashPaymentID(t.id)
 		p.index.byID.Prefetch(t.hash)
@@ -107,7 +107,7 @@ func (p *prefetcher) prefetchFirstSlot(t *prefetchTarget) {
 
 func (p *prefetcher) prefetchFirstObject(t *prefetchTarget) {
 	if t.request != nil {
-		t.business = p.store.businesses.entries.Peek(t.hash).value
+		t.business = p.store.businesses.peek(t.hash)
 		prefetch.Value(t.business)
 	} else {
 		t.payment = p.index.byID.Peek(t.hash)
@@ -129,7 +129,7 @@ func (p *prefetcher) prefetchWalletSlot(t *prefetchTarget) {
 	} else if b := t.business; b != nil {
 		key := walletKey{b.number, t.request.Wallet}
 		t.hash = hashtable.HashKey(key)
-		p.store.wallets.entries.Prefetch(t.hash)
+		p.store.wallets.prefetchSlot(t.hash)
 		prefetch.String(b.id)
 		prefetch.Value(b.policy)
 		requestKey := makeWalletIndexKey(prefixRequestID, key, t.request.RequestID)
@@ -140,7 +140,7 @@ func (p *prefetcher) prefetchWalletSlot(t *prefetchTarget) {
 
 func (p *prefetcher) prefetchWallet(t *prefetchTarget) {
 	if t.business != nil {
-		t.wallet = p.store.wallets.entries.Peek(t.hash).value
+		t.wallet = p.store.wallets.peek(t.hash)
 	}
 	prefetch.Value(t.wallet)
 }
@@ -156,7 +156,7 @@ func (p *prefetcher) prefetchWalletFields(t *prefetchTarget) {
 	if t.request != nil {
 		prefetch.Slice(w.accounts.payees)
 		t.hash = hashtable.HashKey(w.key.Batch)
-		p.store.keyBatches.entries.Prefetch(t.hash)
+		p.store.keyBatches.prefetchSlot(t.hash)
 	} else {
 		w.spending.Prefetch()
 	}
@@ -165,7 +165,7 @@ func (p *prefetcher) prefetchWalletFields(t *prefetchTarget) {
 func (p *prefetcher) prefetchPolicyFields(t *prefetchTarget) {
 	if t.request != nil && t.wallet != nil {
 		t.wallet.policy.Prefetch()
-		if batch := p.store.keyBatches.entries.Peek(t.hash).value.KeyBatch; batch != nil { // A signer looks it up next.
+		if batch := p.store.keyBatches.peek(t.hash).KeyBatch; batch != nil { // A signer looks it up next.
 			prefetch.Value(&batch.ID)
 			prefetch.Value(&batch.DealingAttempt)
 			prefetch.Value(&batch.Root)

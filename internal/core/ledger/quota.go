@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -56,7 +57,7 @@ func (l *Ledger) getChangeBytes(b *business, owner []byte, now int64) uint64 {
 }
 
 func (l *Ledger) addChangeBytes(b *business, owner []byte, size int) {
-	if l.version >= logformat.EntryVersion2 {
+	if l.hasRule(rule.ChangeQuota) {
 		total, key := l.loadChangeBytes(b, owner)
 		total.Add(uint64(size), l.head.Time)
 		l.setShared(key[:], total.Append(nil))
@@ -89,7 +90,7 @@ func (l *Ledger) chargeRequest(b *business, request *logformat.Request, isStored
 // chargeSender charges request's key for what b's total has grown by since it was previousTotal. A small
 // request can store many policies.
 func (l *Ledger) chargeSender(b *business, request *logformat.Request, previousTotal uint64) {
-	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.version >= logformat.EntryVersion3 {
+	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.hasRule(rule.SenderQuota) {
 		l.addChangeBytes(b, request.Key[:], int(size))
 	}
 }
@@ -128,14 +129,14 @@ func (l *Ledger) checkChangeQuota(request *logformat.Request, check changeCheck)
 	b, now := check.business, l.getRequestTime(request)
 	size, isLarge := measureRequest(request)
 	isFree := isFreeze(request) || !isLarge && (check.isInEffect || check.problem != nil)
-	if b == nil || isFree || l.version < logformat.EntryVersion2 {
+	if b == nil || isFree || !l.hasRule(rule.ChangeQuota) {
 		return nil
 	}
 	if isLarge && l.getChangeBytes(b, request.Signature[:], now) >= uint64(maxLoggedCopies*size) {
 		return api.NewProblem(api.ProblemOverloaded, "the request with %s %d was sent %d times: sign it again with the current time",
 			api.HeaderTimestamp, request.Timestamp, maxLoggedCopies)
 	}
-	isCharged := l.version >= logformat.EntryVersion3 && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
+	isCharged := l.hasRule(rule.SenderQuota) && isLarge && l.getChangeBytes(b, request.Signature[:], now) > 0
 	if isCharged || l.hasChangeQuota(b, request) || l.hasUrgentQuota(b, request) {
 		return nil
 	}

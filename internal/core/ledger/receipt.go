@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -42,7 +43,7 @@ func (o *Outcome) IsAcknowledgement() bool {
 // kind of admin request must call it, or else its callers get no receipt.
 func (l *Ledger) recordAcknowledgement(request *logformat.Request, a answer) {
 	//guard:require I1 TestOnlyEffectiveAdminRequestHasVerdict TestGoldenLogGivesGoldenState
-	if l.version >= logformat.EntryVersion2 && a.problem == nil && a.pending == nil && a.payment == nil {
+	if l.hasRule(rule.Acknowledgements) && a.problem == nil && a.pending == nil && a.payment == nil {
 		leaf := api.HashAcknowledgementLeaf(request.Key, request.Signature)
 		l.set(l.makeAcknowledgementKey(leaf), nil)
 	}

@@ -43,6 +43,7 @@ type PaymentRecord struct {
 	Signers   cluster.OperatorSet
 	Signature []byte
 	Refusal   *policy.Refusal
+	Fields    codec.Fields
 }
 
 // statuses gives each status its stored number.
@@ -59,6 +60,7 @@ const (
 	flagDecided
 	flagRetractions
 	flagWithdrawal
+	flagFields
 )
 
 func (r *PaymentRecord) getFlags() (flags byte) {
@@ -69,6 +71,7 @@ func (r *PaymentRecord) getFlags() (flags byte) {
 		r.ExpiresAt == 0,
 		len(r.Retractions) > 0,
 		r.Withdrawal != nil,
+		r.Fields != "",
 	} {
 		if isSet {
 			flags |= 1 << bit
@@ -83,18 +86,18 @@ func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
 	data = append(data, byte(slices.Index(statuses, r.Status)), flags, byte(r.Signers))
 	data = logformat.AppendIntent(codec.AppendBytes(codec.AppendBytes(data, r.Wallet), r.RequestID), &r.Intent)
 	data = append(codec.AppendBytes(codec.AppendBytes(data, r.CompactTransaction), r.Signature), r.Agent[:]...)
-	data = appendUvarints(data, r.PolicyVersion.Business, r.PolicyVersion.Wallet,
+	data = codec.AppendUvarints(data, r.PolicyVersion.Business, r.PolicyVersion.Wallet,
 		r.RequestIndex, r.EvaluationIndex-r.RequestIndex, uint64(baseTime-r.CreatedAt), uint64(baseTime-r.EvaluatedAt))
 	if flags&flagDecided != 0 {
-		data = appendUvarints(data, uint64(baseTime-r.DecidedAt))
+		data = codec.AppendUvarints(data, uint64(baseTime-r.DecidedAt))
 	} else {
-		data = appendUvarints(data, uint64(r.ExpiresAt))
+		data = codec.AppendUvarints(data, uint64(r.ExpiresAt))
 	}
 	if flags&flagSubmitter != 0 {
 		data = append(data, r.Submitter[:]...)
 	}
 	if flags&flagDecisions != 0 {
-		data = appendCalls(appendCalls(appendUvarints(data, uint64(r.ApprovalsRequired)), r.Approvals), r.Veto)
+		data = appendCalls(appendCalls(codec.AppendUvarints(data, uint64(r.ApprovalsRequired)), r.Approvals), r.Veto)
 	}
 	if flags&flagRetractions != 0 {
 		data = appendCalls(appendCalls(data, r.Retractions), r.RetractedApprovals)
@@ -104,6 +107,9 @@ func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
 	}
 	if flags&flagWithdrawal != 0 {
 		data = policy.AppendWithdrawal(data, r.Withdrawal)
+	}
+	if flags&flagFields != 0 {
+		data = codec.AppendBytes(data, r.Fields)
 	}
 	return data
 }
@@ -142,12 +148,15 @@ func (r *PaymentRecord) read(d *codec.Decoder, baseTime int64) {
 		r.Withdrawal = policy.ReadWithdrawal(d)
 		r.Intent = r.Withdrawal.GetIntent()
 	}
+	if flags&flagFields != 0 {
+		r.Fields = d.ReadSizedFields(TagLimit)
+	}
 }
 
 // appendCalls stores a body once if several calls have it, as the admins of a quorum usually do.
 // Each call is followed by the position, from 1, of the call that has its body, or by 0.
 func appendCalls(data []byte, calls []logformat.SignedCall) []byte {
-	data = appendUvarints(data, uint64(len(calls)))
+	data = codec.AppendUvarints(data, uint64(len(calls)))
 	positions := map[string]int{}
 	for i, call := range calls {
 		position := positions[string(call.Body)]
@@ -156,7 +165,7 @@ func appendCalls(data []byte, calls []logformat.SignedCall) []byte {
 		} else if i+1 < len(calls) {
 			positions[string(call.Body)] = i + 1
 		}
-		data = appendUvarints(logformat.AppendSignedCall(data, &call), uint64(position))
+		data = codec.AppendUvarints(logformat.AppendSignedCall(data, &call), uint64(position))
 	}
 	return data
 }

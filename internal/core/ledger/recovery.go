@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -56,7 +57,7 @@ func (l *Ledger) mayHaveLostPayments(b *business) bool {
 
 // updateDataLoss takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateDataLoss(b *business, c *ChangeRecord, next *api.BusinessPolicy) {
-	if c.FreezeAll != nil && l.version >= logformat.EntryVersion3 {
+	if c.FreezeAll != nil && l.hasRule(rule.UnknownOutcomes) {
 		l.set(l.makeBusinessKey(prefixDataLoss, b.number), nil)
 	} else if !next.Frozen && b.policy != nil && l.mayHaveLostPayments(b) {
 		l.delete(l.makeBusinessKey(prefixDataLoss, b.number))

@@ -209,7 +209,7 @@ func (l *Ledger) rememberRejection(request *logformat.Request, code api.ProblemC
 	// timestamp in it.
 	expiresAt := ((request.Timestamp+api.MaxClockSkew.Milliseconds())/rejectionSweepInterval + 1) * rejectionSweepInterval
 	l.rejections.add(key, rejection{request.Key, group, expiresAt, code})
-	l.setShared(key[:], append(codec.AppendBytes(appendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
+	l.setShared(key[:], append(codec.AppendBytes(codec.AppendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
 	l.verdicts = append(append(l.verdicts, verdictRejection), key[:]...)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
@@ -40,7 +41,7 @@ func (l *Ledger) makeOutcome(request *logformat.Request, a answer) Outcome {
 }
 
 func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
-	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.version >= logformat.EntryVersion2 {
+	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.hasRule(rule.RememberedRejections) {
 		a.problem = ReplaceRejection(a.problem, l.rememberRejection(request, a.problem.Code))
 	}
 	if a.problem != nil {
@@ -198,7 +199,7 @@ func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 		call.Body = bytes.Clone(call.Body)
 	}
 	request, err := l.parsed.parse(call, l.version)
-	if err != nil || !request.Kind.IsKnownAt(l.version) || l.version < logformat.EntryVersion2 && (setsFeeCap(request) || request.Decision == api.DecisionRetract) {
+	if err != nil || !request.Kind.IsKnownAt(l.version) || l.usesLaterSyntax(request) {
 		l.verdicts = append(l.verdicts, verdictMalformed)
 		return
 	}
@@ -207,7 +208,12 @@ func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 	l.reportAnswer(request, a)
 }
 
-// setsFeeCap reports whether request has a JSON key that entry version 1 does not know.
+// usesLaterSyntax reports whether request has a JSON key or value that the parser of the version in force rejected.
+func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
+	return !l.hasRule(rule.FeeCaps) && setsFeeCap(request) ||
+		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
+}
+
 func setsFeeCap(request *logformat.Request) bool {
 	return request.WalletPolicy != nil && policy.SetsFeeCap(request.WalletPolicy) ||
 		slices.ContainsFunc(request.Wallets, func(w api.NewWallet) bool { return policy.SetsFeeCap(&w.Policy) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -102,7 +103,7 @@ func (p *Payment) getRevocationTime() int64 {
 // computeDeadline returns the time from which a reserved payment must not be signed: its own expiry, that
 // of its agent, or that of its transaction. A payment that waits for approval can still get new bytes.
 func (l *Ledger) computeDeadline(p *Payment) int64 {
-	if l.version < logformat.EntryVersion2 {
+	if !l.hasRule(rule.ReservationDeadlines) {
 		return p.record.ExpiresAt
 	}
 	deadline := p.record.ExpiresAt
@@ -130,7 +131,7 @@ func (l *Ledger) updateDeadlines(wallets map[*wallet]bool) {
 // the deadlines of those whose expiry it changes.
 func (l *Ledger) handleAgentChange(w *wallet, previous *policy.Wallet) {
 	isUnchanged := slices.Equal(w.policy.Agents, previous.Agents) && maps.EqualFunc(w.policy.AgentExpiry, previous.AgentExpiry, time.Time.Equal)
-	if l.version >= logformat.EntryVersion2 && w.openCount > 0 && !isUnchanged {
+	if l.hasRule(rule.ReservationDeadlines) && w.openCount > 0 && !isUnchanged {
 		//guard:effect I5 TestRemovingAnAgentRefusesItsReservations
 		l.updateDeadlines(map[*wallet]bool{w: true})
 		l.expireOverduePayments()
@@ -144,7 +145,7 @@ func (l *Ledger) isOverdue(p *Payment) bool {
 func (l *Ledger) expireOverduePayments() {
 	for i := 0; len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.head.Time; i++ {
 		//guard:require I4 TestAnyNumberOfReservationsEndsInOneEntry only=version
-		if i == maxExpiriesPerEntry && l.version < logformat.EntryVersion3 {
+		if i == maxExpiriesPerEntry && !l.hasRule(rule.UnboundedExpiry) {
 			return
 		}
 		l.expireIfOverdue(l.deadlines[0].payment)
@@ -169,7 +170,7 @@ func (l *Ledger) refuseOverduePayment(p *Payment) {
 	// An outage must not cost a payment its approvals, nor may the expiry of its bytes end it before its own.
 	// No round of the ended evaluation can be sealed any more.
 	expiresAt := cmp.Or(p.approvalDeadline, p.record.ExpiresAt)
-	if l.version >= logformat.EntryVersion3 && p.Phase == PhaseSigning && expiresAt > l.head.Time && !p.hasLateStop && p.record.Withdrawal == nil {
+	if l.hasRule(rule.ReplaceableExpiredBytes) && p.Phase == PhaseSigning && expiresAt > l.head.Time && !p.hasLateStop && p.record.Withdrawal == nil {
 		p.record.Status, p.record.ExpiresAt = api.StatusApproved, expiresAt
 		l.enterPhase(p, PhaseApproved)
 		l.expireIfOverdue(p)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // findVoidTimestamp returns the timestamp up to which approver's calls are void, or zero if it has retracted
@@ -39,7 +40,7 @@ func (l *Ledger) retractApproval(p *Payment, request *logformat.Request) {
 		r.Approvals = slices.Delete(r.Approvals, index, index+1)
 	}
 	r.Retractions = keepLatestCall(r.Retractions, request.GetSignedCall())
-	if l.version >= logformat.EntryVersion3 {
+	if l.hasRule(rule.BoundedRetractions) {
 		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord
 		r.trimRetractions(request.Key)
 		//guard:reject I7 TestDecisionsOfAShardAreBounded

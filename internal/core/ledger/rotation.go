@@ -6,6 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -15,7 +16,7 @@ func newRotationChange(businessID string, rotation *api.AgentRotation) *ChangeRe
 	if rotation.NewKey != nil {
 		content = append(content, rotation.NewKey[:]...)
 	}
-	content = appendUvarints(content, uint64(len(rotation.Wallets)))
+	content = codec.AppendUvarints(content, uint64(len(rotation.Wallets)))
 	for _, id := range slices.Sorted(slices.Values(rotation.Wallets)) {
 		content = codec.AppendBytes(content, id)
 	}
@@ -98,7 +99,7 @@ func (l *Ledger) rotateAgent(b *business, change *api.Change) {
 		if document := w.policy.DeriveRotated(change.Rotation); document != nil {
 			c := newDerivedChange(b, id, document, change.ID)
 			// No quota stops a revocation, so beyond the quota it must not store a policy.
-			if l.version >= logformat.EntryVersion3 && change.Rotation.NewKey == nil && l.getChangeBytes(b, nil, l.head.Time) > MaxChangeBytesPerDay {
+			if l.hasRule(rule.CompactRevocations) && change.Rotation.NewKey == nil && l.getChangeBytes(b, nil, l.head.Time) > MaxChangeBytesPerDay {
 				c.RevokedAgent = &change.Rotation.OldKey
 			}
 			l.storeChange(b, c)

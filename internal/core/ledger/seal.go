@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -90,7 +91,7 @@ func (p *Payment) GetObjector() cluster.Operator {
 func (l *Ledger) applyAbort(abort *logformat.Abort) {
 	digest := abort.Digest
 	//guard:require I1 TestAbortWithTheObjectionDigestBindsEveryEvaluation only=ComputeObjectionDigest
-	if open := l.index.getByID(abort.Payment); l.version >= logformat.EntryVersion3 && open != nil && digest == l.ComputeObjectionDigest(open) {
+	if open := l.index.getByID(abort.Payment); l.hasRule(rule.ObjectionDigests) && open != nil && digest == l.ComputeObjectionDigest(open) {
 		digest = open.Evaluation.Digest
 	}
 	p := l.findSigningPayment(abort.Payment, digest)
@@ -99,7 +100,7 @@ func (l *Ledger) applyAbort(abort *logformat.Abort) {
 	}
 	message := strings.ToValidUTF8(abort.Message[:min(len(abort.Message), maxAbortMessageSize)], "?")
 	refusal := &policy.Refusal{Code: api.ReasonSignerDisagreement, Detail: fmt.Sprintf("operator %d: %s", abort.Objector, message)}
-	if l.version >= logformat.EntryVersion2 {
+	if l.hasRule(rule.SignedAborts) {
 		//guard:reject I1 TestAbortNeedsTheObjectorsSignature sim.TestLeaderCannotAbortInAnotherOperatorsName
 		if !abort.IsAuthentic(l.manifest) {
 			return

@@ -6,6 +6,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A recovery can lose events whose sequence numbers consumers hold as cursors. So the nonce of its freeze is its
@@ -22,14 +23,11 @@ const (
 	sequenceLimit = 1 << 53
 )
 
-// getSequenceOffset returns the SequenceOffset of the next event. It never decreases.
-func (m *metadata) getSequenceOffset() uint64 { return m.sequenceOffset }
-
 // raiseSequenceOffset takes an operator's previous and new nonce. If a false time has put the offset ahead of
 // nonce, it grows with the time between the two, so that each operator can exhaust only its own part of the range.
 func (m *metadata) raiseSequenceOffset(previous, nonce uint64) {
 	switch previous, nonce = min(previous, maxNonceTime), min(nonce, maxNonceTime); {
-	case m.version < logformat.EntryVersion3 || nonce < minSequenceOffset:
+	case !m.version.Has(rule.SequenceOffsets) || nonce < minSequenceOffset:
 	case nonce > m.sequenceOffset:
 		m.sequenceOffset = nonce
 	default:

@@ -156,3 +156,27 @@ func (s *store) drainWrites(batch disk.Batch) {
 	clear(s.writes)
 	s.writeCost = 0
 }
+
+// loadNumber returns the varint under key, or zero if there is none.
+func (s *store) loadNumber(key []byte) (number uint64) {
+	s.decode(key, func(d *codec.Decoder) { number = d.ReadUvarint() })
+	return number
+}
+
+// loadMetadata returns the flushed metadata, which is zero in an empty state.
+func (s *store) loadMetadata() (m metadata) {
+	s.decode(s.makeKey(prefixMetadata), m.read)
+	return m
+}
+
+// trimCaches evicts this store's share of the budget's excess.
+func (s *store) trimCaches() {
+	s.businesses.trim()
+	s.wallets.trim()
+	s.keyBatches.trim()
+}
+
+// releaseCaches returns the caches' cost to the budget. The store must not be used afterwards.
+func (s *store) releaseCaches() {
+	s.wallets.budget.cost.Add(-int64(s.businesses.cost + s.wallets.cost + s.keyBatches.cost))
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -34,7 +35,7 @@ func (l *Ledger) classifyUrgency(b *business, request *logformat.Request) urgenc
 		isRemoval = request.Kind == logformat.CloseWallet || request.Kind == logformat.RotateAgent && request.Rotation.NewKey == nil
 	}
 	switch {
-	case l.version < logformat.EntryVersion3:
+	case !l.hasRule(rule.UrgentChanges):
 	// This comes first, because one admin can void such a proposal with a freeze and send it again without end.
 	case isFrozen && !isFrozenPolicy(request):
 		return urgencyUnfreeze

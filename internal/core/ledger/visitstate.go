@@ -33,40 +33,40 @@ type grantRecord struct {
 // VisitState passes each business of a flushed state that may be forged to its own visitor, up to the first error. It also
 // fails for a business that a recovery's freeze would miss, and for an authorized withdrawal that no change holds.
 func VisitState(
-	manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, state disk.Reader, newVisitor func(businessID string) BusinessVisitor,
+	manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, reader disk.Reader, newVisitor func(businessID string) BusinessVisitor,
 ) (err error) {
-	l := &Ledger{store: newStore(state, environment{manifest, manifest.ComputeClusterID(), shard, chains}, NewCacheBudget(api.MaxPageSize*cacheUnitSize))}
-	l.decode(l.makeKey(prefixMetadata), l.readMetadata)
+	s := newStore(reader, environment{manifest, manifest.ComputeClusterID(), shard, chains}, NewCacheBudget(api.MaxPageSize*cacheUnitSize))
+	businessCount := s.loadMetadata().businessCount
 	authorizedGrants := make(map[grantRecord]bool)
-	l.scan(l.makeKey(prefixBusinessCounters), nil, false, func(key, _ []byte) bool {
-		if b := l.loadBusiness(string(key[1:])); b != nil {
-			if err = l.visitBusiness(b, newVisitor(b.id), authorizedGrants); err != nil {
+	s.scan(s.makeKey(prefixBusinessCounters), nil, false, func(key, _ []byte) bool {
+		if b := s.loadBusiness(string(key[1:])); b != nil {
+			if err = s.visitBusiness(b, businessCount, newVisitor(b.id), authorizedGrants); err != nil {
 				err = fmt.Errorf("business %.160q: %w", b.id, err)
 			}
 		}
-		l.TrimCaches()
-		return cmp.Or(l.err, err) == nil
+		s.trimCaches()
+		return cmp.Or(s.err, err) == nil
 	})
-	l.scan(l.makeKey(prefixWithdrawalGrant), nil, false, func(key, value []byte) bool {
+	s.scan(s.makeKey(prefixWithdrawalGrant), nil, false, func(key, value []byte) bool {
 		var grant withdrawalGrant
-		if err == nil && l.decodeValue(key, value, grant.read) && !authorizedGrants[newGrantRecord(key, grant.withdrawal, grant.expiresAt)] {
+		if err == nil && s.decodeValue(key, value, grant.read) && !authorizedGrants[newGrantRecord(key, grant.withdrawal, grant.expiresAt)] {
 			err = fmt.Errorf("no change authorizes the withdrawal to %s", grant.withdrawal.Payee)
 		}
-		return cmp.Or(l.err, err) == nil
+		return cmp.Or(s.err, err) == nil
 	})
-	return cmp.Or(l.err, err)
+	return cmp.Or(s.err, err)
 }
 
 func newGrantRecord(key []byte, withdrawal *api.Withdrawal, expiresAt int64) grantRecord {
 	return grantRecord{string(key), string(policy.AppendWithdrawal(nil, withdrawal)), expiresAt}
 }
 
-func (l *Ledger) visitBusiness(b *business, visitor BusinessVisitor, authorizedGrants map[grantRecord]bool) (err error) {
+func (s *store) visitBusiness(b *business, businessCount uint32, visitor BusinessVisitor, authorizedGrants map[grantRecord]bool) (err error) {
 	//guard:reject I1 sim.TestRecoveryImportsNoForgedPolicy only=numbered.id
-	if numbered := l.loadBusinessByNumber(b.number); numbered == nil || numbered.id != b.id || b.number-1 >= l.businessCount {
-		return fmt.Errorf("its number %d is not one of its own from 1 to %d", b.number, l.businessCount)
+	if numbered := s.loadBusinessByNumber(b.number); numbered == nil || numbered.id != b.id || b.number-1 >= businessCount {
+		return fmt.Errorf("its number %d is not one of its own from 1 to %d", b.number, businessCount)
 	}
-	if err := l.visitChanges(b, visitor, authorizedGrants); err != nil {
+	if err := s.visitChanges(b, visitor, authorizedGrants); err != nil {
 		return err
 	}
 	if err := visitor.VisitPolicy(b.policy.BusinessPolicy); err != nil {
@@ -74,22 +74,22 @@ func (l *Ledger) visitBusiness(b *business, visitor BusinessVisitor, authorizedG
 	}
 	for _, pending := range b.proposals {
 		var change ChangeRecord
-		l.decodeRequired(l.makeProposalKey(b.number, pending.id), change.read)
+		s.decodeRequired(s.makeProposalKey(b.number, pending.id), change.read)
 		for i := range change.Calls {
 			if err := visitor.VisitPendingVote(pending.id, &change.Calls[i]); err != nil {
 				return err
 			}
 		}
 	}
-	prefix := l.makeBusinessKey(prefixWallet, b.number)
-	l.scan(prefix, nil, false, func(key, _ []byte) bool {
-		if w := l.loadWallet(b, string(key[len(prefix):])); w != nil {
-			wallet := l.describeWalletRecord(w.id, &w.walletRecord)
+	prefix := s.makeBusinessKey(prefixWallet, b.number)
+	s.scan(prefix, nil, false, func(key, _ []byte) bool {
+		if w := s.loadWallet(b, string(key[len(prefix):])); w != nil {
+			wallet := s.describeWalletRecord(w.id, &w.walletRecord)
 			wallet.Policy = w.policy.WalletPolicy
 			err = visitor.VisitWallet(&wallet)
 		}
-		l.TrimCaches()
-		return cmp.Or(l.err, err) == nil
+		s.trimCaches()
+		return cmp.Or(s.err, err) == nil
 	})
 	return err
 }

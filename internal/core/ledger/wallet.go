@@ -33,6 +33,7 @@ type walletRecord struct {
 	hasNoPayloadKeys bool
 	// addressMayHaveChanged says that the wallet had no address at a recovery.
 	addressMayHaveChanged bool
+	Fields                codec.Fields
 }
 
 type wallet struct {
@@ -47,6 +48,8 @@ type wallet struct {
 	refusalCount policy.DayTotal[uint64]
 	// lastPayment and lastUnsigned are the heads of linked lists of events (see eventLinks).
 	lastPayment, lastUnsigned uint64
+	// CounterFields is stored with the counters above, at the Flush after the wallet is marked dirty.
+	CounterFields codec.Fields
 
 	// The fields below are not stored. Open computes them again from the open payments.
 	reservations             policy.Reservations
@@ -100,6 +103,7 @@ func (s *store) loadWalletRecord(key walletKey) (r walletRecord, found bool) {
 		r.isClosed = d.Len() > 0 && d.ReadBool()
 		r.hasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
 		r.addressMayHaveChanged = d.Len() > 0 && d.ReadBool()
+		r.Fields = d.ReadFields(TagLimit)
 	})
 	if r.chain = s.chains[r.chainID]; found && r.chain == nil {
 		s.fail(fmt.Errorf("wallet %q is on chain %s, which is not configured", key.id, r.chainID))
@@ -115,12 +119,12 @@ func (s *store) saveWalletRecord(key walletKey, r walletRecord) {
 	}
 	var buffer [128]byte
 	data := codec.AppendAddress(append(buffer[:0], byte(r.chainID)), r.address)
-	data = appendUvarints(data, uint64(r.key.Batch), uint64(r.key.Index), r.lastChange)
-	if data = append(data, r.firstPolicyHash[:]...); r.isClosed || r.hasNoPayloadKeys || r.addressMayHaveChanged {
+	data = codec.AppendUvarints(data, uint64(r.key.Batch), uint64(r.key.Index), r.lastChange)
+	if data = append(data, r.firstPolicyHash[:]...); r.isClosed || r.hasNoPayloadKeys || r.addressMayHaveChanged || r.Fields != "" {
 		data = codec.AppendBool(codec.AppendBool(data, r.isClosed), r.hasNoPayloadKeys)
 	}
-	if r.addressMayHaveChanged {
-		data = codec.AppendBool(data, true)
+	if r.addressMayHaveChanged || r.Fields != "" {
+		data = append(codec.AppendBool(data, r.addressMayHaveChanged), r.Fields...)
 	}
 	s.set(s.makeWalletKey(prefixWallet, key), data)
 }
@@ -149,9 +153,9 @@ func (l *Ledger) markUnfinishedWallets() {
 }
 
 func (w *wallet) appendCounters(data []byte) []byte {
-	data = w.spending.Append(w.refusalCount.Append(appendUvarints(data, w.lastPayment, w.lastUnsigned)))
-	if w.fees != (policy.DayTotal[uint64]{}) {
-		data = w.fees.Append(data)
+	data = w.spending.Append(w.refusalCount.Append(codec.AppendUvarints(data, w.lastPayment, w.lastUnsigned)))
+	if w.fees != (policy.DayTotal[uint64]{}) || w.CounterFields != "" {
+		data = append(w.fees.Append(data), w.CounterFields...)
 	}
 	return data
 }
@@ -162,6 +166,7 @@ func (w *wallet) readCounters(d *codec.Decoder) {
 	w.spending.Read(d)
 	if d.Len() > 0 {
 		w.fees.Read(d)
+		w.CounterFields = d.ReadFields(TagLimit)
 	}
 }
 

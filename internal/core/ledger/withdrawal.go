@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -33,7 +34,7 @@ func newWithdrawalChange(businessID, walletID, requestID string, withdrawal *api
 }
 
 func (l *Ledger) listEquivalentWithdrawals(request *logformat.Request) []*api.Withdrawal {
-	if l.version < logformat.EntryVersion3 {
+	if !l.hasRule(rule.EquivalentWithdrawals) {
 		return []*api.Withdrawal{request.Withdrawal}
 	}
 	return policy.ListEquivalentWithdrawals(request.Withdrawal)
@@ -53,7 +54,7 @@ func (l *Ledger) selectChange(b *business, request *logformat.Request) *ChangeRe
 
 func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chain.Limits {
 	limits := policy.GetWithdrawalLimits(withdrawal, now)
-	limits.AllowsUnexecutableSOL = l.version < logformat.EntryVersion3
+	limits.AllowsUnexecutableSOL = !l.hasRule(rule.ExecutableSOLTransfers)
 	return limits
 }
 
@@ -63,7 +64,7 @@ func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
 		l.failLostWithdrawal(b, w, change)
 		return
 	}
-	data := appendUvarints(policy.AppendWithdrawal(nil, change.Withdrawal),
+	data := codec.AppendUvarints(policy.AppendWithdrawal(nil, change.Withdrawal),
 		b.policy.Version, w.policy.Version, uint64(l.head.Time+api.WithdrawalLifetime.Milliseconds()))
 	l.set(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, change.RequestID)), data)
 }

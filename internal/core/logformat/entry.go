@@ -7,21 +7,26 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // EntryVersion selects the commands that a log entry may hold and the rules that the ledger applies to
 // them. A released version never changes, so that replaying a log gives the same verdicts.
 type EntryVersion uint8
 
-// The entry versions. docs/formats.md lists what each one adds.
+// The entry versions. Package rule lists what each one adds.
 const (
 	EntryVersion1 EntryVersion = iota + 1
 	EntryVersion2
 	EntryVersion3
+	EntryVersion4
 
 	// CurrentEntryVersion is the version that this release writes.
-	CurrentEntryVersion = EntryVersion3
+	CurrentEntryVersion = EntryVersion4
 )
+
+// Has reports whether r applies under version v.
+func (v EntryVersion) Has(r rule.Rule) bool { return v >= EntryVersion(r) }
 
 // An entry is a version byte, a stamp of six big-endian bytes, and any number of commands. Each
 // command is a tag followed by its fields. A new tag requires a new version.
@@ -42,6 +47,21 @@ const (
 	tagFailure
 	tagDivergence
 	tagCheckpointWithLog
+
+	// The tags of EntryVersion4. One that readCommand does not decode is reserved, and malformed.
+	tagCompactPaymentWithQuery
+	tagPaymentBlock
+	tagSealBlock
+	tagRecordBlock
+	tagChangeChunk
+	tagChunkedChange
+	tagCloseSegment
+	tagProposeEpoch
+	tagSwitchEpoch
+	tagDealSeeds
+	tagReshare
+	tagClearedMaskShare
+	tagPasskeyRequest
 )
 
 // EncodeEntry returns the log entry for concatenated commands. stamp is the leader's Unix time in
@@ -128,7 +148,7 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 	case tagAbort:
 		return ReadAbort(d, false)
 	case tagSignedAbort:
-		if version >= EntryVersion2 {
+		if version.Has(rule.SignedAborts) {
 			return ReadAbort(d, true)
 		}
 	case tagRecord:
@@ -139,25 +159,25 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 	case tagFreezeAll:
 		return new(ReadFreezeAll(d))
 	case tagRenumbering:
-		if version >= EntryVersion3 {
+		if version.Has(rule.SequenceOffsets) {
 			return new(Renumbering(ReadFreezeAll(d)))
 		}
 	case tagDivergence:
-		if version >= EntryVersion3 {
+		if version.Has(rule.Divergences) {
 			return readDivergence(d)
 		}
 	case tagFailure:
-		if version >= EntryVersion3 {
+		if version.Has(rule.VerifiedRecords) {
 			return readFailure(d)
 		}
 	case tagCheckpoint:
 		return new(Checkpoint)
 	case tagCheckpointWithLog:
-		if version >= EntryVersion3 {
+		if version.Has(rule.CheckpointLogs) {
 			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}
 		}
 	case tagRejection:
-		if version >= EntryVersion2 {
+		if version.Has(rule.RememberedRejections) {
 			return readRejection(d)
 		}
 	}

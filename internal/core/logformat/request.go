@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // RequestKind names an API call that changes state. The values are part of the stored formats.
@@ -29,13 +30,21 @@ const (
 	SignWithdrawal
 	CloseWallet
 	RotateAgent
+	// The kinds from here on are malformed before EntryVersion4. Those after lastRequestKind are reserved.
+	ReconcileBusiness
+	SuspendBusiness
+	ResumeBusiness
+	PutDeniedPayees
 
 	lastRequestKind = RotateAgent
 )
 
 // IsKnownAt reports whether entries of the given version can hold a request of kind k.
 func (k RequestKind) IsKnownAt(version EntryVersion) bool {
-	return k < PutWithdrawal || version >= EntryVersion2
+	if k >= ReconcileBusiness {
+		return version.Has(rule.Version4Requests)
+	}
+	return k < PutWithdrawal || version.Has(rule.WalletLifecycle)
 }
 
 // MaxTargetSize bounds a request's path and query. It allows three fully percent-encoded IDs.
@@ -302,7 +311,7 @@ func (c *SignedCall) Parse() (*Request, error) { return c.ParseAt(EntryVersion1)
 // ParseAt decodes a call in the log. Before EntryVersion2, only the ledger checked the limits on items.
 func (c *SignedCall) ParseAt(version EntryVersion) (*Request, error) {
 	decode := api.Decode
-	if version >= EntryVersion2 {
+	if version.Has(rule.ItemLimits) {
 		decode = api.DecodeRequest
 	}
 	return parseRequest(routes[c.Kind].method, c.Target, c.Key, c.Timestamp, c.Signature, c.Body, decode)

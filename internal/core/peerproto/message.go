@@ -14,7 +14,7 @@ import (
 
 // Version is the version of the encodings of all messages, those of packages replica and server
 // included. Nodes connect only if theirs are equal, so every change of an encoding must raise it.
-const Version = 9
+const Version = 10
 
 // Message is a message from one node to another. The link's handshake carries Version.
 type Message interface {

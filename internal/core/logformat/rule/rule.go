@@ -1,0 +1,107 @@
+// Package rule is the table of the ledger's rules that an entry version introduced. Every verdict or stored byte
+// that differs between versions depends on one of them, through logformat.EntryVersion.Has.
+//
+// A released version never gains, loses or changes a rule, so that replaying a log gives the same verdicts.
+package rule
+
+// Rule is the first entry version under which a rule applies.
+type Rule uint8
+
+// The rules of entry version 2.
+const (
+	// A new dealing has version 2, and key batches take acceptances, complaints and timeouts. A repair request replaces a
+	// complete repair only if its sender saw that repair.
+	KeyAcceptances Rule = 2
+	// The hash of each admin request that took effect is stored, and replicas sign its receipt from that.
+	Acknowledgements Rule = 2
+	// A wallet policy may set a daily fee cap.
+	FeeCaps Rule = 2
+	// An open payment keeps its transaction's fee and expiry.
+	TransactionTerms Rule = 2
+	// The hash after each entry is stored.
+	HeadHistory Rule = 2
+	// A business's changes have a daily quota of bytes.
+	ChangeQuota Rule = 2
+	// Businesses share a shard's pending approvals fairly.
+	FairAwaitingQuota Rule = 2
+	// The metadata counts new wallets, for placement.
+	WalletCount Rule = 2
+	// A transaction that can never execute is refused.
+	ExecutableTransactions Rule = 2
+	// A payment whose memo is its request ID stores no payload key.
+	MemoIndex Rule = 2
+	// A reservation ends when its agent is removed or expires and, while it is signing, when its authorization expires.
+	ReservationDeadlines Rule = 2
+	// A rejected request is stored, and never takes effect. The command Rejection adds one that the leader kept out of the
+	// log.
+	RememberedRejections Rule = 2
+	// New keys must be points, and a business policy needs a quorum of proven admins.
+	LockoutProtection Rule = 2
+	// An approver may retract its approval.
+	Retractions Rule = 2
+	// A request with a list or a map beyond its limit is malformed, and is not parsed further.
+	ItemLimits Rule = 2
+	// An abort without its objector's signature is a no-op.
+	SignedAborts Rule = 2
+	// Admins may withdraw, close a wallet and rotate an agent.
+	WalletLifecycle Rule = 2
+	// A platform key may freeze a business.
+	PlatformFreeze Rule = 2
+)
+
+// The rules of entry version 3.
+const (
+	// An admin's freeze of a frozen target ends authorized withdrawals and earlier votes to lift it.
+	FreezeRenewal Rule = 3
+	// An edit that removes a policy key must name a schema that has the key.
+	PolicySchema Rule = 3
+	// A withdrawal with the default max_fee equals one without it.
+	EquivalentWithdrawals Rule = 3
+	// A SOL transfer that can never execute is refused.
+	ExecutableSOLTransfers Rule = 3
+	// Stored bytes count against the sender's key, and a copy of a charged request passes the quota.
+	SenderQuota Rule = 3
+	// Removals and unfreezes are exempt from the change quota, or have their own totals.
+	UrgentChanges Rule = 3
+	// A repeated vote does not store its change again.
+	IdempotentVotes Rule = 3
+	// Beyond the change quota, a policy that follows from a revocation is stored as the revoked key.
+	CompactRevocations Rule = 3
+	// A signature that is recorded more than 30 s after its seal is indexed.
+	DelayedRecordIndex Rule = 3
+	// An entry ends all overdue reservations, not only 1,000.
+	UnboundedExpiry Rule = 3
+	// An open payment stores the order of each approver's decisions, and a stop that found it signing.
+	DecisionOrder Rule = 3
+	// A payment's stored retractions are bounded.
+	BoundedRetractions Rule = 3
+	// An open payment stores the latest timestamp of a PUT that found it pending or had other bytes.
+	ConflictTimestamps Rule = 3
+	// Expired bytes cost a payment no approval, and no request ID if they were valid when they were sent.
+	ReplaceableExpiredBytes Rule = 3
+	// An abort may carry a digest that holds for all of a payment's evaluations.
+	ObjectionDigests Rule = 3
+	// A record without a valid signature is a no-op. The command Failure needs four signed mask shares that prove the seal
+	// bad.
+	VerifiedRecords Rule = 3
+	// From a recovery's freeze until it is lifted, unsealed payments fail as outcome_unknown, and count in full.
+	UnknownOutcomes Rule = 3
+	// The command Divergence supersedes the refusals and discards the open seals since a log time.
+	Divergences Rule = 3
+	// A business without a daily_cap refuses a payment only if its reservations would overflow.
+	SaturatingTotals Rule = 3
+	// The nonce of a FreezeAll or a Renumbering raises the offset of all events' sequence numbers.
+	SequenceOffsets Rule = 3
+	// The state holds the lag of the last stamp behind log time, and the number of entries since it.
+	StampTracking Rule = 3
+	// A checkpoint command may name the index after which the checkpoint includes the log.
+	CheckpointLogs Rule = 3
+)
+
+// The rules of entry version 4.
+const (
+	// The request kinds from ReconcileBusiness on are known.
+	Version4Requests Rule = 4
+	// Stored records may have codec.Fields, and the metadata always has them.
+	TaggedFields Rule = 4
+)
