@@ -6,13 +6,15 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
 func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
-	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), ledger.ReadAppliedIndex, isStateOfLog
+	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
 	}
@@ -23,7 +25,7 @@ func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*sto
 // replacement are an election apart, so their stamps differ. The stored hashes cover verdicts, so they would need a replay.
 // Before entry version 3, the result is also false while stamps are behind log time or are all archived.
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
-	appliedIndex, appliedStamp, stateErr := ledger.ReadLastApplied(state)
+	appliedIndex, appliedStamp, stateErr := inspect.ReadLastApplied(state)
 	stored, err := log.Load()
 	if err := cmp.Or(stateErr, err); err != nil {
 		return false, err
@@ -33,18 +35,18 @@ func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
 		return stamp == appliedStamp, err
 	}
 	// log has no stamp after BaseIndex, so state matches only if it has applied none there either.
-	unstampedCount, err := ledger.ReadUnstampedCount(state)
+	unstampedCount, err := inspect.ReadUnstampedCount(state)
 	return unstampedCount >= appliedIndex-stored.BaseIndex, err
 }
 
 // findOrigin tells from a replica's content whether manifest's cluster wrote it. It reads the log only if
 // the state has no business, so that the log is short.
-func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
+func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, diskState disk.Reader) (disk.Origin, error) {
 	if int(shard) >= manifest.ShardCount {
 		return disk.OriginOtherCluster, nil
 	}
 	clusterID := manifest.ComputeClusterID()
-	origin, storedHead, err := ledger.FindStateOrigin(clusterID, state)
+	origin, storedHead, err := inspect.FindStateOrigin(clusterID, diskState)
 	if origin != disk.OriginUnknown || err != nil {
 		return origin, err
 	}
@@ -54,7 +56,7 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, s
 	}
 	replayed, err := ledger.Open(ledger.Config{
 		Manifest: manifest, Shard: shard, State: emptyState{}, Chains: NewChains(manifest),
-		Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+		Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 	})
 	if err != nil {
 		return origin, err
@@ -65,7 +67,7 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, s
 			return origin, err
 		}
 		payload := replica.GetPayload(entries[0])
-		origin = max(origin, ledger.FindEntryOrigin(clusterID, payload))
+		origin = max(origin, inspect.FindEntryOrigin(clusterID, payload))
 		if stored.BaseIndex > 0 || index > storedHead.Index {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -25,7 +26,7 @@ func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
 		}
 	}
 	checkOrigin(other, disk.OriginUnknown)
-	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0)})
+	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0)})
 	if err := errors.Join(err, applied.Apply(entry.Index, entry.Data), applied.Flush()); err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +40,7 @@ func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
 	entry := disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}
 	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
 	memory.Sync()
-	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0)})
+	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0)})
 	if err := errors.Join(err, applied.Apply(entry.Index, entry.Data), applied.Flush()); err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +59,7 @@ func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
 func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	memory := memorydisk.New()
 	applied, err := ledger.Open(ledger.Config{
-		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+		Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 	})
 	if err := errors.Join(err, applied.Apply(1, logformat.EncodeEntry(900, nil)), applied.Apply(2, nil), applied.Flush()); err != nil {
 		t.Fatal(err)
@@ -89,7 +90,7 @@ func checkStampsBehindLogTime(t *testing.T, version logformat.EntryVersion) erro
 	memory := memorydisk.New()
 	for i, appliedStamp := range []int64{900, 500, 0, 901} {
 		applied, err := ledger.Open(ledger.Config{
-			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 		})
 		index, entry := uint64(i+1), logformat.EncodeEntry(appliedStamp, nil)
 		entry[0] = byte(version)
@@ -135,7 +136,7 @@ func checkArchivedStamps(t *testing.T, version logformat.EntryVersion) error {
 	stampedEntry[0] = byte(version)
 	for i, entry := range [][]byte{stampedEntry, nil, nil, stampedEntry, nil} {
 		applied, err := ledger.Open(ledger.Config{
-			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: ledger.NewCacheBudget(0),
+			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
 		})
 		index := uint64(i + 1)
 		if err := errors.Join(err, applied.Apply(index, entry), applied.Flush()); err != nil {

@@ -11,13 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -109,7 +108,7 @@ func (r *retirements) writeToArchiveDirectory(log disk.Log, throughIndex uint64,
 	directory, baseIndex, err := r.settings.ArchiveDir, uint64(0), errStalled
 	if getStall := func() time.Duration { return r.store.GetArchiveStall(directory) }; getStall() < retirementStallTimeout {
 		err = awaitResult(startOperation(func() (err error) {
-			baseIndex, err = r.store.ArchiveLog(log, throughIndex, directory, ledger.ReadAppliedIndex)
+			baseIndex, err = r.store.ArchiveLog(log, throughIndex, directory, inspect.ReadAppliedIndex)
 			return err
 		}), getStall, retirementStallTimeout)
 	}
@@ -135,7 +134,7 @@ func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchi
 	localDirectory := filepath.Join(r.settings.DataDir, "archive")
 	err := r.checkLocalSpace(measureArchive)
 	if err == nil {
-		_, err = r.store.ArchiveLog(log, math.MaxUint64, localDirectory, ledger.ReadAppliedIndex)
+		_, err = r.store.ArchiveLog(log, math.MaxUint64, localDirectory, inspect.ReadAppliedIndex)
 	}
 	if err != nil {
 		return errors.Join(archiveErr, err)

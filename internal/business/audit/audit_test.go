@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
@@ -235,31 +235,31 @@ const (
 // TestVerifyDoesNotTrustOperators edits the decoded events, as if three operators had signed for the result.
 func TestVerifyDoesNotTrustOperators(t *testing.T) {
 	f := newFixture(t)
-	f.expectEditsRejected(t, map[string]func(events []*ledger.Event){
-		"refuses it with payee_not":        func(e []*ledger.Event) { e[smallPayment].Payment.Intent.Payee.Bytes[0]++ },
-		"exceeds per_payment_limit":        func(e []*ledger.Event) { e[smallPayment].Payment.Intent.Amount = 501 * api.Dollar },
-		"was not an agent":                 func(e []*ledger.Event) { e[smallPayment].Payment.Submitter[0]++ },
-		"were not in force":                func(e []*ledger.Event) { e[smallPayment].Payment.PolicyVersion.Wallet = 2 },
-		"expected three operators":         func(e []*ledger.Event) { e[smallPayment].Payment.Signers = cluster.NewOperatorSet(1, 2) },
-		"0 approvers approved it":          func(e []*ledger.Event) { e[approvedPayment].Payment.Approvals = nil },
-		"has an invalid signature, or":     func(e []*ledger.Event) { e[approvedPayment].Payment.Approvals[0].Timestamp++ },
-		"or one on another payment":        func(e []*ledger.Event) { e[approvedPayment].Payment.RequestID = "another" },
-		"signed another decision":          func(e []*ledger.Event) { e[rejectedPayment].Payment.Retractions = e[rejectedPayment].Payment.Veto },
-		"has an invalid signature":         func(e []*ledger.Event) { e[rejectedPayment].Payment.RetractedApprovals[0].Timestamp++ },
-		"an invalid signature, or":         func(e []*ledger.Event) { e[rejectedPayment].Payment.Retractions[0].Timestamp++ },
-		"exceed daily_cap":                 func(e []*ledger.Event) { e[approvedPayment-1] = e[approvedPayment] },
-		"1 authorized keys signed":         func(e []*ledger.Event) { e[walletEdit].Change.Calls[1] = e[walletEdit].Change.Calls[0] },
-		"signed another change":            func(e []*ledger.Event) { e[quorumChange].Change.Calls = e[walletFreeze].Change.Calls },
-		"version is 3, expected 2":         func(e []*ledger.Event) { e[walletFreeze] = e[walletEdit] },
-		"by operator 1 has an invalid sig": func(e []*ledger.Event) { e[quorumChange].Change.FreezeAll = &logformat.FreezeAll{Operator: 1} },
+	f.expectEditsRejected(t, map[string]func(events []*record.Event){
+		"refuses it with payee_not":        func(e []*record.Event) { e[smallPayment].Payment.Intent.Payee.Bytes[0]++ },
+		"exceeds per_payment_limit":        func(e []*record.Event) { e[smallPayment].Payment.Intent.Amount = 501 * api.Dollar },
+		"was not an agent":                 func(e []*record.Event) { e[smallPayment].Payment.Submitter[0]++ },
+		"were not in force":                func(e []*record.Event) { e[smallPayment].Payment.PolicyVersion.Wallet = 2 },
+		"expected three operators":         func(e []*record.Event) { e[smallPayment].Payment.Signers = cluster.NewOperatorSet(1, 2) },
+		"0 approvers approved it":          func(e []*record.Event) { e[approvedPayment].Payment.Approvals = nil },
+		"has an invalid signature, or":     func(e []*record.Event) { e[approvedPayment].Payment.Approvals[0].Timestamp++ },
+		"or one on another payment":        func(e []*record.Event) { e[approvedPayment].Payment.RequestID = "another" },
+		"signed another decision":          func(e []*record.Event) { e[rejectedPayment].Payment.Retractions = e[rejectedPayment].Payment.Veto },
+		"has an invalid signature":         func(e []*record.Event) { e[rejectedPayment].Payment.RetractedApprovals[0].Timestamp++ },
+		"an invalid signature, or":         func(e []*record.Event) { e[rejectedPayment].Payment.Retractions[0].Timestamp++ },
+		"exceed daily_cap":                 func(e []*record.Event) { e[approvedPayment-1] = e[approvedPayment] },
+		"1 authorized keys signed":         func(e []*record.Event) { e[walletEdit].Change.Calls[1] = e[walletEdit].Change.Calls[0] },
+		"signed another change":            func(e []*record.Event) { e[quorumChange].Change.Calls = e[walletFreeze].Change.Calls },
+		"version is 3, expected 2":         func(e []*record.Event) { e[walletFreeze] = e[walletEdit] },
+		"by operator 1 has an invalid sig": func(e []*record.Event) { e[quorumChange].Change.FreezeAll = &logformat.FreezeAll{Operator: 1} },
 	})
 }
 
-func (f *fixture) expectEditsRejected(t *testing.T, edits map[string]func([]*ledger.Event)) {
+func (f *fixture) expectEditsRejected(t *testing.T, edits map[string]func([]*record.Event)) {
 	for expected, edit := range edits {
-		events := []*ledger.Event{nil}
-		for _, record := range f.decodeRecords() {
-			events = append(events, must(ledger.DecodeEvent(record)))
+		events := []*record.Event{nil}
+		for _, encoded := range f.decodeRecords() {
+			events = append(events, must(record.DecodeEvent(encoded)))
 		}
 		edit(events)
 		var records [][]byte

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
@@ -76,18 +76,18 @@ func (v *verifier) checkCall(call *logformat.SignedCall) (*logformat.Request, er
 	return request, nil
 }
 
-func (v *verifier) checkChange(record *ledger.ChangeRecord, logTime int64) (*api.Change, error) {
-	change, err := record.Describe(logTime)
+func (v *verifier) checkChange(decoded *record.Change, logTime int64) (*api.Change, error) {
+	change, err := decoded.Describe(logTime)
 	if err != nil {
 		return nil, err
 	}
-	if id := ledger.ComputeChangeID(v.header.Business, change); id != change.ID {
+	if id := record.ComputeChangeID(v.header.Business, change); id != change.ID {
 		return nil, fmt.Errorf("the change has ID %s, but its content has %s", change.ID, id)
 	}
-	if record.FreezeAll != nil {
-		err = v.checkRecoveryFreeze(record.FreezeAll, change)
+	if decoded.FreezeAll != nil {
+		err = v.checkRecoveryFreeze(decoded.FreezeAll, change)
 	} else {
-		err = cmp.Or(v.checkSenders(record.Calls, change), v.consumeVotes(record.Calls, logTime))
+		err = cmp.Or(v.checkSenders(decoded.Calls, change), v.consumeVotes(decoded.Calls, logTime))
 	}
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (v *verifier) checkRecoveryFreeze(freeze *logformat.FreezeAll, change *api.
 	if !v.manifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
 		return fmt.Errorf("the freeze by operator %d has an invalid signature", freeze.Operator)
 	}
-	if ledger.ComputeChangeID(v.header.Business, v.policies.deriveFreeze("")) != change.ID {
+	if record.ComputeChangeID(v.header.Business, v.policies.deriveFreeze("")) != change.ID {
 		return fmt.Errorf("the change by operator %d does more than freeze the business", freeze.Operator)
 	}
 	v.summary.RecoveryCount++
@@ -144,7 +144,7 @@ func (v *verifier) checkSenders(calls []logformat.SignedCall, change *api.Change
 func (v *verifier) consumeVotes(calls []logformat.SignedCall, logTime int64) error {
 	for _, call := range calls {
 		age, skew := logTime-call.Timestamp, api.MaxClockSkew.Milliseconds()
-		if age < -skew || age > ledger.ProposalLifetime+skew {
+		if age < -skew || age > record.ProposalLifetime+skew {
 			return fmt.Errorf("the request of key %s has timestamp %d, and cannot count for a change at %d", call.Key, call.Timestamp, logTime)
 		}
 		//guard:reject I1 TestVerifyRejectsReusedVotesAndApprovals
@@ -160,11 +160,11 @@ func (v *verifier) consumeVotes(calls []logformat.SignedCall, logTime int64) err
 func (v *verifier) isVoteFor(request *logformat.Request, id api.Hash) bool {
 	change := v.policies.deriveChange(request)
 	if change.Withdrawal == nil {
-		return ledger.ComputeChangeID(v.header.Business, change) == id
+		return record.ComputeChangeID(v.header.Business, change) == id
 	}
 	return slices.ContainsFunc(policy.ListEquivalentWithdrawals(change.Withdrawal), func(equivalent *api.Withdrawal) bool {
 		change.Withdrawal = equivalent
-		return ledger.ComputeChangeID(v.header.Business, change) == id
+		return record.ComputeChangeID(v.header.Business, change) == id
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 func TestVerifyRejectsAPaymentAboveALoweredCap(t *testing.T) {
@@ -18,7 +18,7 @@ func TestVerifyRejectsAPaymentAboveALoweredCap(t *testing.T) {
 	f.export(ctx)
 	must(f.verify(f.lines))
 
-	f.expectEditsRejected(t, map[string]func([]*ledger.Event){"exceed daily_cap 100.": func(e []*ledger.Event) {
+	f.expectEditsRejected(t, map[string]func([]*record.Event){"exceed daily_cap 100.": func(e []*record.Event) {
 		last, forged := e[len(e)-1], *e[smallPayment].Payment
 		forged.PolicyVersion, forged.EvaluatedAt, forged.DecidedAt = last.Payment.PolicyVersion, last.Time, last.Time
 		last.Payment = &forged

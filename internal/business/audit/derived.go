@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 // derivePolicies returns the changes of wallet policies that a closure or a rotation implies, in order.
@@ -32,17 +32,17 @@ func (h *policyHistory) derivePolicies(cause *api.Change) (derived []*api.Change
 }
 
 // checkDerivedChange requires that event is the next of v.derived. Its cause has the signatures.
-func (v *verifier) checkDerivedChange(event *ledger.Event) (*api.Change, error) {
+func (v *verifier) checkDerivedChange(event *record.Event) (*api.Change, error) {
 	expected := v.derived[0]
 	v.derived = v.derived[1:]
-	if id := ledger.ComputeChangeID(v.header.Business, expected); event.Change != nil && len(event.Change.Calls) == 0 {
+	if id := record.ComputeChangeID(v.header.Business, expected); event.Change != nil && len(event.Change.Calls) == 0 {
 		if event.Change.RevokedAgent != nil {
 			if err := event.Change.DeriveContent(v.header.Business, &v.policies.wallets[expected.Wallet].versions.getCurrent().WalletPolicy); err != nil {
 				return nil, err
 			}
 		}
 		change, err := event.Change.Describe(event.Time)
-		if err == nil && change.ID == id && change.Cause == expected.Cause && ledger.ComputeChangeID(v.header.Business, change) == id {
+		if err == nil && change.ID == id && change.Cause == expected.Cause && record.ComputeChangeID(v.header.Business, change) == id {
 			return change, v.policies.apply(change, event.Time)
 		}
 	}

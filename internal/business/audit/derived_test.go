@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 func TestVerifyDerivesThePolicyOfARevokedAgent(t *testing.T) {
@@ -15,7 +15,7 @@ func TestVerifyDerivesThePolicyOfARevokedAgent(t *testing.T) {
 	f.export(ctx)
 	for _, key := range []api.Key{rotation.OldKey, f.admin.PublicKey()} {
 		records := f.decodeRecords()
-		event := must(ledger.DecodeEvent(records[len(records)-1]))
+		event := must(record.DecodeEvent(records[len(records)-1]))
 		event.Change.RevokedAgent = &key
 		records[len(records)-1] = event.Encode()
 		if _, err := f.verify(f.signExport(records)); (err == nil) != (key == rotation.OldKey) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 const (
@@ -113,11 +113,11 @@ func exportRecords(ctx context.Context, c *client.Client, header *Header, output
 }
 
 func startChain(header *Header) api.AuditHead {
-	return api.AuditHead{Hash: ledger.StartEventChain([32]byte(header.ClusterID), header.Business)}
+	return api.AuditHead{Hash: record.StartEventChain([32]byte(header.ClusterID), header.Business)}
 }
 
-func extendChain(head api.AuditHead, record []byte) api.AuditHead {
-	return api.AuditHead{Count: head.Count + 1, Hash: ledger.ExtendEventChain(head.Hash, record)}
+func extendChain(head api.AuditHead, encoded []byte) api.AuditHead {
+	return api.AuditHead{Count: head.Count + 1, Hash: record.ExtendEventChain(head.Hash, encoded)}
 }
 
 func formatChecksum(head api.AuditHead) string { return hex.EncodeToString(head.Hash[:4]) }

@@ -8,12 +8,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, error) {
+func (v *verifier) checkPayment(record *record.Payment) (*api.Payment, error) {
 	wallet, address := v.policies.wallets[record.Wallet], v.addresses[record.Wallet]
 	if wallet == nil || address.Chain != wallet.chain {
 		return nil, fmt.Errorf("wallet %.160q was never created, or has no address on its chain in the export", record.Wallet)
@@ -38,7 +38,7 @@ func (v *verifier) checkPayment(record *ledger.PaymentRecord) (*api.Payment, err
 }
 
 // consumeRequestID rejects a second payment from one set of votes or approvals, which name only the request ID.
-func (w *walletHistory) consumeRequestID(record *ledger.PaymentRecord) error {
+func (w *walletHistory) consumeRequestID(record *record.Payment) error {
 	previousStatus := w.finalRequestIDs[record.RequestID]
 	// checkSealedPayment has shown that such a record has no signature.
 	supersedesRefusal := previousStatus == api.StatusRefused && record.SupersedesRefusal()
@@ -53,7 +53,7 @@ func (w *walletHistory) consumeRequestID(record *ledger.PaymentRecord) error {
 }
 
 // checkDecisions checks that each approval, retraction, rejection and cancellation was signed for this payment.
-func (v *verifier) checkDecisions(record *ledger.PaymentRecord) error {
+func (v *verifier) checkDecisions(record *record.Payment) error {
 	return cmp.Or(
 		v.checkDecisionCalls(record, slices.Concat(record.Approvals, record.RetractedApprovals), api.DecisionApprove),
 		v.checkDecisionCalls(record, record.Retractions, api.DecisionRetract),
@@ -62,7 +62,7 @@ func (v *verifier) checkDecisions(record *ledger.PaymentRecord) error {
 }
 
 // checkDecisionCalls checks that each of calls is the expected decision. A cancellation counts as a rejection.
-func (v *verifier) checkDecisionCalls(record *ledger.PaymentRecord, calls []logformat.SignedCall, expected api.Decision) error {
+func (v *verifier) checkDecisionCalls(record *record.Payment, calls []logformat.SignedCall, expected api.Decision) error {
 	for _, call := range calls {
 		request, err := v.checkCall(&call)
 		if err != nil {
@@ -78,7 +78,7 @@ func (v *verifier) checkDecisionCalls(record *ledger.PaymentRecord, calls []logf
 }
 
 // checkSealedPayment evaluates the payment again under the policies that it names.
-func (v *verifier) checkSealedPayment(record *ledger.PaymentRecord, payment *api.Payment, history *walletHistory, address api.Address) error {
+func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payment, history *walletHistory, address api.Address) error {
 	business := v.policies.business.find(record.PolicyVersion.Business, record.DecidedAt)
 	wallet, intent := history.versions.find(record.PolicyVersion.Wallet, record.DecidedAt), &record.Intent
 	if business == nil || wallet == nil {

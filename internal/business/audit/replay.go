@@ -11,6 +11,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -56,14 +58,14 @@ func (r Replay) Run(ctx context.Context) (_ *ReplayResult, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	_, state, err := store.OpenShard(r.Shard)
+	_, diskState, err := store.OpenShard(r.Shard)
 	if err != nil {
 		return nil, err
 	}
 	observer := &replayer{Replay: r, clusterID: r.Manifest.ComputeClusterID(), result: ReplayResult{Shard: r.Shard}}
 	observer.ledger, err = ledger.Open(ledger.Config{
-		Manifest: r.Manifest, Shard: r.Shard, State: state, Chains: newChains(r.Manifest), Observer: observer,
-		CacheBudget: ledger.NewCacheBudget(64 << 20),
+		Manifest: r.Manifest, Shard: r.Shard, State: diskState, Chains: newChains(r.Manifest), Observer: observer,
+		CacheBudget: state.NewCacheBudget(64 << 20),
 	})
 	if err == nil {
 		err = observer.applyArchives(ctx)
@@ -117,7 +119,7 @@ func (r *replayer) verifySealed() error {
 }
 
 func (r *replayer) HandlePayment(payment *ledger.Payment) {
-	if payment.Phase == ledger.PhaseSealed {
+	if payment.Phase == record.PhaseSealed {
 		r.sealed = append(r.sealed, payment.Evaluation.Request)
 	}
 }

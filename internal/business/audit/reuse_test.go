@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -26,27 +26,27 @@ func TestVerifyRejectsReusedVotesAndApprovals(t *testing.T) {
 	must(f.verify(f.lines))
 
 	const firstGrant, freeze, secondGrant, withdrawn = walletEdit + 2, walletEdit + 3, walletEdit + 5, walletEdit + 6
-	f.expectEditsRejected(t, map[string]func([]*ledger.Event){
-		"has counted for an earlier change": func(e []*ledger.Event) { e[secondGrant].Change = e[firstGrant].Change },
-		"cannot count for a change at":      func(e []*ledger.Event) { e[secondGrant].Time += ledger.ProposalLifetime + time.Hour.Milliseconds() },
-		"before that of the previous":       func(e []*ledger.Event) { e[secondGrant].Time = e[secondGrant-1].Time - 1 },
-		`"exit" of wallet "travel": its request ID is already final`: func(e []*ledger.Event) {
+	f.expectEditsRejected(t, map[string]func([]*record.Event){
+		"has counted for an earlier change": func(e []*record.Event) { e[secondGrant].Change = e[firstGrant].Change },
+		"cannot count for a change at":      func(e []*record.Event) { e[secondGrant].Time += record.ProposalLifetime + time.Hour.Milliseconds() },
+		"before that of the previous":       func(e []*record.Event) { e[secondGrant].Time = e[secondGrant-1].Time - 1 },
+		`"exit" of wallet "travel": its request ID is already final`: func(e []*record.Event) {
 			first := *e[withdrawn].Payment
 			first.PolicyVersion.Wallet--
 			e[freeze].Time, e[secondGrant].Time = e[withdrawn].Time, e[withdrawn].Time
-			e[freeze], e[freeze+1] = &ledger.Event{Time: e[withdrawn].Time, Payment: &first}, e[freeze]
+			e[freeze], e[freeze+1] = &record.Event{Time: e[withdrawn].Time, Payment: &first}, e[freeze]
 		},
-		`"approved" of wallet "travel": its request ID is already final`: func(e []*ledger.Event) {
+		`"approved" of wallet "travel": its request ID is already final`: func(e []*record.Event) {
 			e[approvedPayment-1] = moveToPreviousDay(e[approvedPayment])
 		},
-		"exceed daily_cap": func(e []*ledger.Event) {
+		"exceed daily_cap": func(e []*record.Event) {
 			e[approvedPayment-1], e[approvedPayment] = moveToPreviousDay(e[approvedPayment]), moveToPreviousDay(e[approvedPayment])
 		},
 	})
 }
 
 func TestOnlyAnUnknownOutcomeSupersedesARefusal(t *testing.T) {
-	records := map[string]*ledger.PaymentRecord{
+	records := map[string]*record.Payment{
 		"refused": {Status: api.StatusRefused}, "signed": {Status: api.StatusSigned},
 		"unknown":   {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown, Detail: "expired"}},
 		"lost":      {Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown}},
@@ -64,10 +64,10 @@ func TestOnlyAnUnknownOutcomeSupersedesARefusal(t *testing.T) {
 	}
 }
 
-func moveToPreviousDay(event *ledger.Event) *ledger.Event {
+func moveToPreviousDay(event *record.Event) *record.Event {
 	payment := *event.Payment
 	payment.DecidedAt -= (24 * time.Hour).Milliseconds()
-	return &ledger.Event{Time: event.Time, Payment: &payment}
+	return &record.Event{Time: event.Time, Payment: &payment}
 }
 
 func TestVerifyReportsAnInvalidSignatureAsFailed(t *testing.T) {
@@ -93,7 +93,7 @@ func TestVerifyNamesTheChangedOrMissingLine(t *testing.T) {
 	for i := firstRecordLine; i < len(f.lines); i++ {
 		var changed line
 		must(0, json.Unmarshal(f.lines[i], &changed))
-		event := must(ledger.DecodeEvent(changed.Record))
+		event := must(record.DecodeEvent(changed.Record))
 		event.Time++
 		changed.Record = event.Encode()
 		for _, replacement := range [][]byte{nil, encodeLine(changed)} {
@@ -110,17 +110,17 @@ func TestVerifyCountsASupersededRefusalOnlyAsFailed(t *testing.T) {
 	_, _ = f.wallet.Pay(ctx, "frozen", newIntent(1), builder)
 	f.export(ctx)
 	records := f.decodeRecords()
-	refusal := must(ledger.DecodeEvent(records[approvedPayment-1]))
+	refusal := must(record.DecodeEvent(records[approvedPayment-1]))
 	refusal.Payment.Status, refusal.Payment.Refusal = api.StatusRefused, &policy.Refusal{Code: api.ReasonExpired}
 	refusal.Payment.Signers, refusal.Payment.Signature = 0, nil
 	records[approvedPayment-1] = refusal.Encode()
-	before, last := must(f.verify(f.signExport(records))), must(ledger.DecodeEvent(records[len(records)-1]))
+	before, last := must(f.verify(f.signExport(records))), must(record.DecodeEvent(records[len(records)-1]))
 	superseding := refusal.Payment
 	superseding.PolicyVersion, superseding.DecidedAt = last.Payment.PolicyVersion, last.Time
 	last.Payment.RequestID = "lost"
-	for refusalCode, payment := range map[string]*ledger.PaymentRecord{"expired": superseding, "": last.Payment} {
+	for refusalCode, payment := range map[string]*record.Payment{"expired": superseding, "": last.Payment} {
 		payment.Status, payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown, Detail: refusalCode}
-		records = append(records, (&ledger.Event{Time: last.Time, Payment: payment}).Encode())
+		records = append(records, (&record.Event{Time: last.Time, Payment: payment}).Encode())
 	}
 	after := must(f.verify(f.signExport(records)))
 	actual, expected := [...]uint64{after.RefusedCount, after.FailedCount, after.ApprovalCount}, [...]uint64{before.RefusedCount - 1, 2, 1}
@@ -131,17 +131,17 @@ func TestVerifyCountsASupersededRefusalOnlyAsFailed(t *testing.T) {
 
 func TestVerifyChecksADiscardedSealAsASealedPayment(t *testing.T) {
 	f := newFixture(t)
-	discardSeal := func(record *ledger.PaymentRecord) {
+	discardSeal := func(record *record.Payment) {
 		record.Status, record.Signature, record.Refusal = api.StatusFailed, nil, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
 	}
 	records := f.decodeRecords()
-	event := must(ledger.DecodeEvent(records[approvedPayment-1]))
+	event := must(record.DecodeEvent(records[approvedPayment-1]))
 	discardSeal(event.Payment)
 	records[approvedPayment-1] = event.Encode()
 	if summary, err := f.verify(f.signExport(records)); err != nil || summary.FailedCount != 1 {
 		t.Errorf("Verify = %+v, %v, expected one failed payment", summary, err)
 	}
-	f.expectEditsRejected(t, map[string]func([]*ledger.Event){"0 approvers approved it": func(e []*ledger.Event) {
+	f.expectEditsRejected(t, map[string]func([]*record.Event){"0 approvers approved it": func(e []*record.Event) {
 		discardSeal(e[approvedPayment].Payment)
 		e[approvedPayment].Payment.Approvals = nil
 	}})

@@ -7,7 +7,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
@@ -16,7 +17,7 @@ import (
 // against the signatures that it holds. It cannot tell that the latest changes are missing, and checks no payment or total.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Reader) error {
 	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
-	return ledger.VisitState(manifest, shard, chains, state, func(businessID string) ledger.BusinessVisitor {
+	return inspect.VisitState(manifest, shard, chains, state, func(businessID string) inspect.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
 		v.header = Header{ClusterID: clusterID, Business: businessID}
 		return stateVerifier{v}
@@ -26,7 +27,7 @@ func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Rea
 // stateVerifier is the ledger.BusinessVisitor of VerifyState.
 type stateVerifier struct{ *verifier }
 
-func (v stateVerifier) VisitChange(event *ledger.Event) (err error) {
+func (v stateVerifier) VisitChange(event *record.Event) (err error) {
 	if len(v.derived) > 0 {
 		_, err = v.checkDerivedChange(event)
 	} else {

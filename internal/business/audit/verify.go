@@ -11,14 +11,14 @@ import (
 	"os"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/go-json-experiment/json"
 )
 
 // maxLineSize is the size of the largest response that Export can receive.
@@ -58,7 +58,7 @@ type verifier struct {
 	head     api.AuditHead
 	summary  Summary
 	visit    Visitor
-	records  *ledger.RecordReader
+	records  *inspect.RecordReader
 	policies policyHistory
 	// derived holds the wallet policies that must come next, because the last change implies them.
 	derived []*api.Change
@@ -152,7 +152,7 @@ func (v *verifier) readHeader(data []byte) error {
 		return fmt.Errorf("attestations: %w", err)
 	}
 	v.summary = Summary{ClusterID: clusterID, Business: header.Business, Head: header.Head, Operators: operators}
-	v.head, v.records = startChain(header), ledger.NewRecordReader(v.manifest, v.chains, header.Business)
+	v.head, v.records = startChain(header), inspect.NewRecordReader(v.manifest, v.chains, header.Business)
 	return nil
 }
 
@@ -205,8 +205,8 @@ func (v *verifier) readWallet(wallet *walletLine) error {
 	return nil
 }
 
-func (v *verifier) readRecord(record []byte) error {
-	stored, err := ledger.DecodeEvent(record)
+func (v *verifier) readRecord(encoded []byte) error {
+	stored, err := record.DecodeEvent(encoded)
 	if err != nil {
 		return err
 	}

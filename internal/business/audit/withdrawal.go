@@ -6,7 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -24,7 +24,7 @@ func (h *policyHistory) grantWithdrawal(change *api.Change) {
 }
 
 // checkWithdrawal consumes the authorization of a sealed withdrawal.
-func (v *verifier) checkWithdrawal(record *ledger.PaymentRecord, transaction []byte, business *policy.Business, address api.Address) error {
+func (v *verifier) checkWithdrawal(record *record.Payment, transaction []byte, business *policy.Business, address api.Address) error {
 	grants, withdrawal := v.policies.wallets[record.Wallet].grants, record.Withdrawal
 	grant := grants[record.RequestID]
 	delete(grants, record.RequestID)

@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -32,17 +32,17 @@ func TestVerifyChecksWithdrawalsAndDerivedPolicies(t *testing.T) {
 	}
 
 	const rotated, closed, granted, withdrawn = walletEdit + 3, walletEdit + 6, walletEdit + 9, walletEdit + 10
-	f.expectEditsRejected(t, map[string]func([]*ledger.Event){
-		"did not authorize":       func(e []*ledger.Event) { e[granted] = e[granted-1] },
-		"or it was signed before": func(e []*ledger.Event) { e[withdrawn].Payment.Withdrawal.MaxFee++ },
-		"had ended":               func(e []*ledger.Event) { e[granted].Change, e[closed+1].Change = e[closed+1].Change, e[granted].Change },
-		"was not an admin":        func(e []*ledger.Event) { e[withdrawn].Payment.Agent[0]++ },
-		"transaction_mismatch": func(e []*ledger.Event) {
+	f.expectEditsRejected(t, map[string]func([]*record.Event){
+		"did not authorize":       func(e []*record.Event) { e[granted] = e[granted-1] },
+		"or it was signed before": func(e []*record.Event) { e[withdrawn].Payment.Withdrawal.MaxFee++ },
+		"had ended":               func(e []*record.Event) { e[granted].Change, e[closed+1].Change = e[closed+1].Change, e[granted].Change },
+		"was not an admin":        func(e []*record.Event) { e[withdrawn].Payment.Agent[0]++ },
+		"transaction_mismatch": func(e []*record.Event) {
 			e[withdrawn].Payment.CompactTransaction = e[smallPayment].Payment.CompactTransaction
 		},
-		"1 authorized keys": func(e []*ledger.Event) { e[granted].Change.Calls = e[granted].Change.Calls[:1] },
-		"0 authorized keys": func(e []*ledger.Event) { e[rotated-1] = e[rotated] },
-		"implies":           func(e []*ledger.Event) { e[rotated] = e[closed] },
+		"1 authorized keys": func(e []*record.Event) { e[granted].Change.Calls = e[granted].Change.Calls[:1] },
+		"0 authorized keys": func(e []*record.Event) { e[rotated-1] = e[rotated] },
+		"implies":           func(e []*record.Event) { e[rotated] = e[closed] },
 	})
 }
 
@@ -55,7 +55,7 @@ func TestUnexecutableSOLWithdrawalOfAnEarlierReleaseIsValid(t *testing.T) {
 		chains:   map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
 		policies: policyHistory{wallets: map[string]*walletHistory{walletID: {grants: map[string]withdrawalGrant{"exit": {withdrawal: withdrawal, expiresAt: 1}}}}},
 	}
-	record := &ledger.PaymentRecord{Wallet: walletID, RequestID: "exit", Agent: admin, Withdrawal: &withdrawal}
+	record := &record.Payment{Wallet: walletID, RequestID: "exit", Agent: admin, Withdrawal: &withdrawal}
 	if err := v.checkWithdrawal(record, transaction, policy.NewBusiness(&api.BusinessPolicy{Admins: []api.Key{admin}}), address); err != nil {
 		t.Error(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -127,14 +128,14 @@ func (c *Coordinator) setPhase(p *payment, next phase) {
 // HandlePayment follows a change of a payment in the ledger.
 func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	switch open.Phase {
-	case ledger.PhaseSigning:
+	case record.PhaseSigning:
 		if p := c.track(open); p.evaluation != open.Evaluation {
 			p.evaluation = open.Evaluation
 			c.setPhase(p, phaseSigning)
 			p.rounds, p.attemptCount, p.deadline = p.firstRound[:0], 0, c.now
 			c.markChanged(p)
 		}
-	case ledger.PhaseSealed:
+	case record.PhaseSealed:
 		p := c.track(open)
 		p.evaluation, p.seal = open.Evaluation, open.Seal
 		c.startProbes(p)

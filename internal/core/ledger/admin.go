@@ -3,47 +3,49 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
-// applyChange executes an admin request whose signature is valid. requestKey is its hash.
+// applyChange executes an admin request whose signature is valid. RequestKey is its hash.
 //
 // A signed request stays valid for minutes, and anyone who saw it can send it again. So the ledger
 // remembers each one that could later have another effect than it had: a freeze that may be lifted, and a
 // vote. Entry version 1, which has no rejections, also remembers an edit whose version was too early.
-func (l *Ledger) applyChange(request *logformat.Request, requestKey indexKey) answer {
+func (l *Ledger) applyChange(request *logformat.Request, requestKey state.IndexKey) answer {
 	l.recordPossession(request)
 	check := l.checkChange(request)
-	_, isReplay := l.get(requestKey[:])
+	_, isReplay := l.store.Get(requestKey[:])
 	//guard:require I5 TestFreezeOfAFrozenTargetEndsWithdrawals TestReplayedFreezeHasNoSecondEffect only=isReplay
-	if !isReplay && l.canRenewFreeze(check.business, request) {
-		check.isInEffect = false
+	if !isReplay && l.canRenewFreeze(check.Business, request) {
+		check.IsInEffect = false
 	}
-	if check.problem == nil && !check.isInEffect {
+	if check.Problem == nil && !check.IsInEffect {
 		//guard:effect I1 TestRejectedRequestNeverTakesEffect
-		check.problem = l.checkNotRejected(request)
+		check.Problem = l.checkNotRejected(request)
 	}
 	if problem := l.checkChangeQuota(request, check); problem != nil {
 		return answer{problem: problem}
 	}
-	b := check.business
+	b := check.Business
 	if b != nil && !isFreeze(request) {
-		l.chargeRequest(b, request, check.problem == nil && !check.isInEffect && !isReplay)
+		l.chargeRequest(b, request, check.Problem == nil && !check.IsInEffect && !isReplay)
 	}
 	// These requests name no policy version, so one that changes nothing now could take effect if it were
 	// replayed later.
 	isRepeatable := isFreeze(request) || request.Kind == logformat.PutWithdrawal || request.Kind == logformat.RotateAgent
-	a := answer{problem: check.problem, business: b}
+	a := answer{problem: check.Problem, business: b}
 	switch {
-	case b == nil && check.problem == nil:
+	case b == nil && check.Problem == nil:
 		return answer{business: l.createBusiness(request)}
-	case b == nil || check.isInEffect && !isRepeatable:
+	case b == nil || check.IsInEffect && !isRepeatable:
 		return a
 	}
-	defer l.chargeSender(b, request, l.getChangeBytes(b, nil, l.head.Time))
+	defer l.chargeSender(b, request, l.getChangeBytes(b, nil, l.meta.Head.Time))
 	switch {
-	case check.problem != nil || check.isInEffect:
+	case check.Problem != nil || check.IsInEffect:
 	case !isFreeze(request):
 		a = l.voteForChange(b, l.selectChange(b, request), request, isReplay)
 	//guard:reject I5 TestReplaysHaveNoEffect
@@ -53,7 +55,7 @@ func (l *Ledger) applyChange(request *logformat.Request, requestKey indexKey) an
 		l.applyFreeze(b, request)
 	}
 	if a.problem == nil || a.problem.Code == api.ProblemVersionConflict && !l.hasRule(rule.RememberedRejections) {
-		l.set(requestKey[:], nil)
+		l.store.Set(requestKey[:], nil)
 	}
 	return a
 }
@@ -64,28 +66,28 @@ func newReplayConflict(request *logformat.Request) *api.Problem {
 		api.HeaderTimestamp, request.Timestamp)
 }
 
-func newChange(request *logformat.Request) *ChangeRecord {
+func newChange(request *logformat.Request) *record.Change {
 	switch request.Kind {
 	case logformat.PutBusiness:
-		return newBusinessChange(request.Business, request.BusinessPolicy)
+		return record.NewBusinessChange(request.Business, request.BusinessPolicy)
 	case logformat.PutWalletPolicy:
-		return newWalletChange(request.Business, request.Wallet, request.WalletPolicy)
+		return record.NewWalletChange(request.Business, request.Wallet, request.WalletPolicy)
 	case logformat.PutWithdrawal:
-		return newWithdrawalChange(request.Business, request.Wallet, request.RequestID, request.Withdrawal)
+		return record.NewWithdrawalChange(request.Business, request.Wallet, request.RequestID, request.Withdrawal)
 	case logformat.CloseWallet:
-		return newChangeRecord(api.ChangeCloseWallet, request.Business, request.Wallet, nil)
+		return record.NewChange(api.ChangeCloseWallet, request.Business, request.Wallet, nil)
 	case logformat.RotateAgent:
-		return newRotationChange(request.Business, request.Rotation)
+		return record.NewRotationChange(request.Business, request.Rotation)
 	default:
-		return newCreationChange(request.Business, request.Wallets)
+		return record.NewCreationChange(request.Business, request.Wallets)
 	}
 }
 
-func (l *Ledger) createBusiness(request *logformat.Request) *business {
-	l.businessCount++
-	b := newBusiness(request.Business, l.businessCount)
-	b.eventHead = StartEventChain(l.clusterID, b.id)
-	l.set(l.makeBusinessKey(prefixBusinessID, b.number), codec.AppendBytes(nil, b.id))
+func (l *Ledger) createBusiness(request *logformat.Request) *state.Business {
+	l.meta.BusinessCount++
+	b := state.NewBusiness(request.Business, l.meta.BusinessCount)
+	b.EventHead = record.StartEventChain(l.store.ClusterID, b.ID)
+	l.store.Set(l.store.MakeBusinessKey(state.PrefixBusinessID, b.Number), codec.AppendBytes(nil, b.ID))
 	c := newChange(request)
 	c.Required, c.Calls = 1, []logformat.SignedCall{request.GetSignedCall()}
 	l.commitChange(b, c)
@@ -93,12 +95,12 @@ func (l *Ledger) createBusiness(request *logformat.Request) *business {
 }
 
 func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
-	if !l.acceptRecoveryNonce(freeze, freeze.AppendStatement(nil, l.clusterID, l.shard)) {
+	if !l.acceptRecoveryNonce(freeze, freeze.AppendStatement(nil, l.store.ClusterID, l.store.Shard)) {
 		return
 	}
-	for number := range l.businessCount {
+	for number := range l.meta.BusinessCount {
 		// A frozen business gets a new version too, which tells its admins and voids a pending unfreeze.
-		if b := l.loadBusinessByNumber(number + 1); b != nil {
+		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
 			c := l.newFreezeChange(b, "")
 			c.FreezeAll = &freeze
 			l.commitChange(b, c)
@@ -112,13 +114,13 @@ func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
 }
 
 // describeChangeInEffect returns the answer to an admin request that has taken effect.
-func (l *Ledger) describeChangeInEffect(b *business, request *logformat.Request) Outcome {
+func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Request) Outcome {
 	switch request.Kind {
 	case logformat.PutBusiness, logformat.FreezeBusiness:
-		if request.Kind == logformat.FreezeBusiness && !b.policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
-			return Outcome{BusinessPolicy: &api.BusinessPolicy{Version: b.policy.Version, Frozen: true}}
+		if request.Kind == logformat.FreezeBusiness && !b.Policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
+			return Outcome{BusinessPolicy: &api.BusinessPolicy{Version: b.Policy.Version, Frozen: true}}
 		}
-		return Outcome{BusinessPolicy: b.policy.BusinessPolicy}
+		return Outcome{BusinessPolicy: b.Policy.BusinessPolicy}
 	case logformat.PutWithdrawal:
 		return Outcome{Withdrawal: request.Withdrawal}
 	case logformat.RotateAgent:
@@ -126,6 +128,6 @@ func (l *Ledger) describeChangeInEffect(b *business, request *logformat.Request)
 	case logformat.CreateWallets:
 		return l.describeCreation(b, request)
 	default:
-		return Outcome{WalletPolicy: &l.loadWallet(b, request.Wallet).policy.WalletPolicy}
+		return Outcome{WalletPolicy: &l.store.LoadWallet(b, request.Wallet).Policy.WalletPolicy}
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -36,7 +39,7 @@ func TestBusinessMustBelongToTheShard(t *testing.T) {
 	manifest := *testManifest
 	manifest.ShardCount = 2
 	request := newEmptyFixture(t, 1).sign(platform, "PUT", "", newBusinessPolicy())
-	l := must(Open(Config{Manifest: &manifest, Shard: 1 - manifest.LocateShard("acme"), State: memorydisk.New().State(), Observer: &recorder{}, CacheBudget: NewCacheBudget(0)}))
+	l := must(Open(Config{Manifest: &manifest, Shard: 1 - manifest.LocateShard("acme"), State: memorydisk.New().State(), Observer: &recorder{}, CacheBudget: state.NewCacheBudget(0)}))
 	outcome, _, _ := l.Precheck(request, 0)
 	expectEqual(t, "outcome", summarize(outcome), "forbidden")
 }
@@ -62,7 +65,7 @@ func TestRolesOfReads(t *testing.T) {
 	getPayment := func(business, wallet, requestID string) func(api.Key) error {
 		return func(key api.Key) error { return getError(f.GetPayment(key, business, wallet, requestID, f.now)) }
 	}
-	list := func(call func(*Lister) error) func(api.Key) error {
+	list := func(call func(*query.Lister) error) func(api.Key) error {
 		return func(key api.Key) error { return call(f.openLister(key)) }
 	}
 	for i, c := range []struct {
@@ -76,12 +79,12 @@ func TestRolesOfReads(t *testing.T) {
 		{getPayment("acme", "w", "unknown"), missing + missing + missing + no + no},
 		{getPayment("acme", "unknown", "a"), missing + missing + no + no + no},
 		{getPayment("unknown", "w", "a"), no + no + no + missing + no},
-		{list(func(r *Lister) error { return getError(r.ListWallets("", "", "", 1)) }), ok + no + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListChanges("", 1)) }), ok + no + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListHistory("w", "", "", 1)) }), ok + no + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListEvents(0, 1)) }), ok + ok + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListPayments(api.PaymentFilter{}, "", 1)) }), ok + ok + no + no + no},
-		{list(func(r *Lister) error { return getError(r.ListPayments(api.PaymentFilter{Wallet: "w"}, "", 1)) }), ok + ok + ok + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListWallets("", "", "", 1)) }), ok + no + no + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListChanges("", 1)) }), ok + no + no + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListHistory("w", "", "", 1)) }), ok + no + no + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListEvents(0, 1)) }), ok + ok + no + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListPayments(api.PaymentFilter{}, "", 1)) }), ok + ok + no + no + no},
+		{list(func(r *query.Lister) error { return getError(r.ListPayments(api.PaymentFilter{Wallet: "w"}, "", 1)) }), ok + ok + ok + no + no},
 	} {
 		var results string
 		for _, caller := range callers {
@@ -119,7 +122,7 @@ func TestAdminQuorum(t *testing.T) {
 	f.expect(f.call(admin2, "PUT", "", removal.Pending.BusinessPolicy), "ok")
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 1 }), "pending")
 	f.expect(f.call(admin1, "POST", "/wallets", creation), "pending")
-	f.advance(ProposalLifetime * time.Millisecond)
+	f.advance(record.ProposalLifetime * time.Millisecond)
 	f.expect(f.call(admin2, "POST", "/wallets", creation), "pending")
 	expectEqual(t, "AwaitsKeys", f.call(admin1, "POST", "/wallets", creation).AwaitsKeys, true)
 }
@@ -129,7 +132,7 @@ func TestOneAdminCannotFillTheProposals(t *testing.T) {
 	f.confirmKeys(admin2)
 	f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 2 })
 	var commands []byte
-	for i := range MaxProposalsPerAdmin {
+	for i := range record.MaxProposalsPerAdmin {
 		commands = f.AppendRequest(commands, f.sign(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), fmt.Sprint(i))))
 	}
 	f.apply(commands)
@@ -139,7 +142,7 @@ func TestOneAdminCannotFillTheProposals(t *testing.T) {
 	f.expect(f.call(admin1, "POST", "/wallets", creation), "ok")
 	lister := f.openLister(admin1.key)
 	changes := collectPages(func(cursor string) (api.Page[api.Change], error) { return lister.ListChanges(cursor, 77) })
-	expectEqual(t, "pending changes", len(changes), MaxProposalsPerAdmin)
+	expectEqual(t, "pending changes", len(changes), record.MaxProposalsPerAdmin)
 }
 
 func TestReplaysHaveNoEffect(t *testing.T) {
@@ -176,7 +179,7 @@ func TestFreezeTakesOneAdminAndLiftingTheQuorum(t *testing.T) {
 
 func (f *fixture) signFreezeAll(signer, operator cluster.Operator, nonce uint64) []byte {
 	freeze := logformat.FreezeAll{Operator: operator, Nonce: nonce}
-	freeze.Signature = [64]byte(ed25519.Sign(newOperator(signer).private, freeze.AppendStatement(nil, f.clusterID, 0)))
+	freeze.Signature = [64]byte(ed25519.Sign(newOperator(signer).private, freeze.AppendStatement(nil, f.store.ClusterID, 0)))
 	return logformat.AppendFreezeAll(nil, freeze)
 }
 
@@ -211,7 +214,9 @@ func TestEditsKeepWalletPoliciesSatisfiable(t *testing.T) {
 
 func TestAgentExpiry(t *testing.T) {
 	f := newFixture(t)
-	f.editWallet(func(p *api.WalletPolicy) { p.AgentExpiry = map[api.Key]time.Time{agent1.key: convertTime(f.now + 1)} })
+	f.editWallet(func(p *api.WalletPolicy) {
+		p.AgentExpiry = map[api.Key]time.Time{agent1.key: record.ConvertTime(f.now + 1)}
+	})
 	f.expect(f.reserve("a", 300), "pending_approval")
 	expectEqual(t, "read ahead of log time", summarizeError(getError(f.GetWallet(agent1.key, "acme", "w", f.now+1))), "forbidden")
 	f.put(agent2, "other", f.newPayment("w", "other", 0, 501))

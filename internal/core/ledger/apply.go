@@ -49,10 +49,10 @@ func (l *Ledger) applyWindow(window []logformat.Command) {
 			l.applyCommand(command)
 			continue
 		}
-		if l.hasRule(rule.VerifiedRecords) && signatures[i].wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
+		if l.hasRule(rule.VerifiedRecords) && signatures[i].Wallet == nil && record.Signature != nil && l.findSealedPayment(record.Payment) != nil {
 			l.verifyRecords(window[i:], signatures[i:])
 		}
-		l.applyRecord(record, signatures[i].isValid)
+		l.applyRecord(record, signatures[i].IsValid)
 	}
 }
 
@@ -75,11 +75,11 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 	case *logformat.FreezeAll:
 		l.applyFreezeAll(*command)
 	case *logformat.Renumbering:
-		l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.clusterID, l.shard))
+		l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.store.ClusterID, l.store.Shard))
 	case *logformat.Divergence:
 		l.applyDivergence(command)
 	case *logformat.Checkpoint:
-		if l.err == nil {
+		if l.store.Err == nil {
 			l.observer.HandleCheckpoint(*command)
 		}
 	}

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -9,23 +11,23 @@ import (
 
 // resolveDecision returns the payment of an approver's decision or of a cancellation, or a problem.
 func (l *Ledger) resolveDecision(request *logformat.Request) answer {
-	allowed := roleApprover
+	allowed := state.RoleApprover
 	if request.Kind == logformat.CancelPayment {
-		allowed = roleAdmin | roleAgent
+		allowed = state.RoleAdmin | state.RoleAgent
 	}
 	p, problem := l.authorizePayment(request.Key, allowed, request.Business, request.Wallet, request.RequestID, l.getRequestTime(request))
 	switch {
 	case problem != nil || request.Kind == logformat.CancelPayment:
 	//guard:reject I1 TestNoSenderOfAPaymentCanApproveIt
-	case request.Key == p.record.Agent || request.Key == p.record.Submitter:
+	case request.Key == p.Record.Agent || request.Key == p.Record.Submitter:
 		problem = api.NewProblem(api.ProblemForbidden,
 			"key %s submitted payment %q, so it cannot decide on it", request.Key, request.RequestID)
 	//guard:reject I1 TestApprovals
-	case request.Intent != p.record.Intent:
+	case request.Intent != p.Record.Intent:
 		problem = newIntentConflict(p)
 	//guard:reject I1 TestVersion2LogsGiveTheirStates
-	case p.Phase.isAwaiting() && !l.hasRule(rule.DecisionOrder):
-		problem = p.checkDecisionOrder(request)
+	case p.Phase.IsAwaiting() && !l.hasRule(rule.DecisionOrder):
+		problem = checkDecisionOrder(p, request)
 	}
 	return answer{problem: problem, payment: p}
 }
@@ -35,12 +37,12 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	if a.problem != nil {
 		return a
 	}
-	p, r := a.payment, &a.payment.record
+	p, r := a.payment, &a.payment.Record
 	l.expireIfOverdue(p)
 	isOrdered := l.hasRule(rule.DecisionOrder) && request.Kind == logformat.DecidePayment
-	//guard:reject I3 TestApprovals only=isAwaiting
-	if !p.Phase.isAwaiting() {
-		if l.hasRule(rule.DecisionOrder) && p.Phase == PhaseSigning && l.checkNotRejected(request) == nil {
+	//guard:reject I3 TestApprovals only=IsAwaiting
+	if !p.Phase.IsAwaiting() {
+		if l.hasRule(rule.DecisionOrder) && p.Phase == record.PhaseSigning && l.checkNotRejected(request) == nil {
 			l.recordLateDecision(p, request)
 		}
 		return a
@@ -51,7 +53,7 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	}
 	defer l.updateDecisionSize(p)
 	if isOrdered {
-		if request.Decision == api.DecisionApprove && !hasCaller(r.Approvals, request.Key) {
+		if request.Decision == api.DecisionApprove && !record.HasCaller(r.Approvals, request.Key) {
 			if problem := l.checkApprovalLimits(p, request); problem != nil {
 				return answer{problem: problem}
 			}
@@ -75,23 +77,23 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 		l.refusePayment(p, refusal)
 		return a
 	}
-	if !hasCaller(r.Approvals, request.Key) {
-		r.addApproval(request.GetSignedCall())
+	if !record.HasCaller(r.Approvals, request.Key) {
+		addApproval(r, request.GetSignedCall())
 	}
 	l.markPaymentDirty(p)
-	phase, status := PhasePendingApproval, api.StatusPendingApproval
-	if p.recountApprovals(p.wallet.policy.CountRequiredApprovals(r.Intent.Amount)) {
-		phase, status = PhaseApproved, api.StatusApproved
+	phase, status := record.PhasePendingApproval, api.StatusPendingApproval
+	if p.RecountApprovals(p.Wallet.Policy.CountRequiredApprovals(r.Intent.Amount)) {
+		phase, status = record.PhaseApproved, api.StatusApproved
 	}
 	if phase != p.Phase {
-		if isOrdered && phase == PhaseApproved {
-			p.approvalCount++
+		if isOrdered && phase == record.PhaseApproved {
+			p.ApprovalCount++
 		}
 		l.detachPayment(p)
 		r.Status = status
 		l.enterPhase(p, phase)
-	} else if phase == PhaseApproved && l.err == nil {
-		l.observer.HandleEvent(p.business.id) // Reads may have reported it as pending since a policy change.
+	} else if phase == record.PhaseApproved && l.store.Err == nil {
+		l.observer.HandleEvent(p.Business.ID) // Reads may have reported it as pending since a policy change.
 	}
 	return a
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -30,7 +31,7 @@ func TestResumingAWaitingPaymentUsesNoQuota(t *testing.T) {
 // the given validity.
 func newApprovedBasePayment(t *testing.T) (*fixture, func(validity time.Duration) Outcome) {
 	f, base := newEmptyFixture(t, 1), evm.New(testManifest.Base)
-	f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainBase: base}
+	f.mirror, f.store.Chains = nil, map[api.Chain]chain.Chain{api.ChainBase: base}
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainBase, Bytes: [32]byte{1}}, Amount: 300}
 	document := newWalletPolicy()
 	document.Payees = []api.Address{intent.Payee}
@@ -38,7 +39,7 @@ func newApprovedBasePayment(t *testing.T) (*fixture, func(validity time.Duration
 	f.createWallets(document, "w")
 	transfer := chain.Transfer{Wallet: f.getWallet("w").Address, Payee: intent.Payee, Amount: intent.Amount}
 	putAuthorization := func(validity time.Duration) Outcome {
-		options := evm.AuthorizationOptions{ValidBefore: uint64(convertTime(f.now).Add(validity).Unix())}
+		options := evm.AuthorizationOptions{ValidBefore: uint64(record.ConvertTime(f.now).Add(validity).Unix())}
 		return f.put(agent1, "a", api.PaymentRequest{Intent: intent, Transaction: must(base.BuildAuthorization(transfer, options))})
 	}
 	putAuthorization(time.Minute)

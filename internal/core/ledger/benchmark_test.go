@@ -12,6 +12,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/node/storage"
@@ -40,7 +43,7 @@ func newBenchmarkPolicy(payeeCount int) api.WalletPolicy {
 	return document
 }
 
-// newLoadedFixture records paymentCount payments, spread unevenly over walletCount wallets. One in
+// newLoadedFixture records paymentCount payments, spread unevenly over WalletCount wallets. One in
 // a hundred is refused. An entry reserves payments, seals those of the entry before, and records
 // those before that.
 func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry int) (f *fixture, setupEntryCount int) {
@@ -56,7 +59,7 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 	for number := 0; number < paymentCount || f.index.byID.Len() > 0; {
 		var commands []byte
 		for _, p := range f.ListOpenPayments() {
-			if p.Phase == PhaseSealed {
+			if p.Phase == record.PhaseSealed {
 				commands = logformat.AppendRecord(commands, newRecord(*p.Seal))
 			} else {
 				commands = logformat.AppendSeal(commands, newSeal(p))
@@ -80,7 +83,7 @@ func newLoadedFixture(b *testing.B, walletCount, paymentCount, paymentsPerEntry 
 type discardingState struct{ disk.State }
 
 func (s discardingState) Get(key []byte) ([]byte, bool, error) {
-	if key[0] == prefixRequestID || key[0] == prefixPayload {
+	if key[0] == state.PrefixRequestID || key[0] == state.PrefixPayload {
 		return nil, false, nil
 	}
 	return s.State.Get(key)
@@ -114,7 +117,7 @@ func BenchmarkPayments(b *testing.B) {
 				for i, entry := range f.entries {
 					if i == setupEntryCount {
 						if f.check(l.Flush()); stateName == "none" {
-							l.state, l.reader = discardingState{l.state}, discardingState{l.state}
+							l.state, l.store.Reader = discardingState{l.state}, discardingState{l.state}
 						}
 						start = time.Now()
 					}
@@ -166,25 +169,25 @@ func BenchmarkLargeBusiness(b *testing.B) {
 	f, _ := newLoadedFixture(b, 40_000, 1_000_000, paymentsPerEntry)
 	f.entries = nil
 	runtime.GC()
-	listPayments := func(filter api.PaymentFilter) func(*Lister) error {
-		return func(r *Lister) error { return getError(r.ListPayments(filter, "", api.MaxPageSize)) }
+	listPayments := func(filter api.PaymentFilter) func(*query.Lister) error {
+		return func(r *query.Lister) error { return getError(r.ListPayments(filter, "", api.MaxPageSize)) }
 	}
 	for _, c := range []struct {
 		name string
-		list func(*Lister) error
+		list func(*query.Lister) error
 	}{
-		{"wallets", func(r *Lister) error { return getError(r.ListWallets("", "", "wallet-20000", api.MaxPageSize)) }},
-		{"wallets/no-match", func(r *Lister) error { return getError(r.ListWallets("", "absent", "", api.MaxPageSize)) }},
-		{"history", func(r *Lister) error { return getError(r.ListHistory("", "", "", api.MaxPageSize)) }},
-		{"history/kind", func(r *Lister) error {
+		{"wallets", func(r *query.Lister) error { return getError(r.ListWallets("", "", "wallet-20000", api.MaxPageSize)) }},
+		{"wallets/no-match", func(r *query.Lister) error { return getError(r.ListWallets("", "absent", "", api.MaxPageSize)) }},
+		{"history", func(r *query.Lister) error { return getError(r.ListHistory("", "", "", api.MaxPageSize)) }},
+		{"history/kind", func(r *query.Lister) error {
 			return getError(r.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize))
 		}},
-		{"events", func(r *Lister) error { return getError(r.ListEvents(500_000, api.MaxPageSize)) }},
+		{"events", func(r *query.Lister) error { return getError(r.ListEvents(500_000, api.MaxPageSize)) }},
 		{"payments", listPayments(api.PaymentFilter{})},
-		{"payments/until", listPayments(api.PaymentFilter{Until: convertTime(startTime + 100_000)})},
+		{"payments/until", listPayments(api.PaymentFilter{Until: record.ConvertTime(startTime + 100_000)})},
 		{"payments/refused", listPayments(api.PaymentFilter{Status: api.StatusRefused})},
 		{"payments/wallet", listPayments(api.PaymentFilter{Wallet: "wallet-00050"})},
-		{"payments/wallet-until", listPayments(api.PaymentFilter{Wallet: "wallet-00000", Until: convertTime(startTime + 100_000)})},
+		{"payments/wallet-until", listPayments(api.PaymentFilter{Wallet: "wallet-00000", Until: record.ConvertTime(startTime + 100_000)})},
 		{"payments/request-id", listPayments(api.PaymentFilter{RequestID: "absent"})},
 		{"payments/no-match", listPayments(api.PaymentFilter{Payee: newPayee(99)})},
 		{"payments/wallet-no-match", listPayments(api.PaymentFilter{Wallet: "wallet-00010", Payee: newPayee(99)})},

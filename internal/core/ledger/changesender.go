@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -11,14 +12,14 @@ import (
 // A platform key may create the business, and an admin who removed their own key may repeat that change.
 func (l *Ledger) CheckChangeSender(caller api.Key, businessID string) error {
 	l.TrimCaches()
-	return l.checkRead(l.authorizeChangeSender(caller, businessID))
+	return l.store.CheckRead(l.authorizeChangeSender(caller, businessID))
 }
 
 func (l *Ledger) authorizeChangeSender(caller api.Key, businessID string) *api.Problem {
-	if b := l.loadBusiness(businessID); l.isPlatformKey(caller) || b != nil && slices.Contains(b.senders, caller) {
+	if b := l.store.LoadBusiness(businessID); l.store.IsPlatformKey(caller) || b != nil && slices.Contains(b.Senders, caller) {
 		return nil
 	}
-	_, problem := l.authorizeBusiness(caller, roleAdmin, businessID)
+	_, problem := l.store.AuthorizeBusiness(caller, state.RoleAdmin, businessID)
 	return problem
 }
 

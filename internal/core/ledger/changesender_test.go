@@ -11,7 +11,7 @@ import (
 func TestUnparsedRequestIsOnlyRejected(t *testing.T) {
 	f := newFixture(t)
 	for expected, caller := range map[string]actor{"forbidden": agent1, "unavailable": admin1} {
-		request := must(logformat.NewUnparsedRequest(api.Hash(f.clusterID), "PUT", businessPath, caller.key, f.now, [64]byte{}, nil))
+		request := must(logformat.NewUnparsedRequest(api.Hash(f.store.ClusterID), "PUT", businessPath, caller.key, f.now, [64]byte{}, nil))
 		outcome, done, err := f.Precheck(request, f.now)
 		f.check(err)
 		f.expect(outcome, expected)
@@ -26,9 +26,9 @@ func TestOversizedCreationInTheLog(t *testing.T) {
 		Kind: logformat.CreateWallets, Target: businessPath + "/wallets", Key: admin1.key, Timestamp: f.now,
 		Body: must(api.Encode(newCreation(newBenchmarkPolicy(api.MaxItemsPerCreation/10), listIDs("x", 10)...))),
 	}
-	call.Signature = [64]byte(ed25519.Sign(admin1.private, api.AppendSigningText(nil, api.Hash(f.clusterID), "POST", call.Target, call.Timestamp, call.Body)))
+	call.Signature = [64]byte(ed25519.Sign(admin1.private, api.AppendSigningText(nil, api.Hash(f.store.ClusterID), "POST", call.Target, call.Timestamp, call.Body)))
 	request := must(call.ParseAt(logformat.EntryVersion1))
-	f.expect(Outcome{Problem: f.checkChange(request).problem}, "invalid_request") // the verdict under version 1
+	f.expect(Outcome{Problem: f.checkChange(request).Problem}, "invalid_request") // the verdict under version 1
 	f.apply(f.AppendRequest(nil, request))
 	f.expect(f.outcomes[request.Signature], "no outcome")
 }

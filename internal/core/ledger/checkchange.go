@@ -6,31 +6,23 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// A changeCheck is the result of checking an admin request against the current state.
-type changeCheck struct {
-	problem *api.Problem
-	// business is nil if the request creates it, or if the caller has no role in it.
-	business *business
-	// isInEffect means that the request repeats what is already the case.
-	isInEffect bool
-}
-
 // checkChange checks the caller's role and the content of an admin request against the current state,
 // which it does not change.
-func (l *Ledger) checkChange(request *logformat.Request) changeCheck {
+func (l *Ledger) checkChange(request *logformat.Request) state.ChangeCheck {
 	check := l.checkChangeByKind(request)
-	if check.problem == nil && !check.isInEffect && l.hasRule(rule.LockoutProtection) {
-		check.problem = newInvalidRequest(l.checkNewKeys(check.business, request))
+	if check.Problem == nil && !check.IsInEffect && l.hasRule(rule.LockoutProtection) {
+		check.Problem = newInvalidRequest(l.checkNewKeys(check.Business, request))
 	}
 	return check
 }
 
-func (l *Ledger) checkChangeByKind(request *logformat.Request) changeCheck {
+func (l *Ledger) checkChangeByKind(request *logformat.Request) state.ChangeCheck {
 	switch request.Kind {
 	case logformat.PutBusiness:
 		return l.checkBusinessPolicy(request)
@@ -39,8 +31,8 @@ func (l *Ledger) checkChangeByKind(request *logformat.Request) changeCheck {
 	case logformat.CreateWallets:
 		return l.checkCreation(request)
 	case logformat.FreezeWallet:
-		b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
-		return changeCheck{problem, b, problem == nil && w.policy.Frozen}
+		b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
+		return state.ChangeCheck{Problem: problem, Business: b, IsInEffect: problem == nil && w.Policy.Frozen}
 	case logformat.PutWithdrawal:
 		return l.checkWithdrawal(request)
 	case logformat.CloseWallet:
@@ -49,11 +41,11 @@ func (l *Ledger) checkChangeByKind(request *logformat.Request) changeCheck {
 		return l.checkRotation(request)
 	default:
 		//guard:require I1 TestPlatformOnlyFreezes TestVersion1KnowsNoWithdrawalRotationOrPlatformFreeze only=l.
-		if b := l.loadBusiness(request.Business); b != nil && l.hasRule(rule.PlatformFreeze) && l.isPlatformKey(request.Key) {
-			return changeCheck{business: b, isInEffect: b.policy.Frozen}
+		if b := l.store.LoadBusiness(request.Business); b != nil && l.hasRule(rule.PlatformFreeze) && l.store.IsPlatformKey(request.Key) {
+			return state.ChangeCheck{Business: b, IsInEffect: b.Policy.Frozen}
 		}
-		b, problem := l.authorizeBusiness(request.Key, roleAdmin, request.Business)
-		return changeCheck{problem, b, problem == nil && b.policy.Frozen}
+		b, problem := l.store.AuthorizeBusiness(request.Key, state.RoleAdmin, request.Business)
+		return state.ChangeCheck{Problem: problem, Business: b, IsInEffect: problem == nil && b.Policy.Frozen}
 	}
 }
 
@@ -73,69 +65,69 @@ func checkVersion(version, currentVersion uint64) *api.Problem {
 		version, currentVersion+1)
 }
 
-func (l *Ledger) checkBusinessPolicy(request *logformat.Request) changeCheck {
-	b, document, caller := l.loadBusiness(request.Business), request.BusinessPolicy, request.Key
+func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeCheck {
+	b, document, caller := l.store.LoadBusiness(request.Business), request.BusinessPolicy, request.Key
 	invalid := newInvalidRequest(policy.ValidateBusiness(document))
-	isAdmin, isPlatform := b.hasRole(caller, roleAdmin), l.isPlatformKey(caller)
+	isAdmin, isPlatform := b.HasRole(caller, state.RoleAdmin), l.store.IsPlatformKey(caller)
 	isCreation := isPlatform && (b == nil || document.Version == 1)
 	// The lengths are compared first, so that a small request does not hash a large policy.
-	isCurrent := b != nil && invalid == nil && document.Version == b.policy.Version &&
-		maps.EqualFunc(document.PayeeLists, b.policy.PayeeLists, func(sent, stored []api.Address) bool { return len(sent) == len(stored) }) &&
-		policy.HashBusiness(document) == policy.HashBusiness(b.policy.BusinessPolicy)
+	isCurrent := b != nil && invalid == nil && document.Version == b.Policy.Version &&
+		maps.EqualFunc(document.PayeeLists, b.Policy.PayeeLists, func(sent, stored []api.Address) bool { return len(sent) == len(stored) }) &&
+		policy.HashBusiness(document) == policy.HashBusiness(b.Policy.BusinessPolicy)
 	switch {
-	case isCurrent && (isAdmin || isCreation || slices.Contains(b.senders, caller)):
+	case isCurrent && (isAdmin || isCreation || slices.Contains(b.Senders, caller)):
 		// An admin who removed their own key can still retry.
-		return changeCheck{business: b, isInEffect: true}
+		return state.ChangeCheck{Business: b, IsInEffect: true}
 	//guard:reject I1 TestPlatformOnlyCreatesBusinesses TestBusinessMustBelongToTheShard
-	case !isAdmin && !isCreation || b == nil && l.manifest.LocateShard(request.Business) != l.shard:
-		return changeCheck{problem: newForbidden(caller, request.Business)}
+	case !isAdmin && !isCreation || b == nil && l.store.Manifest.LocateShard(request.Business) != l.store.Shard:
+		return state.ChangeCheck{Problem: state.NewForbidden(caller, request.Business)}
 	case invalid != nil:
-		return changeCheck{problem: invalid}
+		return state.ChangeCheck{Problem: invalid}
 	case b == nil:
-		return changeCheck{problem: checkVersion(document.Version, 0)}
+		return state.ChangeCheck{Problem: checkVersion(document.Version, 0)}
 	case !isAdmin:
-		return changeCheck{problem: api.NewProblem(api.ProblemVersionConflict,
+		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemVersionConflict,
 			"version is 1, but business %q already exists with another policy", request.Business)}
 	}
 	//guard:reject I5 TestPolicyVersionsAreConsecutive
-	if problem := checkVersion(document.Version, b.policy.Version); problem != nil {
-		return changeCheck{problem: problem, business: b}
+	if problem := checkVersion(document.Version, b.Policy.Version); problem != nil {
+		return state.ChangeCheck{Problem: problem, Business: b}
 	}
 	// Pending refusals are not charged yet, and have no payload keys. They exist only from logformat.EntryVersion3 on.
 	//guard:reject I4 TestRefusalsAreSupersededInBoundedSteps
-	if problem := l.checkNoPendingRefusals(b); problem != nil && !document.Frozen {
-		return changeCheck{problem: problem, business: b}
+	if problem := l.store.CheckNoPendingRefusals(b); problem != nil && !document.Frozen {
+		return state.ChangeCheck{Problem: problem, Business: b}
 	}
-	return changeCheck{problem: cmp.Or(b.checkDependencies(document), l.checkFreezeOrder(b, request, b.policy.Version, b.policy.Frozen)), business: b}
+	return state.ChangeCheck{Problem: cmp.Or(checkDependencies(&b.AdminState, document), l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen)), Business: b}
 }
 
-func (l *Ledger) checkWalletPolicy(request *logformat.Request) changeCheck {
-	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
+func (l *Ledger) checkWalletPolicy(request *logformat.Request) state.ChangeCheck {
+	b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
 	document := request.WalletPolicy
 	if problem == nil {
-		problem = newInvalidRequest(policy.ValidateWallet(document, w.chainID))
+		problem = newInvalidRequest(policy.ValidateWallet(document, w.ChainID))
 	}
 	if problem != nil {
-		return changeCheck{problem: problem}
+		return state.ChangeCheck{Problem: problem}
 	}
-	if document.Version == w.policy.Version && len(document.Payees) == len(w.policy.Payees) &&
-		policy.HashWallet(document) == policy.HashWallet(&w.policy.WalletPolicy) {
-		return changeCheck{business: b, isInEffect: true}
+	if document.Version == w.Policy.Version && len(document.Payees) == len(w.Policy.Payees) &&
+		policy.HashWallet(document) == policy.HashWallet(&w.Policy.WalletPolicy) {
+		return state.ChangeCheck{Business: b, IsInEffect: true}
 	}
 	//guard:reject I5 TestClosedWalletOnlyWithdraws
-	if w.isClosed {
-		return changeCheck{problem: api.NewProblem(api.ProblemInvalidRequest, "wallet %q is closed, and its policy cannot change", w.id)}
+	if w.IsClosed {
+		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemInvalidRequest, "wallet %q is closed, and its policy cannot change", w.ID)}
 	}
-	if problem = checkVersion(document.Version, w.policy.Version); problem == nil {
-		problem = cmp.Or(newInvalidRequest(b.policy.CheckWallet(document)), l.checkPolicySchema(w, request), l.checkFreezeOrder(b, request, w.policy.Version, w.policy.Frozen))
+	if problem = checkVersion(document.Version, w.Policy.Version); problem == nil {
+		problem = cmp.Or(newInvalidRequest(b.Policy.CheckWallet(document)), l.checkPolicySchema(w, request), l.checkFreezeOrder(b, request, w.Policy.Version, w.Policy.Frozen))
 	}
-	return changeCheck{problem: problem, business: b}
+	return state.ChangeCheck{Problem: problem, Business: b}
 }
 
 // checkPolicySchema returns a problem if request removes a key of w's policy that its client cannot know. Such
 // a client drops the key when it reads the policy, and sends the rest back.
-func (l *Ledger) checkPolicySchema(w *wallet, request *logformat.Request) *api.Problem {
-	key, schema := policy.FindRemovedKey(&w.policy.WalletPolicy, request.WalletPolicy)
+func (l *Ledger) checkPolicySchema(w *state.Wallet, request *logformat.Request) *api.Problem {
+	key, schema := policy.FindRemovedKey(&w.Policy.WalletPolicy, request.WalletPolicy)
 	//guard:reject I4 TestEarlierClientCannotRemoveAFeeCap
 	if l.hasRule(rule.PolicySchema) && request.GetPolicySchema() < schema {
 		return api.NewProblem(api.ProblemInvalidRequest,
@@ -150,12 +142,12 @@ func (l *Ledger) precheckChange(request *logformat.Request) (answer, bool) {
 		return answer{problem: l.rejectUnparsed(request)}, true
 	}
 	check := l.checkChange(request)
-	a := answer{problem: check.problem, business: check.business}
-	isDone := check.problem != nil && check.problem.Code != api.ProblemVersionConflict
+	a := answer{problem: check.Problem, business: check.Business}
+	isDone := check.Problem != nil && check.Problem.Code != api.ProblemVersionConflict
 	if request.Kind == logformat.CreateWallets {
-		isDone = check.problem != nil || check.isInEffect
+		isDone = check.Problem != nil || check.IsInEffect
 	}
-	if _, isLarge := measureRequest(request); isLarge && check.isInEffect && !isDone {
+	if _, isLarge := measureRequest(request); isLarge && check.IsInEffect && !isDone {
 		isDone = l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
 	}
 	if !isDone {

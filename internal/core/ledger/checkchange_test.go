@@ -21,7 +21,7 @@ func TestSmallEditOfTheCurrentVersionEncodesNoLargePolicy(t *testing.T) {
 		for range 10 { // The minimum excludes the allocations of other goroutines.
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			problem := f.checkChange(request).problem
+			problem := f.checkChange(request).Problem
 			runtime.ReadMemStats(&after)
 			minAllocatedBytes = min(minAllocatedBytes, after.TotalAlloc-before.TotalAlloc)
 			if problem == nil || problem.Code != api.ProblemVersionConflict {

@@ -2,18 +2,20 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func (l *Ledger) checkClosure(request *logformat.Request) changeCheck {
-	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
-	return changeCheck{problem, b, problem == nil && w.isClosed}
+func (l *Ledger) checkClosure(request *logformat.Request) state.ChangeCheck {
+	b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
+	return state.ChangeCheck{Problem: problem, Business: b, IsInEffect: problem == nil && w.IsClosed}
 }
 
 // closeWallet ends a wallet's payments and edits permanently. Its key and history remain, so the admins
 // can still withdraw what arrives later.
-func (l *Ledger) closeWallet(b *business, w *wallet, changeID api.Hash) {
-	w.isClosed = true
-	l.storeChange(b, newDerivedChange(b, w.id, w.policy.DeriveClosed(), changeID))
-	l.removeProposals(b, func(p *proposal) bool { return p.kind == api.ChangeWalletPolicy && p.wallet == w.id })
+func (l *Ledger) closeWallet(b *state.Business, w *state.Wallet, changeID api.Hash) {
+	w.IsClosed = true
+	l.storeChange(b, newDerivedChange(b, w.ID, w.Policy.DeriveClosed(), changeID))
+	l.removeProposals(b, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && p.Wallet == w.ID })
 }

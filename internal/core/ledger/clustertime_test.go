@@ -10,7 +10,7 @@ import (
 func TestRefusalQuotaNamesItsEndAndEndsInAnIdleShard(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil
-	f.loadWallet(f.loadBusiness("acme"), "w").refusalCount.Add(MaxRefusalsPerDay, f.now)
+	f.store.LoadWallet(f.store.LoadBusiness("acme"), "w").RefusalCount.Add(MaxRefusalsPerDay, f.now)
 	request := f.signPayment(agent1, "a", "a", 501)
 	for _, remaining := range []time.Duration{10 * time.Minute, time.Second} {
 		outcome, _, _ := f.Precheck(request, startTime+(10*time.Minute-remaining).Milliseconds())

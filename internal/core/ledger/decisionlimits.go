@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -34,8 +36,8 @@ func measureCalls(calls []logformat.SignedCall) (size, bodySize int) {
 
 // updateDecisionSize must follow each change to the decisions of an attached payment.
 func (l *Ledger) updateDecisionSize(p *Payment) {
-	r, total := &p.record, 0
-	if p.Phase.isReserved() && len(r.Approvals)+len(r.Retractions) > 0 {
+	r, total := &p.Record, 0
+	if p.Phase.IsReserved() && len(r.Approvals)+len(r.Retractions) > 0 {
 		for _, calls := range [...][]logformat.SignedCall{r.Approvals, r.Retractions, r.RetractedApprovals} {
 			size, _ := measureCalls(calls)
 			total += size
@@ -45,30 +47,30 @@ func (l *Ledger) updateDecisionSize(p *Payment) {
 }
 
 func (l *Ledger) setDecisionSize(p *Payment, size int) {
-	l.decisionSize += size - p.decisionSize
-	p.business.decisionSize += size - p.decisionSize
-	p.decisionSize = size
+	l.decisionSize += size - p.DecisionSize
+	p.Business.DecisionSize += size - p.DecisionSize
+	p.DecisionSize = size
 }
 
-func (l *Ledger) hasDecisionQuota(b *business) bool {
+func (l *Ledger) hasDecisionQuota(b *state.Business) bool {
 	const unit = api.MaxPaymentBodySize
-	return hasFairShare(b.decisionSize/unit, l.decisionSize/unit, maxDecisionBytesPerShard/unit)
+	return hasFairShare(b.DecisionSize/unit, l.decisionSize/unit, maxDecisionBytesPerShard/unit)
 }
 
 // checkApprovalLimits returns a problem if p has no room for request, an approval by a further key.
 func (l *Ledger) checkApprovalLimits(p *Payment, request *logformat.Request) *api.Problem {
-	_, bodySize := measureCalls(append(slices.Clip(p.record.Approvals), request.GetSignedCall()))
+	_, bodySize := measureCalls(append(slices.Clip(p.Record.Approvals), request.GetSignedCall()))
 	switch {
 	//guard:reject I7 TestDecisionsOfAShardAreBounded
-	case !l.hasDecisionQuota(p.business):
+	case !l.hasDecisionQuota(p.Business):
 		return newQuotaExceeded(decisionPollInterval, "the decisions on the waiting payments of business %q have %d bytes, its share of %d in a shard: "+
-			"complete or cancel some of them", p.business.id, p.business.decisionSize, maxDecisionBytesPerShard)
+			"complete or cancel some of them", p.Business.ID, p.Business.DecisionSize, maxDecisionBytesPerShard)
 	//guard:reject I7 TestApprovalsOfAPaymentAreBounded
 	case bodySize > maxApprovalBodyBytes:
 		return api.NewProblem(api.ProblemTooLarge, "the distinct approval bodies of payment %q would have %d bytes, expected at most %d: "+
 			"send it without white space, or have a padded approval retracted", request.RequestID, bodySize, maxApprovalBodyBytes)
 	//guard:reject I7 TestApprovalsOfAPaymentAreBounded
-	case p.Phase == PhasePendingApproval && p.approvalCount >= maxApprovalCount:
+	case p.Phase == record.PhasePendingApproval && p.ApprovalCount >= maxApprovalCount:
 		return api.NewProblem(api.ProblemTooLarge, "payment %q has lost its approval %d times: cancel it, and submit it under a new request ID",
 			request.RequestID, maxApprovalCount)
 	}
@@ -76,7 +78,7 @@ func (l *Ledger) checkApprovalLimits(p *Payment, request *logformat.Request) *ap
 }
 
 // addApproval lets equal bodies share their memory, as they share their stored bytes.
-func (r *PaymentRecord) addApproval(call logformat.SignedCall) {
+func addApproval(r *record.Payment, call logformat.SignedCall) {
 	if index := slices.IndexFunc(r.Approvals, func(c logformat.SignedCall) bool { return bytes.Equal(c.Body, call.Body) }); index >= 0 {
 		call.Body = r.Approvals[index].Body
 	}
@@ -85,7 +87,7 @@ func (r *PaymentRecord) addApproval(call logformat.SignedCall) {
 
 // trimRetractions drops the calls of the approvers that retracted first until the rest fit maxRetractionBytes.
 // It keeps those of latestApprover.
-func (r *PaymentRecord) trimRetractions(latestApprover api.Key) {
+func trimRetractions(r *record.Payment, latestApprover api.Key) {
 	sizes, total := map[api.Key]int{}, 0
 	for _, call := range slices.Concat(r.Retractions, r.RetractedApprovals) {
 		size := len(call.Key) + len(call.Signature) + len(call.Target) + len(call.Body)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -88,9 +89,9 @@ func TestRetractionsDoNotGrowAPaymentsRecord(t *testing.T) {
 		for i, approver := range f.replaceApprovers(generation, 10) {
 			f.expect(f.decideWithPadding(approver, api.DecisionApprove, 15000+10*generation+i), "approved")
 			f.expect(f.decideWithPadding(approver, api.DecisionRetract, 15000+10*generation+i), "pending_approval")
-			record := &f.ListOpenPayments()[0].record
-			if size := len(record.append(nil, f.now)); size > maxRetractionBytes+1000 || !hasCaller(record.Retractions, approver.key) {
-				t.Fatalf("the record has %d bytes, and retractions by %v", size, listCallers(record.Retractions))
+			decoded := &f.ListOpenPayments()[0].Record
+			if size := len(decoded.Append(nil, f.now)); size > maxRetractionBytes+1000 || !record.HasCaller(decoded.Retractions, approver.key) {
+				t.Fatalf("the record has %d bytes, and retractions by %v", size, record.ListCallers(decoded.Retractions))
 			}
 		}
 	}
@@ -140,12 +141,12 @@ func TestDecisionsOfAShardAreBounded(t *testing.T) {
 	f.decideWithPadding(approver1, api.DecisionApprove, 15000)
 	f.decideWithPadding(approver2, api.DecisionRetract, 15000)
 	f.check(f.Flush())
-	b := f.loadBusiness("acme")
-	expectEqual(t, "size in units of 15,000 bytes", b.decisionSize/15000, 2)
-	expectEqual(t, "size after a restart", openLedger(f.state, &recorder{}, 0).decisionSize, b.decisionSize)
+	b := f.store.LoadBusiness("acme")
+	expectEqual(t, "size in units of 15,000 bytes", b.DecisionSize/15000, 2)
+	expectEqual(t, "size after a restart", openLedger(f.state, &recorder{}, 0).decisionSize, b.DecisionSize)
 
 	const otherSize = maxDecisionBytesPerShard / 2
-	f.mirror, f.decisionSize, b.decisionSize = nil, f.decisionSize+otherSize, b.decisionSize+otherSize
+	f.mirror, f.decisionSize, b.DecisionSize = nil, f.decisionSize+otherSize, b.DecisionSize+otherSize
 	f.expect(f.decide(approver2, "a", api.DecisionApprove), "quota_exceeded")
 	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
 	expectEqual(t, "size after the retraction", f.decisionSize, otherSize)

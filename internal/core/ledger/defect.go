@@ -15,10 +15,10 @@ func (l *Ledger) recoverDefect(err *error) {
 	switch cause := recover().(type) {
 	case nil:
 	case runtime.Error:
-		if l.err == nil { // Otherwise a failed read may be the cause.
-			l.err = fmt.Errorf("%w at index %d: %w\n%s", ErrDefect, l.head.Index, cause, debug.Stack())
+		if l.store.Err == nil { // Otherwise a failed read may be the cause.
+			l.store.Err = fmt.Errorf("%w at index %d: %w\n%s", ErrDefect, l.meta.Head.Index, cause, debug.Stack())
 		}
-		*err = l.err
+		*err = l.store.Err
 	default:
 		panic(cause)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -18,7 +19,7 @@ func newSmallBasePayment(t *testing.T) (*fixture, func(validity time.Duration) a
 	intent.Amount = 1
 	transfer := chain.Transfer{Wallet: f.getWallet("w").Address, Payee: intent.Payee, Amount: intent.Amount}
 	return f, func(validity time.Duration) api.PaymentRequest {
-		options := evm.AuthorizationOptions{ValidBefore: uint64(convertTime(f.now).Add(validity).Unix()), Nonce: evm.DeriveNonce("b")}
+		options := evm.AuthorizationOptions{ValidBefore: uint64(record.ConvertTime(f.now).Add(validity).Unix()), Nonce: evm.DeriveNonce("b")}
 		return api.PaymentRequest{Intent: intent, Transaction: must(evm.New(testManifest.Base).BuildAuthorization(transfer, options))}
 	}
 }

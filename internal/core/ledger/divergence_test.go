@@ -18,16 +18,16 @@ import (
 
 func (f *fixture) applyRecovery(divergence logformat.Divergence, signers ...cluster.Operator) {
 	for _, signer := range signers {
-		divergence.Signatures[signer-1] = [64]byte(ed25519.Sign(newOperator(signer).private, divergence.AppendStatement(nil, f.clusterID, 0)))
+		divergence.Signatures[signer-1] = [64]byte(ed25519.Sign(newOperator(signer).private, divergence.AppendStatement(nil, f.store.ClusterID, 0)))
 	}
 	f.now += time.Minute.Milliseconds()
 	freeze := f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now)))
 	f.applyEntry(logformat.EncodeEntry(0, logformat.AppendDivergence(freeze, &divergence)))
 }
 
-// recoverWithUncommitted applies a recovery whose source had not committed the entries from startTime on.
+// recoverWithUncommitted applies a recovery whose source had not committed the entries from StartTime on.
 func (f *fixture) recoverWithUncommitted(startTime int64) {
-	f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
+	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
 }
 
 func (f *fixture) expectCursorConflict(cursor uint64) {
@@ -54,7 +54,7 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 		f.expectUnknownOutcome(f.getPayment("rejected"))
 		f.expectUnknownOutcome(f.getPayment("frozen"))
 		f.expect(f.getPayment("committed"), "per_payment_limit_exceeded")
-		expectEqual(t, "next expiry", f.GetNextExpiry(), f.head.Time)
+		expectEqual(t, "next expiry", f.GetNextExpiry(), f.meta.Head.Time)
 		f.advance(downtime)
 		f.expectBudget(307, 0)
 
@@ -83,8 +83,8 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 func TestDivergenceNeedsThreeSignaturesAndItsIndex(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("refused", 1_000_000)
-	f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
-	f.applyRecovery(logformat.Divergence{Index: f.head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
+	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
+	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
 	f.expect(f.getPayment("refused"), "per_payment_limit_exceeded")
 }
 
@@ -99,20 +99,20 @@ func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
 			expectEqual(t, "later events", len(later), len(events)-position-1)
 		}
 		earlier = append(earlier, events...)
-		f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
+		f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
 		for _, event := range earlier {
 			f.expectCursorConflict(event.Sequence)
 			f.expectCursorConflict(event.Sequence + 100)
 		}
 		// This cursor is from a recovery that the log does not have.
-		f.expectCursorConflict(f.sequenceOffset - 1000)
+		f.expectCursorConflict(f.meta.SequenceOffset - 1000)
 	}
 }
 
 func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
 	f := newFixture(t)
 	for _, lossTime := range []uint64{2000, 1000, 3000} {
-		f.applyRecovery(logformat.Divergence{Index: f.head.Index + 1, LossTime: lossTime}, 3, 4, 5)
+		f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: lossTime}, 3, 4, 5)
 	}
 	var lossTimes []int64
 	events, _ := f.readEventsAfter(0)
@@ -132,12 +132,12 @@ func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 		f, _ := replayVersion2Log(t, archive, file.Name)
 		f.recoverWithUncommitted(1)
 		f.advance(time.Second)
-		for number := range f.businessCount {
-			b := f.loadBusinessByNumber(number + 1)
-			for position := uint64(1); position <= b.eventCount; position++ {
-				if event, _ := f.loadEvent(b, position); event.Payment != nil && event.Payment.Status == api.StatusRefused {
+		for number := range f.meta.BusinessCount {
+			b := f.store.LoadBusinessByNumber(number + 1)
+			for position := uint64(1); position <= b.EventCount; position++ {
+				if event, _ := f.store.LoadEvent(b, position); event.Payment != nil && event.Payment.Status == api.StatusRefused {
 					supersededCount++
-					expectEqual(t, "the refusal is superseded", f.findSupersedingEvent(b, position, event) != 0, true)
+					expectEqual(t, "the refusal is superseded", f.store.FindSupersedingEvent(b, position, event) != 0, true)
 				} else if event.Payment != nil && event.Payment.SupersedesRefusal() {
 					supersedingCount++
 				}
@@ -171,9 +171,9 @@ func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
 	}
 	expectBoundedStep := func(applyEntry func()) {
 		t.Helper()
-		previousCount := f.loadBusiness("acme").eventCount
-		if applyEntry(); f.loadBusiness("acme").eventCount > previousCount+maxEventsPerEntry {
-			t.Fatalf("one entry appended %d events, expected at most %d", f.loadBusiness("acme").eventCount-previousCount, maxEventsPerEntry)
+		previousCount := f.store.LoadBusiness("acme").EventCount
+		if applyEntry(); f.store.LoadBusiness("acme").EventCount > previousCount+maxEventsPerEntry {
+			t.Fatalf("one entry appended %d events, expected at most %d", f.store.LoadBusiness("acme").EventCount-previousCount, maxEventsPerEntry)
 		}
 		f.expectUnknownOutcome(f.getPayment("oldest"))
 		for _, event := range must(f.openLister(admin1.key).ListEvents(0, 100)).Items {
@@ -244,11 +244,11 @@ func TestBusinessesWithoutPendingRefusalsDoNotShortenAStep(t *testing.T) {
 		f.reserve(id, 1_000_000)
 	}
 	f.recoverWithUncommitted(1)
-	// A step does not load a business without pendingRefusals, so the others need no records.
-	f.businessCount = supersessionStepSize
+	// A step does not load a business without PendingRefusals, so the others need no records.
+	f.meta.BusinessCount = supersessionStepSize
 	f.advance(time.Second)
 	f.advance(time.Second)
-	expectEqual(t, "businesses with pending refusals", f.supersession.businessCount, 0)
+	expectEqual(t, "businesses with pending refusals", f.meta.Supersession.BusinessCount, 0)
 }
 
 func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {

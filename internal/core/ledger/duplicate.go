@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
@@ -17,20 +18,20 @@ import (
 //
 // The first way halves the keys that a payment stores and looks up (journal/hashed-keys.md).
 
-// findDuplicate returns the open or sealed payment that has the accepted payload, or nil. payloadKey is
+// findDuplicate returns the open or sealed payment that has the accepted payload, or nil. PayloadKey is
 // the key that c needs, or zero if its memo serves.
-func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicate *Payment, payloadKey indexKey) {
+func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicate *Payment, payloadKey state.IndexKey) {
 	w := c.wallet
 	hasMemo := l.hasRule(rule.MemoIndex) && len(accepted.Memo) > 0
 	hasOwnMemo := hasMemo && string(accepted.Memo) == c.requestID
-	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo only=hasNoPayloadKeys
-	if !hasOwnMemo || !w.hasNoPayloadKeys {
-		payloadKey = makeWalletIndexKey(prefixPayload, w.walletKey, accepted.Payload)
+	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo only=HasNoPayloadKeys
+	if !hasOwnMemo || !w.HasNoPayloadKeys {
+		payloadKey = state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, accepted.Payload)
 		l.prefetcher.prefetchKey(payloadKey)
 		duplicate = l.findPayment(c.business, w, payloadKey)
 	}
 	if hasOwnMemo {
-		return duplicate, indexKey{}
+		return duplicate, state.IndexKey{}
 	}
 	//guard:reject I3 TestDuplicateIsFoundWhateverItsMemo
 	if hasMemo && duplicate == nil {
@@ -40,21 +41,21 @@ func (l *Ledger) findDuplicate(c *candidate, accepted *chain.Accepted) (duplicat
 }
 
 func (l *Ledger) findDuplicateByMemo(c *candidate, accepted *chain.Accepted) *Payment {
-	p := l.findPayment(c.business, c.wallet, makeWalletIndexKey(prefixRequestID, c.wallet.walletKey, accepted.Memo))
-	if p == nil || p.record.Status == api.StatusRefused {
+	p := l.findPayment(c.business, c.wallet, state.MakeWalletIndexKey(state.PrefixRequestID, c.wallet.WalletKey, accepted.Memo))
+	if p == nil || p.Record.Status == api.StatusRefused {
 		return nil
 	}
-	if payload, err := c.wallet.chain.DerivePayload(p.transaction); err == nil && !bytes.Equal(payload, accepted.Payload) {
+	if payload, err := c.wallet.Chain.DerivePayload(p.Transaction); err == nil && !bytes.Equal(payload, accepted.Payload) {
 		return nil
 	}
 	return p
 }
 
 // recordPayloadKey records that a payment of w has a payload key.
-func (s *store) recordPayloadKey(w *wallet) {
-	if w.hasNoPayloadKeys {
-		w.hasNoPayloadKeys = false
+func recordPayloadKey(s *state.Store, w *state.Wallet) {
+	if w.HasNoPayloadKeys {
+		w.HasNoPayloadKeys = false
 		//guard:effect I3 TestDuplicateIsFoundWhateverItsMemo
-		s.saveWalletRecord(w.walletKey, w.walletRecord)
+		s.SaveWalletRecord(w.WalletKey, w.WalletRecord)
 	}
 }

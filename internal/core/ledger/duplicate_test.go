@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -25,7 +26,7 @@ func TestDuplicateIsFoundWhateverItsMemo(t *testing.T) {
 			}
 			body := f.newPayment("w", memo, 0, 1)
 			dryRun, outcome := must(f.CheckPayment(agent1.key, "acme", "w", body, f.now)), f.put(agent1, requestID, body)
-			if holder := holders[memo]; holder != nil && holder.record.Status != api.StatusRefused {
+			if holder := holders[memo]; holder != nil && holder.Record.Status != api.StatusRefused {
 				f.expect(outcome, "duplicate_transaction")
 				expectEqual(t, "reason of the dry run", dryRun.Reason, outcome.Payment.Reason)
 				continue
@@ -49,11 +50,11 @@ func TestPaymentWithItsOwnMemoStoresNoPayloadKey(t *testing.T) {
 		f.expect(f.finish(f.put(agent1, fmt.Sprint("id", expectedCount), f.newPayment("w", memo, 0, 1))), "signed")
 		f.check(f.Flush())
 		keyCount := 0
-		f.scan([]byte{prefixPayload}, nil, false, func(_, _ []byte) bool {
+		f.store.Scan([]byte{state.PrefixPayload}, nil, false, func(_, _ []byte) bool {
 			keyCount++
 			return true
 		})
 		expectEqual(t, "number of payload keys", keyCount, expectedCount)
 	}
-	expectEqual(t, "hasNoPayloadKeys of a wallet of version 1", replayGoldenLog(t).loadWallet(f.loadBusiness("acme"), "w").hasNoPayloadKeys, false)
+	expectEqual(t, "hasNoPayloadKeys of a wallet of version 1", replayGoldenLog(t).store.LoadWallet(f.store.LoadBusiness("acme"), "w").HasNoPayloadKeys, false)
 }

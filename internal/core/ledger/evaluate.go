@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -29,16 +29,16 @@ const (
 // are zero.
 type verdict struct {
 	refusal *policy.Refusal
-	transactionTerms
+	record.TransactionTerms
 	payload           []byte
-	payloadKey        indexKey
+	payloadKey        state.IndexKey
 	approvalsRequired int
 }
 
 // A candidate is a payment under evaluation. Its own reservation, if any, must be detached.
 type candidate struct {
-	business *business
-	wallet   *wallet
+	business *state.Business
+	wallet   *state.Wallet
 	intent   *api.Intent
 	// requestID is empty in a dry run.
 	requestID string
@@ -54,11 +54,11 @@ type candidate struct {
 func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 	b, w := c.business, c.wallet
 	//guard:reject I5 TestStaleSealEvaluatesAgain
-	if refusal := policy.CheckFrozen(b.policy, w.policy); refusal != nil {
+	if refusal := policy.CheckFrozen(b.Policy, w.Policy); refusal != nil {
 		return verdict{refusal: refusal}
 	}
 	//guard:reject I5 TestRemovedAgentsApprovedPaymentIsRefusedInEntryVersion1
-	if refusal := policy.CheckAgents(w.policy, now, c.agents...); refusal != nil {
+	if refusal := policy.CheckAgents(w.Policy, now, c.agents...); refusal != nil {
 		return verdict{refusal: refusal}
 	}
 	if !c.skipsTransaction {
@@ -67,41 +67,41 @@ func (l *Ledger) evaluate(c candidate, now int64) (v verdict) {
 		}
 	}
 	//guard:reject I1 TestRefusalsAreFinal
-	if refusal := policy.CheckPayee(b.policy, w.policy, w.address, c.intent.Payee); refusal != nil {
+	if refusal := policy.CheckPayee(b.Policy, w.Policy, w.Address, c.intent.Payee); refusal != nil {
 		return verdict{refusal: refusal}
 	}
-	usage := w.getUsage(b, now)
-	if b.policy.DailyCap == nil && l.hasRule(rule.SaturatingTotals) {
-		usage.BusinessTotal = b.reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
+	usage := w.GetUsage(b, now)
+	if b.Policy.DailyCap == nil && l.hasRule(rule.SaturatingTotals) {
+		usage.BusinessTotal = b.Reserved // Only this sum must fit an Amount. Unknown outcomes can saturate the signed total.
 	}
-	if w.spending.NeedsPayeeTotal(w.policy, &c.intent.Payee, now) {
-		total, _ := l.loadPayeeTotal(w, c.intent.Payee)
+	if w.Spending.NeedsPayeeTotal(w.Policy, &c.intent.Payee, now) {
+		total, _ := l.store.LoadPayeeTotal(w, c.intent.Payee)
 		usage.PayeeTotal = total.Get(now)
 	}
 	//guard:reject I4 TestEveryCapCountsSignedAndReservedAmounts
-	if refusal := policy.CheckLimits(b.policy, w.policy, c.intent, usage, now); refusal != nil {
+	if refusal := policy.CheckLimits(b.Policy, w.Policy, c.intent, usage, now); refusal != nil {
 		return verdict{refusal: refusal}
 	}
-	if v.fee > 0 {
+	if v.Fee > 0 {
 		//guard:reject I4 TestFeeCap
-		if fees := w.computeFeeBudget(b, now); v.fee > fees.Remaining {
+		if fees := w.ComputeFeeBudget(b, now); v.Fee > fees.Remaining {
 			return verdict{refusal: &policy.Refusal{Code: api.ReasonFeeCapExceeded, Limit: fees.DailyCap, Remaining: fees.Remaining}}
 		}
 	}
-	v.approvalsRequired = w.policy.CountRequiredApprovals(c.intent.Amount)
+	v.approvalsRequired = w.Policy.CountRequiredApprovals(c.intent.Amount)
 	return v
 }
 
 func (l *Ledger) checkTransaction(c candidate, now int64) verdict {
-	w, limits := c.wallet, c.wallet.policy.GetChainLimits(now)
+	w, limits := c.wallet, c.wallet.Policy.GetChainLimits(now)
 	limits.AllowsUnexecutable = !l.hasRule(rule.ExecutableTransactions)
-	return l.checkTransfer(c, w.makeTransfer(c.intent), limits)
+	return l.checkTransfer(c, w.MakeTransfer(c.intent), limits)
 }
 
 // checkTransfer accepts c's transaction if it makes transfer within limits, and no other payment has it.
 func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chain.Limits) verdict {
 	w := c.wallet
-	accepted, reason := w.chain.Check(c.transaction, transfer, limits)
+	accepted, reason := w.Chain.Check(c.transaction, transfer, limits)
 	//guard:reject I1 TestRefusalsAreFinal
 	if reason != nil {
 		return verdict{refusal: &policy.Refusal{Code: reason.Code, ChainLimits: limits}}
@@ -109,26 +109,26 @@ func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chai
 	duplicate, key := l.findDuplicate(&c, &accepted)
 	//guard:reject I3 TestRefusalsAreFinal
 	if duplicate != nil {
-		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.record.RequestID}}
+		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.Record.RequestID}}
 	}
 	v := verdict{payload: accepted.Payload, payloadKey: key}
 	if l.hasRule(rule.TransactionTerms) {
-		v.transactionTerms = transactionTerms{accepted.Fee, accepted.ValidUntil, key == indexKey{}}
+		v.TransactionTerms = record.TransactionTerms{Fee: accepted.Fee, ValidUntil: accepted.ValidUntil, HasOwnMemo: key == state.IndexKey{}}
 	}
 	return v
 }
 
-func (l *Ledger) hasRefusalQuota(w *wallet, now int64) bool {
-	return w.refusalCount.Get(now) < MaxRefusalsPerDay
+func (l *Ledger) hasRefusalQuota(w *state.Wallet, now int64) bool {
+	return w.RefusalCount.Get(now) < MaxRefusalsPerDay
 }
 
-func (l *Ledger) hasAwaitingQuota(b *business, w *wallet) bool {
+func (l *Ledger) hasAwaitingQuota(b *state.Business, w *state.Wallet) bool {
 	hasRoomInShard := l.awaitingCount < MaxAwaitingPerShard
 	if l.hasRule(rule.FairAwaitingQuota) {
-		hasRoomInShard = hasFairShare(b.awaitingCount, l.awaitingCount, MaxAwaitingPerShard)
+		hasRoomInShard = hasFairShare(b.AwaitingCount, l.awaitingCount, MaxAwaitingPerShard)
 	}
 	//guard:require I7 TestQuotasGive429AndLeaveNoRecord TestBusinessAndShardBoundPendingPayments
-	return w.awaitingCount < MaxAwaitingPerWallet && b.awaitingCount < MaxAwaitingPerBusiness && hasRoomInShard
+	return w.AwaitingCount < MaxAwaitingPerWallet && b.AwaitingCount < MaxAwaitingPerBusiness && hasRoomInShard
 }
 
 func (l *Ledger) hasSigningQuota() bool {
@@ -136,13 +136,13 @@ func (l *Ledger) hasSigningQuota() bool {
 }
 
 // checkQuotas returns a problem if the ledger may not record a new payment that has verdict v.
-func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api.Problem {
+func (l *Ledger) checkQuotas(b *state.Business, w *state.Wallet, v *verdict, now int64) *api.Problem {
 	switch {
 	//guard:reject I7 TestQuotasGive429AndLeaveNoRecord
 	case v.refusal != nil && !l.hasRefusalQuota(w, now) && !l.mayHaveLostPayments(b):
 		return newQuotaExceeded(policy.GetNextMidnight(now)-now,
 			"wallet %q has used its %d refusals for this UTC day, so this payment was not recorded; it is not allowed now: %s",
-			w.id, MaxRefusalsPerDay, v.refusal.Code)
+			w.ID, MaxRefusalsPerDay, v.refusal.Code)
 	case v.refusal == nil && v.approvalsRequired > 0 && !l.hasAwaitingQuota(b, w):
 		return newQuotaExceeded(decisionPollInterval,
 			"too many payments wait for approval: the limits are %d a wallet, %d a business, and a fair share of %d a shard",
@@ -157,14 +157,14 @@ func (l *Ledger) checkQuotas(b *business, w *wallet, v *verdict, now int64) *api
 // reevaluatePayment evaluates a detached payment again, for request.
 func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 	//guard:reject I5 TestFreezeCancelsAnUnsealedWithdrawal
-	if p.record.Withdrawal != nil { // Its authorization held only under the earlier policies.
+	if p.Record.Withdrawal != nil { // Its authorization held only under the earlier policies.
 		l.applyVerdict(p, request, &verdict{refusal: &policy.Refusal{Code: api.ReasonCanceled}})
 		return
 	}
 	v := l.evaluate(candidate{
-		business: p.business, wallet: p.wallet, intent: &p.record.Intent, requestID: p.record.RequestID, transaction: p.transaction,
-		agents: []api.Key{p.record.Agent, p.record.Submitter},
-	}, l.head.Time)
+		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: p.Transaction,
+		agents: []api.Key{p.Record.Agent, p.Record.Submitter},
+	}, l.meta.Head.Time)
 	l.applyVerdict(p, request, &v)
 }
 
@@ -172,57 +172,44 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 // payment, or reserves its amount and moves it to PhaseSigning or, if it lacks approvals, to
 // PhasePendingApproval.
 func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict) {
-	r, now := &p.record, l.head.Time
-	r.PolicyVersion, r.EvaluationIndex, r.EvaluatedAt = getPolicyVersion(p.business, p.wallet), l.head.Index, now
+	r, now := &p.Record, l.meta.Head.Time
+	r.PolicyVersion, r.EvaluationIndex, r.EvaluatedAt = state.GetPolicyVersion(p.Business, p.Wallet), l.meta.Head.Index, now
 	//guard:reject I3 TestLostRequestIDsEndWithAnUnknownOutcome only=mayHaveLost
-	if v.refusal != nil || l.mayHaveLostPayments(p.business) {
+	if v.refusal != nil || l.mayHaveLostPayments(p.Business) {
 		l.refusePayment(p, v.refusal)
 		return
 	}
 	if p.ID == 0 {
-		l.lastPayment++
-		p.ID = l.lastPayment
+		l.meta.LastPayment++
+		p.ID = l.meta.LastPayment
 	}
-	if p.payloadKey, p.transactionTerms = v.payloadKey, v.transactionTerms; !p.hasOwnMemo {
-		l.recordPayloadKey(p.wallet)
+	if p.PayloadKey, p.TransactionTerms = v.payloadKey, v.TransactionTerms; !p.HasOwnMemo {
+		recordPayloadKey(&l.store, p.Wallet)
 	}
-	l.setEvaluation(p, request, v.payload)
-	if p.recountApprovals(v.approvalsRequired) {
+	l.store.SetEvaluation(p, request, v.payload)
+	if p.RecountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout
-		l.enterPhase(p, PhaseSigning)
+		l.enterPhase(p, record.PhaseSigning)
 		return
 	}
 	//guard:reject I1 TestStopDuringSigningPreventsAReturnToPendingApproval
-	if p.hasLateStop { // It is set only from entry version 3 on.
+	if p.HasLateStop { // It is set only from entry version 3 on.
 		l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(r.Status)})
 		return
 	}
-	if p.approvalDeadline == 0 {
-		p.approvalDeadline = now + p.wallet.policy.GetApprovalTimeout()
+	if p.ApprovalDeadline == 0 {
+		p.ApprovalDeadline = now + p.Wallet.Policy.GetApprovalTimeout()
 	}
-	r.Status, r.ExpiresAt = api.StatusPendingApproval, p.approvalDeadline
-	l.enterPhase(p, PhasePendingApproval)
+	r.Status, r.ExpiresAt = api.StatusPendingApproval, p.ApprovalDeadline
+	l.enterPhase(p, record.PhasePendingApproval)
 	l.expireIfOverdue(p)
 }
 
-// recountApprovals drops the votes of keys that are no longer approvers, and reports whether the
-// rest meet required.
-func (p *Payment) recountApprovals(required int) bool {
-	r := &p.record
-	r.Approvals = slices.DeleteFunc(r.Approvals, func(call logformat.SignedCall) bool {
-		//guard:reject I1 TestApprovals
-		return !p.business.policy.IsApprover(call.Key)
-	})
-	r.ApprovalsRequired = required
-	//guard:require I1 TestApprovals
-	return len(r.Approvals) >= required
-}
-
 // enterPhase attaches a detached payment in phase, and reports that to the hash chain and the Observer.
-func (l *Ledger) enterPhase(p *Payment, phase Phase) {
+func (l *Ledger) enterPhase(p *Payment, phase record.Phase) {
 	l.attachPayment(p, phase)
-	if phase.isAwaiting() {
-		l.appendEvent(p.business, Event{Payment: &p.record})
+	if phase.IsAwaiting() {
+		l.appendEvent(p.Business, record.Event{Payment: &p.Record})
 	}
 	l.verdicts = append(append(l.verdicts, verdictPhase, byte(phase)), p.Evaluation.Digest[:]...)
 	l.markPaymentDirty(p)
@@ -230,17 +217,17 @@ func (l *Ledger) enterPhase(p *Payment, phase Phase) {
 }
 
 func (l *Ledger) reportPayment(p *Payment) {
-	if l.err == nil {
+	if l.store.Err == nil {
 		l.observer.HandlePayment(p)
 	}
 }
 
 // refusePayment makes a detached, unsealed payment final.
 func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
-	r := &p.record
-	r.Status, r.Refusal, r.ExpiresAt, r.DecidedAt = api.StatusRefused, refusal, 0, l.head.Time
+	r := &p.Record
+	r.Status, r.Refusal, r.ExpiresAt, r.DecidedAt = api.StatusRefused, refusal, 0, l.meta.Head.Time
 	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-	if l.mayHaveLostPayments(p.business) {
+	if l.mayHaveLostPayments(p.Business) {
 		l.markOutcomeUnknown(p)
 		l.chargeUnknownOutcome(p)
 	}
@@ -249,23 +236,23 @@ func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 
 // finishPayment stores a detached payment whose record has its final status.
 func (l *Ledger) finishPayment(p *Payment) {
-	b, w := p.business, p.wallet
-	p.Phase = PhaseFinal
-	links, sequence := eventLinks{inWallet: w.lastPayment}, b.eventCount+1
-	w.lastPayment = sequence
-	if p.record.Status != api.StatusSigned {
-		links.inBusiness, links.inSubset = b.lastUnsigned, w.lastUnsigned
-		b.lastUnsigned, w.lastUnsigned = sequence, sequence
+	b, w := p.Business, p.Wallet
+	p.Phase = record.PhaseFinal
+	links, sequence := record.EventLinks{InWallet: w.LastPayment}, b.EventCount+1
+	w.LastPayment = sequence
+	if p.Record.Status != api.StatusSigned {
+		links.InBusiness, links.InSubset = b.LastUnsigned, w.LastUnsigned
+		b.LastUnsigned, w.LastUnsigned = sequence, sequence
 	}
 	l.markWalletDirty(w)
 	l.deleteOpenRecord(p)
-	if p.requestKey != (indexKey{}) { // The key of a superseded refusal is stored already.
-		l.index.addFinal(p.requestKey, sequence)
+	if p.RequestKey != (state.IndexKey{}) { // The key of a superseded refusal is stored already.
+		l.index.addFinal(p.RequestKey, sequence)
 	}
-	if p.record.Status != api.StatusRefused && p.payloadKey != (indexKey{}) {
-		l.index.addFinal(p.payloadKey, sequence)
+	if p.Record.Status != api.StatusRefused && p.PayloadKey != (state.IndexKey{}) {
+		l.index.addFinal(p.PayloadKey, sequence)
 	}
-	l.appendEvent(b, Event{Payment: &p.record, links: links})
+	l.appendEvent(b, record.Event{Payment: &p.Record, Links: links})
 	if p.ID != 0 {
 		l.reportPayment(p)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
@@ -14,12 +15,12 @@ import (
 func (l *Ledger) HasExecuted(request *logformat.Request) (bool, error) {
 	l.TrimCaches()
 	isExecuted := l.hasExecuted(request)
-	return isExecuted, l.err
+	return isExecuted, l.store.Err
 }
 
 func (l *Ledger) hasExecuted(request *logformat.Request) bool {
 	if request.Kind != logformat.DecidePayment && request.Kind != logformat.CancelPayment && request.Kind != logformat.SignWithdrawal {
-		_, isStored := l.get(l.copyIndexKey(makeAdminRequestKey(request.AppendSigningText(nil, l.clusterID), request.Key)))
+		_, isStored := l.store.Get(l.store.CopyIndexKey(makeAdminRequestKey(request.AppendSigningText(nil, l.store.ClusterID), request.Key)))
 		// Entry version 1 also stores rejected edits under that key.
 		return isStored && l.hasRule(rule.RememberedRejections) || l.hasAcknowledgement(api.HashAcknowledgementLeaf(request.Key, request.Signature))
 	}
@@ -27,13 +28,13 @@ func (l *Ledger) hasExecuted(request *logformat.Request) bool {
 	if p == nil {
 		return false
 	}
-	r := &p.record
+	r := &p.Record
 	if request.Kind == logformat.SignWithdrawal { // A current admin's copy gets the payment, so its problem is about other bytes.
-		return r.Withdrawal != nil && r.Submitter == request.Key && !l.loadBusiness(request.Business).hasRole(request.Key, roleAdmin)
+		return r.Withdrawal != nil && r.Submitter == request.Key && !l.store.LoadBusiness(request.Business).HasRole(request.Key, state.RoleAdmin)
 	}
 	if request.Kind == logformat.DecidePayment {
-		times := p.findDecisionTimes(request.Key) // A stored final payment has none.
-		if times != nil && times.mayHaveAccepted(request) || times == nil && request.Timestamp < r.findVoidTimestamp(request.Key) {
+		times := findDecisionTimes(p, request.Key) // A stored final payment has none.
+		if times != nil && mayHaveAccepted(times, request) || times == nil && request.Timestamp < findVoidTimestamp(r, request.Key) {
 			return true
 		}
 	}
@@ -46,19 +47,19 @@ func (l *Ledger) hasExecuted(request *logformat.Request) bool {
 func (l *Ledger) HasSubmittedPayment(request *logformat.Request) (bool, error) {
 	l.TrimCaches()
 	p := l.findRequestedPayment(request)
-	return p != nil && (p.record.Agent == request.Key || p.record.Submitter == request.Key), l.err
+	return p != nil && (p.Record.Agent == request.Key || p.Record.Submitter == request.Key), l.store.Err
 }
 
 func (l *Ledger) findRequestedPayment(request *logformat.Request) *Payment {
-	b := l.loadBusiness(request.Business)
-	w := l.loadWallet(b, request.Wallet)
+	b := l.store.LoadBusiness(request.Business)
+	w := l.store.LoadWallet(b, request.Wallet)
 	if w == nil {
 		return nil
 	}
-	return l.findPayment(b, w, makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID))
+	return l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
 }
 
 // makeAdminRequestKey appends to signingText.
-func makeAdminRequestKey(signingText []byte, caller api.Key) indexKey {
-	return makeIndexKey(prefixAdminRequest, append(signingText, caller[:]...))
+func makeAdminRequestKey(signingText []byte, caller api.Key) state.IndexKey {
+	return state.MakeIndexKey(state.PrefixAdminRequest, append(signingText, caller[:]...))
 }

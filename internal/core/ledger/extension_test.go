@@ -20,7 +20,7 @@ func expectExtension(t *testing.T, other, own *Ledger, expected bool) {
 	if err := other.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	expectEqual(t, fmt.Sprintf("IsExtension of index %d over index %d", other.head.Index, own.head.Index), isExtension(other, own), expected)
+	expectEqual(t, fmt.Sprintf("IsExtension of index %d over index %d", other.meta.Head.Index, own.meta.Head.Index), isExtension(other, own), expected)
 }
 
 func TestLaterStateExtendsEveryEarlierOne(t *testing.T) {
@@ -63,9 +63,9 @@ func TestForkIsNoExtension(t *testing.T) {
 			// The fixtures' logs differ from the start, so only a ledger of version 1, which has no head to compare, is extended.
 			expectExtensionOfVersion1 := func(expected bool) {
 				own.check(own.Flush())
-				own.version = logformat.EntryVersion1
+				own.meta.Version = logformat.EntryVersion1
 				expectExtension(t, other.Ledger, own.Ledger, expected)
-				own.version = logformat.CurrentEntryVersion
+				own.meta.Version = logformat.CurrentEntryVersion
 			}
 			expectExtensionOfVersion1(true)
 			forks.own(own)

@@ -12,7 +12,7 @@ import (
 func (f *fixture) reserveWithOptions(requestID string, amount api.Amount, options solana.BuildOptions) Outcome {
 	body := f.newPayment("w", requestID, 0, amount)
 	options.Memo = requestID
-	body.Transaction = must(solana.BuildTransfer(f.loadWallet(f.loadBusiness("acme"), "w").makeTransfer(&body.Intent), options))
+	body.Transaction = must(solana.BuildTransfer(f.store.LoadWallet(f.store.LoadBusiness("acme"), "w").MakeTransfer(&body.Intent), options))
 	return f.put(agent1, requestID, body)
 }
 

@@ -19,6 +19,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
@@ -34,7 +36,7 @@ var (
 
 	testManifest = newManifest()
 	testChains   = map[api.Chain]chain.Chain{api.ChainSolana: solana.New()}
-	// startTime is shortly before the end of a month.
+	// StartTime is shortly before the end of a month.
 	startTime = time.Date(2027, 1, 31, 23, 50, 0, 0, time.UTC).UnixMilli()
 )
 
@@ -138,16 +140,16 @@ type fixture struct {
 	timestamp  int64
 }
 
-func openLedger(state disk.State, observer Observer, cacheSize int) *Ledger {
-	l := must(Open(Config{Manifest: testManifest, State: state, Chains: testChains, Observer: observer, CacheBudget: NewCacheBudget(cmp.Or(cacheSize, 1<<20) * cacheUnitSize)}))
+func openLedger(diskState disk.State, observer Observer, cacheSize int) *Ledger {
+	l := must(Open(Config{Manifest: testManifest, State: diskState, Chains: testChains, Observer: observer, CacheBudget: state.NewCacheBudget(cmp.Or(cacheSize, 1<<20) * state.CacheUnitSize)}))
 	l.verifySignatures = verifyFakeSignatures
 	return l
 }
 
 // verifyFakeSignatures accepts the signatures of newRecord. The simulation tests real ones.
-func verifyFakeSignatures(signatures []recordedSignature) {
+func verifyFakeSignatures(signatures []state.RecordedSignature) {
 	for i, recorded := range signatures {
-		signatures[i].isValid = len(recorded.signature) == 64 && bytes.Equal(recorded.signature[:32], recorded.signature[32:])
+		signatures[i].IsValid = len(recorded.Signature) == 64 && bytes.Equal(recorded.Signature[:32], recorded.Signature[32:])
 	}
 }
 
@@ -225,7 +227,7 @@ func (f *fixture) sign(caller actor, method, path string, document any) *logform
 
 func (f *fixture) signBody(caller actor, method, path string, body []byte) *logformat.Request {
 	f.timestamp = max(f.timestamp+1, f.now)
-	text := api.AppendSigningText(nil, api.Hash(f.clusterID), method, businessPath+path, f.timestamp, body)
+	text := api.AppendSigningText(nil, api.Hash(f.store.ClusterID), method, businessPath+path, f.timestamp, body)
 	return must(logformat.ParseRequest(method, businessPath+path, caller.key, f.timestamp, [64]byte(ed25519.Sign(caller.private, text)), body))
 }
 
@@ -317,7 +319,7 @@ func (f *fixture) signKeyMessage(id logformat.KeyBatchID, operator cluster.Opera
 	if kind == logformat.KeyDealing && data == nil {
 		data = must(dkg.Deal(rand.NewChaCha8([32]byte{byte(id), byte(id >> 8), byte(operator)}), batch.Batch, operator))
 	}
-	return logformat.AppendKeyMessage(nil, batch.SignMessage(f.clusterID, 0, newOperator(operator).private, operator, kind, data))
+	return logformat.AppendKeyMessage(nil, batch.SignMessage(f.store.ClusterID, 0, newOperator(operator).private, operator, kind, data))
 }
 
 func (f *fixture) sendKeyMessages(id logformat.KeyBatchID, kind logformat.KeyMessageKind, operators ...cluster.Operator) {
@@ -360,7 +362,7 @@ func (f *fixture) editBusiness(edit func(*api.BusinessPolicy)) Outcome {
 // newPayment returns a body whose transaction has memo, so different memos give different bytes.
 func (f *fixture) newPayment(walletID, memo string, payee int, amount api.Amount) api.PaymentRequest {
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: newPayee(payee), Amount: amount}
-	transfer := f.loadWallet(f.loadBusiness("acme"), walletID).makeTransfer(&intent)
+	transfer := f.store.LoadWallet(f.store.LoadBusiness("acme"), walletID).MakeTransfer(&intent)
 	return api.PaymentRequest{Intent: intent, Transaction: must(solana.BuildTransfer(transfer, solana.BuildOptions{Memo: memo}))}
 }
 
@@ -394,7 +396,7 @@ func (f *fixture) finish(outcome Outcome) Outcome {
 	f.t.Helper()
 	p := f.expect(outcome, "signing").Open
 	f.apply(logformat.AppendRecord(logformat.AppendSeal(nil, newSeal(p)), newRecord(newSeal(p))))
-	if p.Phase == PhaseSigning {
+	if p.Phase == record.PhaseSigning {
 		return Outcome{Payment: p.Describe(), Open: p}
 	}
 	return Outcome{Payment: p.Describe()}

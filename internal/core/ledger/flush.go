@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
@@ -15,8 +16,8 @@ func (l *Ledger) Flush() error {
 	if l.isApplying {
 		return errors.New("ledger: Flush was called from the Observer")
 	}
-	if l.err != nil || l.head.Index == l.flushedIndex {
-		return l.err
+	if l.store.Err != nil || l.meta.Head.Index == l.flushedIndex {
+		return l.store.Err
 	}
 	batch := l.state.NewBatch()
 	for _, p := range l.dirtyPayments {
@@ -30,15 +31,15 @@ func (l *Ledger) Flush() error {
 		l.flushBusiness(batch, b)
 	}
 	l.flushHeadHistory()
-	l.drainWrites(batch)
-	batch.Set(l.makeKey(prefixMetadata), l.metadata.append(l.buffer[:0]))
+	l.store.DrainWrites(batch)
+	batch.Set(l.store.MakeKey(state.PrefixMetadata), l.meta.Append(l.buffer[:0]))
 	if err := batch.Commit(); err != nil {
-		l.fail(fmt.Errorf("flush at index %d: %w", l.head.Index, err))
-		return l.err
+		l.store.Fail(fmt.Errorf("flush at index %d: %w", l.meta.Head.Index, err))
+		return l.store.Err
 	}
 	l.dirtyPayments, l.dirtyWallets = truncate(l.dirtyPayments), truncate(l.dirtyWallets)
-	l.dirtyBusinesses, l.eventArena = truncate(l.dirtyBusinesses), l.eventArena[:0]
-	l.flushedIndex, l.hasBatchWrites = l.head.Index, false
+	l.dirtyBusinesses, l.store.EventArena = truncate(l.dirtyBusinesses), l.store.EventArena[:0]
+	l.flushedIndex, l.hasBatchWrites = l.meta.Head.Index, false
 	return nil
 }
 
@@ -48,42 +49,42 @@ func (l *Ledger) flushWallets(batch disk.Batch) {
 			prefetch.Value(w)
 		}
 		for _, w := range window {
-			l.buffer, w.isDirty = w.appendCounters(l.buffer[:0]), false
-			batch.Set(l.makeWalletKey(prefixWalletCounters, w.walletKey), l.buffer)
+			l.buffer, w.IsDirty = w.AppendCounters(l.buffer[:0]), false
+			batch.Set(l.store.MakeWalletKey(state.PrefixWalletCounters, w.WalletKey), l.buffer)
 		}
 	}
 }
 
-func (l *Ledger) flushBusiness(batch disk.Batch, b *business) {
-	l.buffer, b.isDirty = b.appendCounters(l.buffer[:0]), false
-	batch.Set(l.makeBusinessIDKey(b.id), l.buffer)
-	for i, event := range b.unflushedEvents {
-		if key := l.makeSerialKey(prefixEvent, b.number, b.getFlushedEventCount()+1+uint64(i)); len(event) > maxArenaEventSize {
+func (l *Ledger) flushBusiness(batch disk.Batch, b *state.Business) {
+	l.buffer, b.IsDirty = b.AppendCounters(l.buffer[:0]), false
+	batch.Set(l.store.MakeBusinessIDKey(b.ID), l.buffer)
+	for i, event := range b.UnflushedEvents {
+		if key := l.store.MakeSerialKey(state.PrefixEvent, b.Number, b.GetFlushedEventCount()+1+uint64(i)); len(event) > state.MaxArenaEventSize {
 			batch.SetShared(key, event)
 		} else {
 			batch.Set(key, event)
 		}
 	}
-	b.unflushedEvents = truncate(b.unflushedEvents)
+	b.UnflushedEvents = truncate(b.UnflushedEvents)
 }
 
 // GetDirtyCount estimates the work of the next Flush. It counts one for each key to write, and one more
 // for each KiB of a large value. It is zero only if Flush has nothing to do.
 func (l *Ledger) GetDirtyCount() int {
-	if l.head.Index == l.flushedIndex {
+	if l.meta.Head.Index == l.flushedIndex {
 		return 0
 	}
-	return 1 + l.writeCost + l.index.unflushed.Len() + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
+	return 1 + l.store.WriteCost + l.index.unflushed.Len() + len(l.dirtyPayments) + len(l.dirtyWallets) + len(l.dirtyBusinesses)
 }
 
-func (l *Ledger) markBusinessDirty(b *business) {
-	if !b.isDirty {
-		b.isDirty, l.dirtyBusinesses = true, append(l.dirtyBusinesses, b)
+func (l *Ledger) markBusinessDirty(b *state.Business) {
+	if !b.IsDirty {
+		b.IsDirty, l.dirtyBusinesses = true, append(l.dirtyBusinesses, b)
 	}
 }
 
-func (l *Ledger) markWalletDirty(w *wallet) {
-	if !w.isDirty {
-		w.isDirty, l.dirtyWallets = true, append(l.dirtyWallets, w)
+func (l *Ledger) markWalletDirty(w *state.Wallet) {
+	if !w.IsDirty {
+		w.IsDirty, l.dirtyWallets = true, append(l.dirtyWallets, w)
 	}
 }

@@ -16,7 +16,7 @@ var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
 // signUnfreeze returns a vote to lift the freeze that freezePath makes. It has the ID of the latest renewal, if any.
 func (f *fixture) signUnfreeze(caller actor, freezePath string) *logformat.Request {
 	vote := f.signUnfreezeWithQuery(caller, freezePath, "")
-	if problem := f.checkChange(vote).problem; problem != nil && problem.FreezeID != (api.Hash{}) {
+	if problem := f.checkChange(vote).Problem; problem != nil && problem.FreezeID != (api.Hash{}) {
 		return f.signUnfreezeWithQuery(caller, freezePath, "?freeze_id="+problem.FreezeID.String())
 	}
 	return vote
@@ -290,7 +290,7 @@ func TestUnfreezeNeedsNoRoomInTheRejectionTable(t *testing.T) {
 	for _, path := range freezePaths {
 		f := newFixture(t)
 		f.expect(f.call(admin2, "POST", path, nil), "ok")
-		for index := 0; f.rejections.hasRoom(admin1.key, f.loadBusiness("acme").number); index++ {
+		for index := 0; f.rejections.hasRoom(admin1.key, f.store.LoadBusiness("acme").Number); index++ {
 			request := f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+api.Hash{1, byte(index), byte(index >> 8)}.String())
 			f.apply(logformat.AppendRejection(nil, request, api.ProblemVersionConflict))
 		}

@@ -18,6 +18,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
@@ -38,7 +40,7 @@ func recordGoldenLog(t *testing.T) {
 		}
 	})
 	f.editWallet(func(p *api.WalletPolicy) {
-		p.PayeeLists, p.AgentExpiry = []string{"vendors"}, map[api.Key]time.Time{agent2.key: convertTime(2 * startTime)}
+		p.PayeeLists, p.AgentExpiry = []string{"vendors"}, map[api.Key]time.Time{agent2.key: record.ConvertTime(2 * startTime)}
 		p.PayeeDailyCap, p.MonthlyCap, p.Rolling24HourCap = new(api.Amount(900)), new(api.Amount(3000)), new(api.Amount(2000))
 		p.PaymentsPerMinute, p.ApprovalTimeoutSeconds, p.MaxAuthorizationSeconds = new(uint32(90)), new(uint32(3600)), new(uint32(60))
 		p.MaxFeeLamports, p.MaxFeeWei = new(uint64(5000)), new(uint64(7))
@@ -115,7 +117,7 @@ func TestVersion2LogsGiveTheirStates(t *testing.T) {
 func replayVersion2Log(t *testing.T, archive fs.FS, name string) (_ *fixture, stateHash string) {
 	t.Helper()
 	f, lines := newEmptyFixture(t, 1), strings.Split(strings.TrimSpace(string(must(fs.ReadFile(archive, name)))), "\n")
-	f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(testManifest.Base)}
+	f.mirror, f.store.Chains = nil, map[api.Chain]chain.Chain{api.ChainSolana: solana.New(), api.ChainBase: evm.New(testManifest.Base)}
 	for _, line := range lines[:len(lines)-1] {
 		f.applyEntry(must(hex.DecodeString(line)))
 	}
@@ -124,15 +126,15 @@ func replayVersion2Log(t *testing.T, archive fs.FS, name string) (_ *fixture, st
 
 func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {
 	clusterID, callCount := testManifest.ComputeClusterID(), 0
-	head := StartEventChain(clusterID, "acme")
+	head := record.StartEventChain(clusterID, "acme")
 	for _, line := range readLines(goldenStateFile) {
-		if line[0] != prefixEvent {
+		if line[0] != state.PrefixEvent {
 			continue
 		}
 		data := must(hex.DecodeString(strings.Fields(line)[2]))
-		head = ExtendEventChain(head, data)
+		head = record.ExtendEventChain(head, data)
 		var calls []logformat.SignedCall
-		if event := must(DecodeEvent(data)); event.Payment != nil {
+		if event := must(record.DecodeEvent(data)); event.Payment != nil {
 			calls = append(event.Payment.Approvals, event.Payment.Veto...)
 		} else {
 			calls = event.Change.Calls
@@ -145,7 +147,7 @@ func TestEventsCanBeAuditedWithoutALedger(t *testing.T) {
 		}
 	}
 	expectEqual(t, "signed calls", callCount, 10)
-	expectEqual(t, "head", head, replayGoldenLog(t).loadBusiness("acme").eventHead)
+	expectEqual(t, "head", head, replayGoldenLog(t).store.LoadBusiness("acme").EventHead)
 }
 
 func TestUnknownVersionsStopTheLedger(t *testing.T) {
@@ -153,11 +155,11 @@ func TestUnknownVersionsStopTheLedger(t *testing.T) {
 	entry := logformat.EncodeEntry(f.now, nil)
 	entry[0]++
 	expectEqual(t, "Apply rejects a later entry", errors.Is(f.Apply(100, entry), codec.ErrUnknownVersion), true)
-	state := memorydisk.New().State()
-	batch := state.NewBatch()
-	batch.Set([]byte{prefixMetadata}, []byte{byte(logformat.CurrentEntryVersion) + 1})
+	diskState := memorydisk.New().State()
+	batch := diskState.NewBatch()
+	batch.Set([]byte{state.PrefixMetadata}, []byte{byte(logformat.CurrentEntryVersion) + 1})
 	f.check(batch.Commit())
-	_, err := Open(Config{Manifest: testManifest, State: state})
+	_, err := Open(Config{Manifest: testManifest, State: diskState})
 	expectEqual(t, "Open rejects a later state", errors.Is(err, codec.ErrUnknownVersion), true)
 }
 
@@ -191,19 +193,19 @@ func FuzzApply(f *testing.F) {
 
 func FuzzDecodeEvent(f *testing.F) {
 	for _, line := range readLines(goldenStateFile) {
-		if line[0] == prefixEvent {
+		if line[0] == state.PrefixEvent {
 			f.Add(must(hex.DecodeString(strings.Fields(line)[2])))
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		event, err := DecodeEvent(data)
+		event, err := record.DecodeEvent(data)
 		if err != nil {
 			return
 		}
 		if event.Change != nil {
 			_, _ = event.Change.Describe(event.Time)
 		}
-		encoded := event.append(nil)
-		expectEqual(t, "second encoding", must(DecodeEvent(encoded)).append(nil), encoded)
+		encoded := event.Append(nil)
+		expectEqual(t, "second encoding", must(record.DecodeEvent(encoded)).Append(nil), encoded)
 	})
 }

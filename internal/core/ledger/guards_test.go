@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -37,7 +38,7 @@ func TestHeadCoversEntriesAndVerdicts(t *testing.T) {
 	expectEqual(t, "hash of an equal replica", computeHash(func(*fixture) {}), original)
 	for name, differ := range map[string]func(*fixture){
 		"an entry without a verdict": func(f *fixture) { f.now-- },
-		"a verdict on equal entries": func(f *fixture) { f.loadWallet(f.loadBusiness("acme"), "w").policy.Frozen = true },
+		"a verdict on equal entries": func(f *fixture) { f.store.LoadWallet(f.store.LoadBusiness("acme"), "w").Policy.Frozen = true },
 	} {
 		if computeHash(differ) == original {
 			t.Errorf("replicas that differ in %s have the same head", name)
@@ -102,7 +103,7 @@ func TestReplayedVoteDoesNotReviveAnExpiredChange(t *testing.T) {
 	f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 2 })
 	creation := newCreation(newWalletPolicy(), "new")
 	f.expect(f.call(admin1, "POST", "/wallets", creation), "pending")
-	f.advance(ProposalLifetime*time.Millisecond - time.Second)
+	f.advance(record.ProposalLifetime*time.Millisecond - time.Second)
 	vote := f.sign(admin1, "POST", "/wallets", creation)
 	f.expect(f.submit(vote), "pending")
 	f.expect(f.submit(vote), "pending")
@@ -124,7 +125,7 @@ func TestRemovedAgentsApprovedPaymentIsRefusedInEntryVersion1(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 300)
 	f.decide(approver1, "a", api.DecisionApprove)
-	f.version, f.mirror = logformat.EntryVersion1, nil // The wallet's dealings needed version 2.
+	f.meta.Version, f.mirror = logformat.EntryVersion1, nil // The wallet's dealings needed version 2.
 	document := newWalletPolicy()
 	document.Version, document.Agents = 2, listKeys(agent2)
 	f.expect(f.submitInVersion1(f.sign(admin1, "PUT", "/wallets/w/policy", document)), "ok")
@@ -144,12 +145,12 @@ func TestNoSenderOfAPaymentCanApproveIt(t *testing.T) {
 
 func TestBusinessAndShardBoundPendingPayments(t *testing.T) {
 	for _, fill := range []func(*fixture){
-		func(f *fixture) { f.loadBusiness("acme").awaitingCount = MaxAwaitingPerBusiness - 1 },
+		func(f *fixture) { f.store.LoadBusiness("acme").AwaitingCount = MaxAwaitingPerBusiness - 1 },
 		func(f *fixture) {
-			f.awaitingCount, f.loadBusiness("acme").awaitingCount = MaxAwaitingPerShard-1001, 1000
+			f.awaitingCount, f.store.LoadBusiness("acme").AwaitingCount = MaxAwaitingPerShard-1001, 1000
 		},
 		func(f *fixture) {
-			f.awaitingCount, f.loadBusiness("acme").awaitingCount = 2*MaxAwaitingPerShard, GuaranteedShare-1
+			f.awaitingCount, f.store.LoadBusiness("acme").AwaitingCount = 2*MaxAwaitingPerShard, GuaranteedShare-1
 		},
 	} {
 		f := newFixture(t)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
@@ -23,7 +24,7 @@ type headHistory struct {
 }
 
 func makeHashBlockKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefixHashBlock}, index/hashesPerBlock)
+	return binary.BigEndian.AppendUint64([]byte{state.PrefixHashBlock}, index/hashesPerBlock)
 }
 
 // findStoredHash returns the hash for index in its block, or nil.
@@ -37,7 +38,7 @@ func findStoredHash(block []byte, index uint64) []byte {
 
 func (l *Ledger) loadHeadHistory() {
 	if l.hasRule(rule.HeadHistory) {
-		l.history.current, _ = l.getFlushed(makeHashBlockKey(l.head.Index))
+		l.history.current, _ = l.store.GetFlushed(makeHashBlockKey(l.meta.Head.Index))
 	}
 }
 
@@ -46,36 +47,36 @@ func (l *Ledger) recordHead() {
 	if !l.hasRule(rule.HeadHistory) {
 		return
 	}
-	h, offset := &l.history, int(l.head.Index%hashesPerBlock)*storedHashSize
+	h, offset := &l.history, int(l.meta.Head.Index%hashesPerBlock)*storedHashSize
 	if offset < len(h.current) {
-		l.setShared(makeHashBlockKey(l.head.Index-1), h.current)
+		l.store.SetShared(makeHashBlockKey(l.meta.Head.Index-1), h.current)
 		h.previous, h.current = h.current, make([]byte, 0, hashesPerBlock*storedHashSize)
 	}
-	h.current = append(append(h.current, make([]byte, offset-len(h.current))...), l.head.Hash[:storedHashSize]...)
+	h.current = append(append(h.current, make([]byte, offset-len(h.current))...), l.meta.Head.Hash[:storedHashSize]...)
 }
 
 func (l *Ledger) flushHeadHistory() {
 	if len(l.history.current) > 0 {
-		l.set(makeHashBlockKey(l.head.Index), l.history.current)
+		l.store.Set(makeHashBlockKey(l.meta.Head.Index), l.history.current)
 	}
 }
 
 // GetComparableHead returns the head's index and hash, or zeros before the first entry of version 2.
 func (l *Ledger) GetComparableHead() (index uint64, hash [32]byte) {
-	if !l.hasRule(rule.HeadHistory) || l.err != nil {
+	if !l.hasRule(rule.HeadHistory) || l.store.Err != nil {
 		return 0, hash
 	}
-	return l.head.Index, l.head.Hash
+	return l.meta.Head.Index, l.meta.Head.Hash
 }
 
 // GetStoredHash returns a prefix of the hash after the entry at index, which must not be modified. It
 // returns nil for an index beyond the head or before the first entry of version 2.
 func (l *Ledger) GetStoredHash(index uint64) []byte {
 	block := l.history.current
-	if age := l.head.Index/hashesPerBlock - index/hashesPerBlock; age == 1 && len(l.history.previous) > 0 {
+	if age := l.meta.Head.Index/hashesPerBlock - index/hashesPerBlock; age == 1 && len(l.history.previous) > 0 {
 		block = l.history.previous
 	} else if age != 0 {
-		block, _ = l.get(makeHashBlockKey(index))
+		block, _ = l.store.Get(makeHashBlockKey(index))
 	}
 	return findStoredHash(block, index)
 }
@@ -90,4 +91,4 @@ func (l *Ledger) HasHead(index uint64, hash [32]byte) bool {
 }
 
 // GetError returns the disk error that has stopped the ledger, or nil. A failed read makes HasHead false.
-func (l *Ledger) GetError() error { return l.err }
+func (l *Ledger) GetError() error { return l.store.Err }

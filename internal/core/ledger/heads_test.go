@@ -3,13 +3,14 @@ package ledger
 import (
 	"testing"
 
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func TestEveryHeadFromVersion2OnStaysComparable(t *testing.T) {
 	for _, oldEntryCount := range []int{0, 5, hashesPerBlock - 2, hashesPerBlock - 1, hashesPerBlock} {
 		f := newEmptyFixture(t, 1)
-		var heads []Head
+		var heads []record.Head
 		for i := range oldEntryCount + 3*hashesPerBlock {
 			entry := logformat.EncodeEntry(f.now, nil)
 			// Later entries of version 1 do not end the recording.

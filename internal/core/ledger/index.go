@@ -2,13 +2,10 @@ package ledger
 
 import (
 	"encoding/binary"
-	"fmt"
 
-	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
@@ -23,7 +20,7 @@ type paymentIndex struct {
 
 // A finalKey leads to the event that holds a final payment.
 type finalKey struct {
-	key      indexKey
+	key      state.IndexKey
 	sequence uint64
 }
 
@@ -33,33 +30,33 @@ func (x *paymentIndex) getByID(id logformat.PaymentID) *Payment {
 	return x.byID.Get(hashPaymentID(id), func(p *Payment) bool { return p.ID == id })
 }
 
-func (x *paymentIndex) getByKey(key indexKey) *Payment {
-	return x.byKey.Get(key.hash(), func(p *Payment) bool { return p.requestKey == key || p.payloadKey == key })
+func (x *paymentIndex) getByKey(key state.IndexKey) *Payment {
+	return x.byKey.Get(key.Hash(), func(p *Payment) bool { return p.RequestKey == key || p.PayloadKey == key })
 }
 
 func (x *paymentIndex) addOpen(p *Payment) {
 	x.byID.Insert(hashPaymentID(p.ID), p)
-	x.byKey.Insert(p.requestKey.hash(), p)
-	if !p.hasOwnMemo {
-		x.byKey.Insert(p.payloadKey.hash(), p)
+	x.byKey.Insert(p.RequestKey.Hash(), p)
+	if !p.HasOwnMemo {
+		x.byKey.Insert(p.PayloadKey.Hash(), p)
 	}
 }
 
 func (x *paymentIndex) removeOpen(p *Payment) {
 	isSame := func(other *Payment) bool { return other == p }
 	x.byID.Remove(hashPaymentID(p.ID), isSame)
-	x.byKey.Remove(p.requestKey.hash(), isSame)
-	if !p.hasOwnMemo {
-		x.byKey.Remove(p.payloadKey.hash(), isSame)
+	x.byKey.Remove(p.RequestKey.Hash(), isSame)
+	if !p.HasOwnMemo {
+		x.byKey.Remove(p.PayloadKey.Hash(), isSame)
 	}
 }
 
-func (x *paymentIndex) addFinal(key indexKey, sequence uint64) {
-	x.unflushed.Insert(key.hash(), finalKey{key, sequence})
+func (x *paymentIndex) addFinal(key state.IndexKey, sequence uint64) {
+	x.unflushed.Insert(key.Hash(), finalKey{key, sequence})
 }
 
-func (x *paymentIndex) prefetchKey(key indexKey) {
-	hash := key.hash()
+func (x *paymentIndex) prefetchKey(key state.IndexKey) {
+	hash := key.Hash()
 	x.byKey.Prefetch(hash)
 	x.unflushed.Prefetch(hash)
 }
@@ -69,51 +66,21 @@ func (x *paymentIndex) prefetchKey(key indexKey) {
 func (l *Ledger) flushFinalKeys(batch disk.Batch) {
 	for final := range l.index.unflushed.All() {
 		l.buffer = binary.AppendUvarint(l.buffer[:0], final.sequence)
-		batch.Set(l.copyIndexKey(final.key), l.buffer)
+		batch.Set(l.store.CopyIndexKey(final.key), l.buffer)
 	}
 	l.index.unflushed.Clear()
 }
 
 // findPayment returns the open or final payment of w that has a request or payload key, or nil.
-func (l *Ledger) findPayment(b *business, w *wallet, key indexKey) *Payment {
+func (l *Ledger) findPayment(b *state.Business, w *state.Wallet, key state.IndexKey) *Payment {
 	if p := l.index.getByKey(key); p != nil {
 		return p
 	}
-	sequence := l.index.unflushed.Get(key.hash(), func(final finalKey) bool { return final.key == key }).sequence
+	sequence := l.index.unflushed.Get(key.Hash(), func(final finalKey) bool { return final.key == key }).sequence
 	if sequence == 0 {
-		if sequence = l.loadFinalSequence(key); sequence == 0 {
+		if sequence = l.store.LoadFinalSequence(key); sequence == 0 {
 			return nil
 		}
 	}
-	return l.loadFinalPayment(b, w, key, sequence)
-}
-
-// loadFinalSequence returns the sequence of the event that a flushed key leads to, or zero.
-func (s *store) loadFinalSequence(key indexKey) (sequence uint64) {
-	stored := s.copyIndexKey(key)
-	value, found := s.getFlushed(stored)
-	if !found || !s.decodeValue(stored, value, func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
-		return 0
-	}
-	return sequence
-}
-
-// loadFinalPayment returns the payment in the event that key leads to. It returns nil only after an error.
-func (s *store) loadFinalPayment(b *business, w *wallet, key indexKey, sequence uint64) *Payment {
-	event, _ := s.loadEvent(b, sequence)
-	// This read precedes findSupersedingEvent, because a StoredRetry has no snapshot and a step may be flushed between them.
-	isPending := s.isPendingRefusal(b, sequence, event)
-	//guard:reject I3 TestUncommittedRefusalsEndWithAnUnknownOutcome
-	if successor := s.findSupersedingEvent(b, sequence, event); successor != 0 {
-		event, _ = s.loadEvent(b, successor)
-	}
-	if event == nil || event.Payment == nil {
-		s.fail(fmt.Errorf("key %x does not lead to a payment", key))
-		return nil
-	}
-	//guard:reject I3 TestRefusalsAreSupersededInBoundedSteps
-	if isPending {
-		event.Payment.Status, event.Payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
-	}
-	return s.restorePayment(b, w, event.Payment)
+	return l.store.LoadFinalPayment(b, w, key, sequence)
 }

@@ -65,7 +65,7 @@ func TestWalletsNeedThreeValidDealingsAndConfirmations(t *testing.T) {
 		expectEqual(t, "unconfirmed operators", w.UnconfirmedOperators, []int{1, 3})
 		for _, s := range w.Proof.Signatures {
 			identity := testManifest.Operators[s.Operator-1].IdentityKey
-			if !ed25519.Verify(identity[:], api.AppendWalletsStatement(nil, api.Hash(f.clusterID), root), s.Signature) {
+			if !ed25519.Verify(identity[:], api.AppendWalletsStatement(nil, api.Hash(f.store.ClusterID), root), s.Signature) {
 				t.Fatalf("operator %d did not sign the root of wallet %s", s.Operator, w.ID)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
@@ -16,35 +17,35 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 		return
 	}
 	next := current.Apply(&keybatch.Environment{
-		Manifest: l.manifest, ClusterID: l.clusterID, Shard: l.shard, Chain: l.chains[current.Chain], Version: l.version,
-		LoadDealings: func() []dkg.Dealing { return l.loadDealings(current) },
+		Manifest: l.store.Manifest, ClusterID: l.store.ClusterID, Shard: l.store.Shard, Chain: l.store.Chains[current.Chain], Version: l.meta.Version,
+		LoadDealings: func() []dkg.Dealing { return l.store.LoadDealings(current) },
 	}, &message)
 	if next == nil {
 		return
 	}
 	switch message.Kind {
 	case logformat.KeyDealing:
-		l.setShared(l.makeDealingKey(next.ID, message.Operator), codec.AppendBytes(nil, message.Data))
+		l.store.SetShared(l.store.MakeDealingKey(next.ID, message.Operator), codec.AppendBytes(nil, message.Data))
 		if next.PublicKeys != nil {
 			l.verdicts = append(append(l.verdicts, verdictKeyRoot), next.Root[:]...)
 		}
 	case logformat.KeyComplaint:
 		for _, dealing := range current.Dealings {
-			l.delete(l.makeDealingKey(next.ID, dealing.Dealer))
+			l.store.Delete(l.store.MakeDealingKey(next.ID, dealing.Dealer))
 		}
-		l.markUnconfirmed(next.ID)
+		l.store.MarkUnconfirmed(next.ID)
 	case logformat.KeyAcceptance, logformat.KeyTimeout: // These change only the batch itself.
 	case logformat.KeyConfirmation:
-		l.delete(l.makeUnconfirmedKey(message.Operator, next.ID))
+		l.store.Delete(l.store.MakeUnconfirmedKey(message.Operator, next.ID))
 		//guard:require I2 TestWalletsNeedThreeValidDealingsAndConfirmations
 		if next.Confirmed.Len() == cluster.Threshold {
-			l.assignAddresses(next)
+			assignAddresses(&l.store, next)
 		}
 	case logformat.KeyRepairRequest, logformat.KeyRepair:
-		if key := l.makeBatchKey(prefixRepair, next.ID); next.HasIncompleteRepair() {
-			l.set(key, nil)
+		if key := l.store.MakeBatchKey(state.PrefixRepair, next.ID); next.HasIncompleteRepair() {
+			l.store.Set(key, nil)
 		} else {
-			l.delete(key)
+			l.store.Delete(key)
 		}
 	}
 	l.verdicts = append(l.verdicts, verdictKeyBatch, byte(message.Kind))
@@ -52,21 +53,21 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 }
 
 // assignAddresses makes the wallets of a batch ready.
-func (s *store) assignAddresses(k *KeyBatch) {
-	b := s.loadBusiness(k.Business)
+func assignAddresses(s *state.Store, k *KeyBatch) {
+	b := s.LoadBusiness(k.Business)
 	if b == nil {
-		s.fail(errMissingKey)
+		s.Fail(state.ErrMissingKey)
 		return
 	}
 	for i, id := range k.Wallets {
-		key := walletKey{b.number, id}
-		record, found := s.loadWalletRecord(key)
+		key := state.WalletKey{BusinessNumber: b.Number, ID: id}
+		record, found := s.LoadWalletRecord(key)
 		if !found {
-			s.fail(errMissingKey)
+			s.Fail(state.ErrMissingKey)
 			return
 		}
 		// The batch's Merkle tree was built from the same addresses, so this cannot fail.
-		record.address, _ = record.chain.DeriveAddress(k.PublicKeys[i])
-		s.saveWalletRecord(key, record)
+		record.Address, _ = record.Chain.DeriveAddress(k.PublicKeys[i])
+		s.SaveWalletRecord(key, record)
 	}
 }

@@ -68,8 +68,8 @@ func TestNewKeyMessagesNeedEntryVersion2(t *testing.T) {
 		batch := f.FindKeySummary(message.Batch)
 		for _, version := range []logformat.EntryVersion{logformat.EntryVersion1, logformat.EntryVersion2} {
 			next := batch.Apply(&keybatch.Environment{
-				Manifest: f.manifest, ClusterID: f.clusterID, Chain: f.chains[batch.Chain], Version: version,
-				LoadDealings: func() []dkg.Dealing { return f.loadDealings(batch) },
+				Manifest: f.store.Manifest, ClusterID: f.store.ClusterID, Chain: f.store.Chains[batch.Chain], Version: version,
+				LoadDealings: func() []dkg.Dealing { return f.store.LoadDealings(batch) },
 			}, message)
 			expectEqual(t, "message is accepted", next != nil, version == logformat.EntryVersion2)
 		}
@@ -96,7 +96,7 @@ func TestUnexpectedKeyMessagesHaveNoEffect(t *testing.T) {
 		"batch 0":                          encodeUnsigned(0, 4),
 		"operator 6":                       encodeUnsigned(1, 6),
 		"no signature":                     encodeUnsigned(1, 4),
-		"invalid dealing":                  f.signKeyMessage(4, 1, logformat.KeyDealing, f.loadDealings(f.FindKeySummary(3))[0].Data),
+		"invalid dealing":                  f.signKeyMessage(4, 1, logformat.KeyDealing, f.store.LoadDealings(f.FindKeySummary(3))[0].Data),
 		"acceptance before the dealings":   f.signKeyMessage(4, 1, logformat.KeyAcceptance, nil),
 		"second acceptance":                f.signKeyMessage(2, 1, logformat.KeyAcceptance, nil),
 		"acceptance with data":             f.signKeyMessage(2, 3, logformat.KeyAcceptance, []byte{0}),

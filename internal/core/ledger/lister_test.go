@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
 
-func (f *fixture) openLister(caller api.Key) *Lister {
+func (f *fixture) openLister(caller api.Key) *query.Lister {
 	lister := must(f.OpenLister(caller, "acme", f.now))
 	f.t.Cleanup(func() { f.check(lister.Close()) })
 	return lister

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -31,7 +32,7 @@ func TestPaymentListPassesALargeChange(t *testing.T) {
 
 func TestTimeFiltersApplyToDecidedAt(t *testing.T) {
 	f := newFixture(t)
-	delays := []time.Duration{time.Millisecond, time.Second, maxUnindexedDelay * time.Millisecond, time.Hour}
+	delays := []time.Duration{time.Millisecond, time.Second, record.MaxUnindexedDelay * time.Millisecond, time.Hour}
 	var unrecorded []logformat.Seal
 	for i := 0; i < 30 || len(unrecorded) > 0; i++ {
 		if i < 30 {

@@ -29,10 +29,10 @@ func TestFirstRefusalTimeExcludesOnlyEarlierEvaluations(t *testing.T) {
 		f.reserve("pending", 300)
 		seal = newSeal(f.reserve("signing", 1).Open)
 		f.expect(f.reserve("common", 1_000_000), "per_payment_limit_exceeded")
-		index, minTime := f.head.Index, uint64(f.head.Time)
+		index, minTime := f.meta.Head.Index, uint64(f.meta.Head.Time)
 		expectEqual(t, "time without a later refusal", f.FindFirstRefusalTime(index, minTime), minTime+1)
 		refusePayment(f)
-		expected := uint64(f.head.Time)
+		expected := uint64(f.meta.Head.Time)
 		f.advance(time.Second)
 		f.reserve("last", 1_000_000)
 		expectEqual(t, "time of the "+name, f.FindFirstRefusalTime(index, minTime), expected)
@@ -54,8 +54,8 @@ func TestFirstRefusalTimeExcludesAnEarlierRejection(t *testing.T) {
 		f.advance(time.Second)
 		refusePayment(f)
 		var violation error
-		if actual := f.FindFirstRefusalTime(f.head.Index, uint64(f.FindLastEvaluationTime(f.head.Index))); actual <= uint64(f.head.Time) {
-			violation = fmt.Errorf("%s: FindFirstRefusalTime = %d, expected more than %d", name, actual, f.head.Time)
+		if actual := f.FindFirstRefusalTime(f.meta.Head.Index, uint64(f.FindLastEvaluationTime(f.meta.Head.Index))); actual <= uint64(f.meta.Head.Time) {
+			violation = fmt.Errorf("%s: FindFirstRefusalTime = %d, expected more than %d", name, actual, f.meta.Head.Time)
 		}
 		knownbug.ExpectFailure(t, violation)
 	}

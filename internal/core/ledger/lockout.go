@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -20,16 +22,16 @@ const MaxAgentsPerCreation = 10_000
 
 // checkNewKeys returns an error if request gives a role to a key that is not a point. Keys that have the
 // role already are exempt, so that an old mistake does not block an urgent edit. b may be nil.
-func (l *Ledger) checkNewKeys(b *business, request *logformat.Request) error {
+func (l *Ledger) checkNewKeys(b *state.Business, request *logformat.Request) error {
 	checked := policy.KeySet{}
 	switch request.Kind {
 	case logformat.PutBusiness:
 		if b != nil {
-			checked.Add(slices.Concat(b.policy.Admins, b.policy.Approvers))
+			checked.Add(slices.Concat(b.Policy.Admins, b.Policy.Approvers))
 		}
 		return cmp.Or(checked.AddPoints("admins", request.BusinessPolicy.Admins), checked.AddPoints("approvers", request.BusinessPolicy.Approvers))
 	case logformat.PutWalletPolicy:
-		checked.Add(l.loadWallet(b, request.Wallet).policy.Agents)
+		checked.Add(l.store.LoadWallet(b, request.Wallet).Policy.Agents)
 		return checked.AddPoints("agents", request.WalletPolicy.Agents)
 	}
 	for i := range request.Wallets {
@@ -45,30 +47,30 @@ func (l *Ledger) checkNewKeys(b *business, request *logformat.Request) error {
 
 // recordPossession notes that the caller of an admin request, whose signature is valid, holds its key.
 func (l *Ledger) recordPossession(request *logformat.Request) {
-	b := l.loadBusiness(request.Business)
-	if l.hasRule(rule.LockoutProtection) && b.hasRole(request.Key, roleAdmin) && !slices.Contains(b.provenAdmins, request.Key) {
-		b.provenAdmins = append(b.provenAdmins, request.Key)
-		l.saveAdminState(b)
+	b := l.store.LoadBusiness(request.Business)
+	if l.hasRule(rule.LockoutProtection) && b.HasRole(request.Key, state.RoleAdmin) && !slices.Contains(b.ProvenAdmins, request.Key) {
+		b.ProvenAdmins = append(b.ProvenAdmins, request.Key)
+		l.store.SaveAdminState(b)
 	}
 }
 
 // selectProven returns those of admins that have signed a request to b, or are among signers.
-func (b *business) selectProven(admins, signers []api.Key) []api.Key {
-	proven := slices.Concat(b.provenAdmins, b.senders, signers)
+func selectProven(b *state.Business, admins, signers []api.Key) []api.Key {
+	proven := slices.Concat(b.ProvenAdmins, b.Senders, signers)
 	return slices.DeleteFunc(slices.Clone(admins), func(key api.Key) bool { return !slices.Contains(proven, key) })
 }
 
 // checkLockout returns a problem if c would leave b without a quorum of admins who have shown that they
 // hold their keys. document is c's business policy, or nil if c is of another kind.
-func (l *Ledger) checkLockout(b *business, document *api.BusinessPolicy, c *ChangeRecord) *api.Problem {
+func (l *Ledger) checkLockout(b *state.Business, document *api.BusinessPolicy, c *record.Change) *api.Problem {
 	if document == nil || !l.hasRule(rule.LockoutProtection) {
 		return nil
 	}
-	signers := listCallers(c.Calls)
+	signers := record.ListCallers(c.Calls)
 	if len(signers) < c.Required {
-		signers = b.policy.Admins // Any of them may still send the change.
+		signers = b.Policy.Admins // Any of them may still send the change.
 	}
-	proven, quorum := b.selectProven(document.Admins, signers), max(document.AdminQuorum, policy.DefaultAdminQuorum)
+	proven, quorum := selectProven(b, document.Admins, signers), max(document.AdminQuorum, policy.DefaultAdminQuorum)
 	if len(proven) >= quorum {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -86,12 +87,12 @@ func (m *model) sumAmounts(matches func(*modelPayment) bool) (total api.Amount) 
 }
 
 func (m *model) isSealedThisMonth(p *modelPayment) bool {
-	sealedAt, now := convertTime(p.sealedAt), convertTime(m.now)
+	sealedAt, now := record.ConvertTime(p.sealedAt), record.ConvertTime(m.now)
 	return sealedAt.Year() == now.Year() && sealedAt.Month() == now.Month()
 }
 
 func (m *model) isSealedToday(p *modelPayment) bool {
-	return m.isSealedThisMonth(p) && convertTime(p.sealedAt).Day() == convertTime(m.now).Day()
+	return m.isSealedThisMonth(p) && record.ConvertTime(p.sealedAt).Day() == record.ConvertTime(m.now).Day()
 }
 
 func (m *model) findBrokenRule(p *modelPayment) string {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -62,7 +63,7 @@ type Outcome struct {
 	IsLateFreezeConflict bool
 	Payment              *api.Payment
 	// Verifier is set if the signature of Payment comes from the log.
-	Verifier *RecordVerifier
+	Verifier *state.RecordVerifier
 	// Open is set for a PUT of a payment that is signing or sealed.
 	Open           *Payment
 	BusinessPolicy *api.BusinessPolicy
@@ -75,4 +76,24 @@ type Outcome struct {
 	// AwaitsKeys means that the wallets exist, but that three operators have not yet confirmed all their keys.
 	// Once they have, Precheck of the same request returns the Wallets.
 	AwaitsKeys bool
+}
+
+// The types of package state that an Observer and the Ledger's callers receive. Only the Ledger changes them.
+type (
+	// Payment is a payment in memory.
+	Payment = state.Payment
+	// Evaluation is the result of checking a payment against its policies.
+	Evaluation = state.Evaluation
+	// KeyBatch is the state of one key generation.
+	KeyBatch = state.KeyBatch
+	// Topic is what a long poll waits for.
+	Topic = state.Topic
+)
+
+func describeOutcome(p *Payment) Outcome {
+	outcome := Outcome{Payment: p.Describe()}
+	if p.Record.Status == api.StatusSigned {
+		outcome.Verifier = &state.RecordVerifier{Chain: p.Wallet.Chain, Address: p.Wallet.Address}
+	}
+	return outcome
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -21,7 +23,7 @@ import (
 func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 	p := l.index.getByID(id)
 	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect TestRetryReturnsWhatTheSealDescribed
-	if p == nil || p.Phase != PhaseSealed {
+	if p == nil || p.Phase != record.PhaseSealed {
 		return nil
 	}
 	return p
@@ -29,27 +31,27 @@ func (l *Ledger) findSealedPayment(id logformat.PaymentID) *Payment {
 
 // verifyRecords verifies, in one batch, the records among commands whose payments are sealed. It stores each
 // result at the same index of signatures.
-func (l *Ledger) verifyRecords(commands []logformat.Command, signatures []recordedSignature) {
+func (l *Ledger) verifyRecords(commands []logformat.Command, signatures []state.RecordedSignature) {
 	for i, command := range commands {
 		record, isRecord := command.(*logformat.Record)
 		if !isRecord || record.Signature == nil {
 			continue
 		}
 		if p := l.findSealedPayment(record.Payment); p != nil {
-			signatures[i] = recordedSignature{wallet: p.wallet, payload: p.Evaluation.Payload, signature: slices.Concat(p.getOmittedR(record), record.Signature)}
+			signatures[i] = state.RecordedSignature{Wallet: p.Wallet, Payload: p.Evaluation.Payload, Signature: slices.Concat(getOmittedR(p, record), record.Signature)}
 		}
 	}
 	l.verifySignatures(signatures)
 }
 
-func (p *Payment) getOmittedR(record *logformat.Record) []byte {
+func getOmittedR(p *Payment, record *logformat.Record) []byte {
 	if record.OmitsR {
 		return p.Seal.R
 	}
 	return nil
 }
 
-// applyRecord takes the result of verifyRecords in isValid.
+// applyRecord takes the result of verifyRecords in IsValid.
 func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 	switch p := l.findSealedPayment(record.Payment); {
 	case p == nil || len(record.Signature) > maxSignatureSize:
@@ -60,7 +62,7 @@ func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 		l.failPayment(p, record.Faulty)
 	default:
 		l.detachPayment(p)
-		p.record.Status, p.record.Signature = api.StatusSigned, p.copyBytes(p.getOmittedR(record), record.Signature)
+		p.Record.Status, p.Record.Signature = api.StatusSigned, p.CopyBytes(getOmittedR(p, record), record.Signature)
 		l.finishPayment(p)
 	}
 }
@@ -78,7 +80,7 @@ func (l *Ledger) applyFailure(failure *logformat.Failure) {
 // isSealProvenBad reports whether four signed mask shares agree on a mask under which the seal of p gives no
 // valid signature. With one dishonest operator, three of them determine the true mask.
 func (l *Ledger) isSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) bool {
-	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.loadKeyBatch(p.Evaluation.Key.Batch)
+	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.store.LoadKeyBatch(p.Evaluation.Key.Batch)
 	//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree only=AreConsistent
 	if keys == nil || !mask.AreConsistent(id.GetGroup(), proof.Holders, &proof.Shares) {
 		return false
@@ -86,7 +88,7 @@ func (l *Ledger) isSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) 
 	var openers cluster.OperatorSet
 	for holder := range proof.Holders.All() {
 		//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree
-		if !logformat.VerifyMaskShare(l.manifest, holder, p.Seal, proof.Shares[holder-1], proof.Signatures[holder-1]) {
+		if !logformat.VerifyMaskShare(l.store.Manifest, holder, p.Seal, proof.Shares[holder-1], proof.Signatures[holder-1]) {
 			return false
 		}
 		if !openers.IsQuorum() {
@@ -109,7 +111,7 @@ func (l *Ledger) failPayment(p *Payment, faulty cluster.OperatorSet) {
 
 func (l *Ledger) failSealedPayment(p *Payment, reason *policy.Refusal) {
 	l.detachPayment(p)
-	p.record.Status, p.record.Refusal = api.StatusFailed, reason
+	p.Record.Status, p.Record.Refusal = api.StatusFailed, reason
 	l.finishPayment(p)
 }
 
@@ -120,9 +122,9 @@ func (l *Ledger) HasForgedRecord() bool { return l.hasForgedRecord }
 // markUnverifiedEvents runs at the switch to entry version 3. It stores, for each business, the last event that may
 // hold an invalid signature.
 func (l *Ledger) markUnverifiedEvents() {
-	for number := range l.businessCount {
-		if b := l.loadBusinessByNumber(number + 1); b != nil {
-			l.set(l.makeBusinessKey(prefixLastUnverified, b.number), codec.AppendUvarints(nil, b.eventCount))
+	for number := range l.meta.BusinessCount {
+		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
+			l.store.Set(l.store.MakeBusinessKey(state.PrefixLastUnverified, b.Number), codec.AppendUvarints(nil, b.EventCount))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -96,7 +97,7 @@ func TestFailedFilterVerifiesOnlyRecordsFromBeforeEntryVersion3(t *testing.T) {
 }
 
 func TestFailedFilterVerifiesBoundedPagesThatAdvance(t *testing.T) {
-	const maxVerifications = pageBudget / signatureCost
+	const maxVerifications = query.PageBudget / query.SignatureCost
 	recording, f := newFixture(t), newEmptyFixture(t, 1)
 	recording.expect(recording.editWallet(func(p *api.WalletPolicy) { p.DailyCap = 10_000 * api.Dollar }), "ok")
 	for i := range maxVerifications + 100 {

@@ -4,128 +4,97 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// openPaymentRecord is the stored form of a payment that was open at a Flush.
-type openPaymentRecord struct {
-	PaymentRecord
-	transactionTerms
-	callOrder
-	phase            Phase
-	approvalDeadline int64
-	request          logformat.SignedCall
-	seal             logformat.Seal // only R and Masked
-}
-
 func (l *Ledger) makeOpenPaymentKey(p *Payment) []byte {
-	return l.makeSerialKey(prefixOpenPayment, p.business.number, uint64(p.ID))
+	return l.store.MakeSerialKey(state.PrefixOpenPayment, p.Business.Number, uint64(p.ID))
 }
 
 func (l *Ledger) markPaymentDirty(p *Payment) {
-	if p.dirtyPosition == 0 {
+	if p.DirtyPosition == 0 {
 		l.dirtyPayments = append(l.dirtyPayments, p)
-		p.dirtyPosition = len(l.dirtyPayments)
+		p.DirtyPosition = len(l.dirtyPayments)
 	}
 }
 
 // deleteOpenRecord drops the stored and unflushed open forms of a payment that has become final.
 func (l *Ledger) deleteOpenRecord(p *Payment) {
-	if p.isStored {
-		l.delete(l.makeOpenPaymentKey(p))
+	if p.IsStored {
+		l.store.Delete(l.makeOpenPaymentKey(p))
 	}
-	if p.dirtyPosition != 0 {
-		l.dirtyPayments[p.dirtyPosition-1] = nil
+	if p.DirtyPosition != 0 {
+		l.dirtyPayments[p.DirtyPosition-1] = nil
 	}
 }
 
 func (l *Ledger) flushPayment(batch disk.Batch, p *Payment) {
-	p.dirtyPosition = 0
-	baseTime := max(p.record.EvaluatedAt, p.record.DecidedAt)
-	data := codec.AppendUvarints(append(l.buffer[:0], byte(p.Phase)), uint64(p.approvalDeadline), uint64(baseTime))
-	data = p.Evaluation.Request.AppendSignedCall(p.record.append(data, baseTime))
-	if p.Phase == PhaseSealed {
-		data = append(codec.AppendBytes(data, p.Seal.R), p.Seal.Masked[:]...)
+	p.DirtyPosition = 0
+	stored := record.OpenPayment{
+		Payment: p.Record, TransactionTerms: p.TransactionTerms, CallOrder: p.CallOrder, Phase: p.Phase, ApprovalDeadline: p.ApprovalDeadline,
 	}
-	if p.transactionTerms != (transactionTerms{}) || p.hasCallOrder() {
-		data = codec.AppendBool(codec.AppendUvarints(data, p.fee, uint64(p.validUntil)), p.hasOwnMemo)
+	if p.Seal != nil {
+		stored.Seal = *p.Seal
 	}
-	if p.hasCallOrder() {
-		data = p.appendCallOrder(data)
-	}
+	data := stored.Append(l.buffer[:0], p.Evaluation.Request)
 	batch.Set(l.makeOpenPaymentKey(p), data)
-	l.buffer, p.isStored = data, true
-}
-
-func (r *openPaymentRecord) read(d *codec.Decoder) {
-	r.phase, r.approvalDeadline = Phase(d.ReadUint8()), int64(d.ReadUvarint())
-	r.PaymentRecord.read(d, int64(d.ReadUvarint()))
-	r.request = logformat.ReadSignedCall(d)
-	if r.phase == PhaseSealed {
-		r.seal.R = d.ReadBytes()
-		d.ReadFixed(r.seal.Masked[:])
-	}
-	if d.Len() > 0 {
-		r.fee, r.validUntil, r.hasOwnMemo = d.ReadUvarint(), int64(d.ReadUvarint()), d.ReadBool()
-	}
-	if d.Len() > 0 {
-		r.readCallOrder(d)
-	}
+	l.buffer, p.IsStored = data, true
 }
 
 func (l *Ledger) loadOpenPayments() {
 	type storedPayment struct{ key, value []byte }
 	var payments []storedPayment
-	l.scan(l.makeKey(prefixOpenPayment), nil, false, func(key, value []byte) bool {
+	l.store.Scan(l.store.MakeKey(state.PrefixOpenPayment), nil, false, func(key, value []byte) bool {
 		payments = append(payments, storedPayment{bytes.Clone(key), bytes.Clone(value)})
 		return true
 	})
-	var b *business
+	var b *state.Business
 	for _, stored := range payments {
-		if number := readBusinessNumber(stored.key); b == nil || b.number != number {
-			b = l.loadBusinessByNumber(number)
+		if number := state.ReadBusinessNumber(stored.key); b == nil || b.Number != number {
+			b = l.store.LoadBusinessByNumber(number)
 		}
-		var record openPaymentRecord
-		if !l.decodeValue(stored.key, stored.value, record.read) || b == nil {
+		var record record.OpenPayment
+		if !l.store.DecodeValue(stored.key, stored.value, record.Read) || b == nil {
 			return
 		}
-		if err := l.reopenPayment(b, logformat.PaymentID(readSerial(stored.key)), &record); err != nil {
-			l.fail(fmt.Errorf("load open payment %q: %w", record.RequestID, err))
+		if err := l.reopenPayment(b, logformat.PaymentID(state.ReadSerial(stored.key)), &record); err != nil {
+			l.store.Fail(fmt.Errorf("load open payment %q: %w", record.RequestID, err))
 		}
 	}
 }
 
-func (l *Ledger) reopenPayment(b *business, id logformat.PaymentID, stored *openPaymentRecord) error {
-	w := l.loadWallet(b, stored.Wallet)
+func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored *record.OpenPayment) error {
+	w := l.store.LoadWallet(b, stored.Wallet)
 	if w == nil {
-		return errMissingKey
+		return state.ErrMissingKey
 	}
-	request, err := stored.request.Parse()
+	request, err := stored.Request.Parse()
 	if err != nil {
 		return err
 	}
-	payload, err := w.chain.DerivePayload(request.Transaction)
+	payload, err := w.Chain.DerivePayload(request.Transaction)
 	if err != nil {
 		return err
 	}
 	p := &Payment{
-		ID: id, record: stored.PaymentRecord, transaction: request.Transaction, business: b, wallet: w,
-		approvalDeadline: stored.approvalDeadline, isStored: true, transactionTerms: stored.transactionTerms, callOrder: stored.callOrder,
-		requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, stored.RequestID),
+		ID: id, Record: stored.Payment, Transaction: request.Transaction, Business: b, Wallet: w,
+		ApprovalDeadline: stored.ApprovalDeadline, IsStored: true, TransactionTerms: stored.TransactionTerms, CallOrder: stored.CallOrder,
+		RequestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, stored.RequestID),
 	}
-	l.setEvaluation(p, request, payload)
-	if stored.phase == PhaseSealed {
+	l.store.SetEvaluation(p, request, payload)
+	if stored.Phase == record.PhaseSealed {
 		p.Seal = &logformat.Seal{
-			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.seal.R, Masked: stored.seal.Masked,
+			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.Seal.R, Masked: stored.Seal.Masked,
 		}
 		//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
-		p.SealIndex = l.head.Index
+		p.SealIndex = l.meta.Head.Index
 	}
-	if !p.hasOwnMemo {
-		p.payloadKey = makeWalletIndexKey(prefixPayload, w.walletKey, payload)
+	if !p.HasOwnMemo {
+		p.PayloadKey = state.MakeWalletIndexKey(state.PrefixPayload, w.WalletKey, payload)
 	}
-	l.attachPayment(p, stored.phase)
+	l.attachPayment(p, stored.Phase)
 	return nil
 }

@@ -5,17 +5,18 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 )
 
 func TestSignedRequestsShowTheirCluster(t *testing.T) {
 	f := newFixture(t)
 	f.check(f.Flush())
 	for clusterID, expected := range map[cluster.ID]disk.Origin{testManifest.ComputeClusterID(): disk.OriginThisCluster, {1}: disk.OriginOtherCluster} {
-		origin, head, err := FindStateOrigin(clusterID, f.state)
+		origin, head, err := inspect.FindStateOrigin(clusterID, f.state)
 		f.check(err)
 		expectEqual(t, "origin of the state", origin, expected)
 		expectEqual(t, "head", head, f.GetHead())
-		expectEqual(t, "origin of the first entry", FindEntryOrigin(clusterID, f.entries[0]), expected)
-		expectEqual(t, "origin of an empty entry", FindEntryOrigin(clusterID, nil), disk.OriginUnknown)
+		expectEqual(t, "origin of the first entry", inspect.FindEntryOrigin(clusterID, f.entries[0]), expected)
+		expectEqual(t, "origin of an empty entry", inspect.FindEntryOrigin(clusterID, nil), disk.OriginUnknown)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -162,7 +164,7 @@ func TestApprovals(t *testing.T) {
 	f.expect(f.reserve("exactly-above", 250), "signing")
 	original := f.sign(agent1, "PUT", "/wallets/w/payments/a", f.newPayment("w", "a", 0, 301))
 	deadline := f.expect(f.submit(original), "pending_approval").Payment.ExpiresAt
-	expectEqual(t, "deadline", deadline, convertTime(f.now).Add(24*time.Hour))
+	expectEqual(t, "deadline", deadline, record.ConvertTime(f.now).Add(24*time.Hour))
 	renewed := f.newPayment("w", "new blockhash", 0, 301)
 	f.expect(f.put(agent1, "a", renewed), "request_id_conflict")
 	f.expect(f.decide(agent1, "a", api.DecisionApprove), "forbidden")
@@ -241,7 +243,7 @@ func TestTotalsDoNotOverflow(t *testing.T) {
 	f.expect(f.reserve("uncapped", 1), "business_cap_exceeded")
 	f.finish(largest)
 	f.expect(pay("b", 1), "daily_cap_exceeded")
-	f.mirror, f.version = nil, logformat.EntryVersion2
+	f.mirror, f.meta.Version = nil, logformat.EntryVersion2
 	f.expect(f.submitInVersion1(f.signPayment(agent1, "released", "released", 1)), "business_cap_exceeded")
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.DailyCap = &unlimited.DailyCap }), "ok")
 	f.expect(f.reserve("c", 1), "business_cap_exceeded")
@@ -250,9 +252,9 @@ func TestTotalsDoNotOverflow(t *testing.T) {
 func TestQuotasGive429AndLeaveNoRecord(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test sets the primary's counters in place of 110,000 payments.
-	w := f.loadWallet(f.loadBusiness("acme"), "w")
-	w.refusalCount.Add(MaxRefusalsPerDay-1, f.now)
-	w.awaitingCount = MaxAwaitingPerWallet - 1
+	w := f.store.LoadWallet(f.store.LoadBusiness("acme"), "w")
+	w.RefusalCount.Add(MaxRefusalsPerDay-1, f.now)
+	w.AwaitingCount = MaxAwaitingPerWallet - 1
 	f.expect(f.reserve("a", 501), "per_payment_limit_exceeded")
 	f.expect(f.reserve("b", 501), "quota_exceeded")
 	f.expect(f.reserve("c", 300), "pending_approval")
@@ -285,7 +287,7 @@ type failingState struct {
 }
 
 func (s *failingState) Get(key []byte) ([]byte, bool, error) {
-	if s.err != nil && key[0] == prefixRequestID {
+	if s.err != nil && key[0] == state.PrefixRequestID {
 		return nil, false, s.err
 	}
 	return s.State.Get(key)
@@ -313,7 +315,7 @@ func TestStaleSealOfARemovedAgentIsRefusedInEachEntryVersion(t *testing.T) {
 	for _, version := range []logformat.EntryVersion{logformat.EntryVersion1, logformat.EntryVersion2} {
 		f := newFixture(t)
 		staleSeal := newSeal(f.reserve("a", 100).Open)
-		f.version, f.mirror = version, nil // The wallet's dealings needed version 2.
+		f.meta.Version, f.mirror = version, nil // The wallet's dealings needed version 2.
 		document := newWalletPolicy()
 		document.Version, document.Agents = 2, listKeys(agent2)
 		edit := f.AppendRequest(nil, f.sign(admin1, "PUT", "/wallets/w/policy", document))

@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // A resolvedRequest is a PUT of a payment that needs an evaluation, with the objects that it refers to.
 type resolvedRequest struct {
-	business   *business
-	wallet     *wallet
-	requestKey indexKey
+	business   *state.Business
+	wallet     *state.Wallet
+	requestKey state.IndexKey
 	// approved is the payment that the PUT completes, or nil if the request ID is new.
 	approved *Payment
-	// conflicting is the reserved payment whose bytes differ, or that is pending approval, if its conflictTimestamp
+	// conflicting is the reserved payment whose bytes differ, or that is pending approval, if its ConflictTimestamp
 	// does not cover the PUT yet.
 	conflicting *Payment
 }
@@ -26,18 +28,18 @@ type resolvedRequest struct {
 // resolvedRequest to evaluate. It changes no state, except that with mayExpire it first expires the payment if
 // that is overdue.
 func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire bool) (s resolvedRequest, a answer, done bool) {
-	b := l.loadBusiness(request.Business)
-	w := l.loadWallet(b, request.Wallet)
+	b := l.store.LoadBusiness(request.Business)
+	w := l.store.LoadWallet(b, request.Wallet)
 	if w == nil {
-		return s, answer{problem: l.explainMissingWallet(request.Key, b, request.Business, request.Wallet)}, true
+		return s, answer{problem: l.store.ExplainMissingWallet(request.Key, b, request.Business, request.Wallet)}, true
 	}
 	s = resolvedRequest{business: b, wallet: w, requestKey: l.prefetcher.makeRequestKey(w, request)}
 	p := l.findPayment(b, w, s.requestKey)
 	// A revoked agent may still retry its own payment, so that it can learn the outcome.
-	isOwn := p != nil && p.isOwnedBy(request.Key)
+	isOwn := p != nil && p.IsOwnedBy(request.Key)
 	//guard:reject I1 TestRetryReturnsWhatTheSealDescribed
-	if !isOwn && !w.policy.IsAgent(request.Key, l.getRequestTime(request)) {
-		return s, answer{problem: newForbidden(request.Key, request.Business)}, true
+	if !isOwn && !w.Policy.IsAgent(request.Key, l.getRequestTime(request)) {
+		return s, answer{problem: state.NewForbidden(request.Key, request.Business)}, true
 	}
 	if p == nil {
 		problem := checkPayable(w, &request.Intent)
@@ -48,26 +50,26 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	}
 	switch {
 	//guard:reject I1 TestApprovedPaymentKeepsItsIntent only=Intent
-	case p.record.RequestID != request.RequestID || p.record.Intent != request.Intent:
+	case p.Record.RequestID != request.RequestID || p.Record.Intent != request.Intent:
 		return s, answer{problem: newIntentConflict(p), isPermanent: true}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
-	case (p.Phase != PhaseApproved || request.Timestamp <= p.conflictTimestamp) && !bytes.Equal(p.transaction, request.Transaction):
+	case (p.Phase != record.PhaseApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
 		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
-		if hasConflictTimestamp && p.Phase.isReserved() && request.Timestamp > p.getLatestTimestamp() {
+		if hasConflictTimestamp && p.Phase.IsReserved() && request.Timestamp > p.GetLatestTimestamp() {
 			s.conflicting = p
 		}
-		return s, answer{isPermanent: hasConflictTimestamp || !p.Phase.isReserved(), problem: api.NewProblem(api.ProblemRequestIDConflict,
+		return s, answer{isPermanent: hasConflictTimestamp || !p.Phase.IsReserved(), problem: api.NewProblem(api.ProblemRequestIDConflict,
 			"request ID %q has another transaction, and its status is %s; only an approved payment takes new bytes, with a later timestamp",
-			request.RequestID, p.record.Status)}, true
+			request.RequestID, p.Record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
-	case p.Phase != PhaseApproved || request.Timestamp <= p.getLatestTimestamp():
-		if l.hasRule(rule.ConflictTimestamps) && p.Phase == PhasePendingApproval && request.Timestamp > p.getLatestTimestamp() {
+	case p.Phase != record.PhaseApproved || request.Timestamp <= p.GetLatestTimestamp():
+		if l.hasRule(rule.ConflictTimestamps) && p.Phase == record.PhasePendingApproval && request.Timestamp > p.GetLatestTimestamp() {
 			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
 			s.conflicting = p
 		}
 		return s, answer{payment: p}, true
 	//guard:reject I1 TestApprovals
-	case hasCaller(p.record.Approvals, request.Key):
+	case record.HasCaller(p.Record.Approvals, request.Key):
 		return s, answer{problem: api.NewProblem(api.ProblemForbidden,
 			"key %s approved payment %q, so it cannot also submit it", request.Key, request.RequestID)}, true
 	}
@@ -75,26 +77,22 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	return s, answer{}, false
 }
 
-func (p *Payment) isOwnedBy(key api.Key) bool {
-	return key == p.record.Agent || key == p.record.Submitter
-}
-
 // checkPayable returns a problem if intent is not one that w can be asked to pay.
-func checkPayable(w *wallet, intent *api.Intent) *api.Problem {
+func checkPayable(w *state.Wallet, intent *api.Intent) *api.Problem {
 	switch {
-	case !w.isReady():
+	case !w.IsReady():
 		return newWalletUnavailable(w)
-	case intent.Payee.Chain != w.chainID:
+	case intent.Payee.Chain != w.ChainID:
 		return api.NewProblem(api.ProblemInvalidRequest, "intent.payee %s is a %s address, but wallet %q is on %s",
-			intent.Payee, intent.Payee.Chain, w.id, w.chainID)
+			intent.Payee, intent.Payee.Chain, w.ID, w.ChainID)
 	}
 	return nil
 }
 
 func newIntentConflict(p *Payment) *api.Problem {
-	intent := &p.record.Intent
+	intent := &p.Record.Intent
 	return api.NewProblem(api.ProblemRequestIDConflict, "request ID %q has another intent: %s to %s with description %.80q",
-		p.record.RequestID, intent.Amount, intent.Payee, intent.Description)
+		p.Record.RequestID, intent.Amount, intent.Payee, intent.Description)
 }
 
 func (s *resolvedRequest) makeCandidate(request *logformat.Request) candidate {
@@ -120,7 +118,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	s, a, done := l.resolvePaymentRequest(request, true)
 	if p := s.conflicting; p != nil {
 		//guard:effect I1 TestResumingAWaitingPaymentUsesNoQuota
-		p.conflictTimestamp = request.Timestamp
+		p.ConflictTimestamp = request.Timestamp
 		l.markPaymentDirty(p)
 	}
 	if done {
@@ -134,14 +132,14 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 		if expiry := l.findPastExpiry(s.wallet, request); expiry != 0 {
 			return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
 				"the transaction expired %d ms ago by the cluster's clock; payment %q stays approved, so send fresh bytes with the same request ID",
-				l.head.Time-expiry, request.RequestID)}
+				l.meta.Head.Time-expiry, request.RequestID)}
 		}
 		l.detachPayment(p)
 		l.setRequest(p, request, compactTransaction)
 		l.reevaluatePayment(p, request)
 		return answer{payment: p}
 	}
-	b, w, now := s.business, s.wallet, l.head.Time
+	b, w, now := s.business, s.wallet, l.meta.Head.Time
 	v := l.evaluate(s.makeCandidate(request), now)
 	if v.refusal != nil && l.findPastExpiry(w, request) > request.Timestamp && !l.mayHaveLostPayments(b) {
 		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
@@ -151,10 +149,10 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 		return answer{problem: problem}
 	}
 	if v.refusal != nil && !l.mayHaveLostPayments(b) {
-		w.refusalCount.Add(1, now)
+		w.RefusalCount.Add(1, now)
 	}
-	p := &Payment{business: b, wallet: w, requestKey: s.requestKey, record: PaymentRecord{
-		Wallet: w.id, RequestID: request.RequestID, Intent: request.Intent, Agent: request.Key, CreatedAt: now,
+	p := &Payment{Business: b, Wallet: w, RequestKey: s.requestKey, Record: record.Payment{
+		Wallet: w.ID, RequestID: request.RequestID, Intent: request.Intent, Agent: request.Key, CreatedAt: now,
 	}}
 	l.setRequest(p, request, compactTransaction)
 	l.applyVerdict(p, request, &v)
@@ -164,13 +162,13 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 // findPastExpiry returns the time at which the transaction of request expired, if that is its only fault, and
 // otherwise zero. An outage can cause that fault, so it costs neither an approval nor, if the transaction was
 // valid at the request's timestamp, a new request ID.
-func (l *Ledger) findPastExpiry(w *wallet, request *logformat.Request) int64 {
+func (l *Ledger) findPastExpiry(w *state.Wallet, request *logformat.Request) int64 {
 	if !l.hasRule(rule.ReplaceableExpiredBytes) {
 		return 0
 	}
-	limits := w.policy.GetChainLimits(0)
-	limits.MaxValidity = time.Duration(l.head.Time) * time.Millisecond
-	accepted, reason := w.chain.Check(request.Transaction, w.makeTransfer(&request.Intent), limits)
+	limits := w.Policy.GetChainLimits(0)
+	limits.MaxValidity = time.Duration(l.meta.Head.Time) * time.Millisecond
+	accepted, reason := w.Chain.Check(request.Transaction, w.MakeTransfer(&request.Intent), limits)
 	if reason != nil {
 		return 0
 	}
@@ -178,11 +176,11 @@ func (l *Ledger) findPastExpiry(w *wallet, request *logformat.Request) int64 {
 }
 
 func (l *Ledger) setRequest(p *Payment, request *logformat.Request, compactTransaction []byte) {
-	r, w := &p.record, p.wallet
-	p.transaction, r.Submitter, r.RequestIndex = request.Transaction, request.Key, l.head.Index
+	r, w := &p.Record, p.Wallet
+	p.Transaction, r.Submitter, r.RequestIndex = request.Transaction, request.Key, l.meta.Head.Index
 	if compactTransaction != nil {
-		r.CompactTransaction = p.copyBytes(compactTransaction, nil)
+		r.CompactTransaction = p.CopyBytes(compactTransaction, nil)
 	} else {
-		r.CompactTransaction = w.chain.Compact(nil, request.Transaction, w.makeTransfer(&r.Intent), r.RequestID)
+		r.CompactTransaction = w.Chain.Compact(nil, request.Transaction, w.MakeTransfer(&r.Intent), r.RequestID)
 	}
 }

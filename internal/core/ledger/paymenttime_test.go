@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
@@ -15,7 +16,7 @@ import (
 // first a second later.
 func checkUnindexedRecord(t *testing.T, gaps ...time.Duration) error {
 	f := newFixture(t)
-	f.mirror, f.version = nil, logformat.EntryVersion2
+	f.mirror, f.meta.Version = nil, logformat.EntryVersion2
 	applyInVersion2 := func(commands []byte) {
 		entry := logformat.EncodeEntry(f.now, commands)
 		entry[0] = byte(logformat.EntryVersion2)
@@ -28,7 +29,7 @@ func checkUnindexedRecord(t *testing.T, gaps ...time.Duration) error {
 		applyInVersion2(logformat.AppendSeal(nil, seal))
 		return seal
 	}
-	seal, bound := sealPayment("delayed"), convertTime(f.now+1)
+	seal, bound := sealPayment("delayed"), record.ConvertTime(f.now+1)
 	for index, gap := range gaps {
 		f.now += gap.Milliseconds()
 		applyInVersion2(logformat.AppendRecord(nil, newRecord(sealPayment(fmt.Sprint("later-", index)))))

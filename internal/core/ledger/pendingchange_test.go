@@ -7,23 +7,25 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
 func TestPendingChangesOfABusinessAreBounded(t *testing.T) {
 	// Summaries stand for the changes of other admins, whose requests would take seconds to sign and apply.
-	var b business
-	b.proposals = slices.Repeat([]proposal{{proposer: roleless.key, createdAt: 1}}, MaxProposalsPerBusiness)
-	b.proposals[0].createdAt = 0
-	if problem := b.checkProposalQuota(admin1.key, urgencyNone, ProposalLifetime-1); problem == nil || problem.Code != api.ProblemQuotaExceeded {
+	var b state.Business
+	b.Proposals = slices.Repeat([]record.Proposal{{Proposer: roleless.key, CreatedAt: 1}}, record.MaxProposalsPerBusiness)
+	b.Proposals[0].CreatedAt = 0
+	if problem := checkProposalQuota(&b, admin1.key, urgencyNone, record.ProposalLifetime-1); problem == nil || problem.Code != api.ProblemQuotaExceeded {
 		t.Errorf("the problem at the limit is %v, expected code %s", problem, api.ProblemQuotaExceeded)
 	}
-	if problem := b.checkProposalQuota(admin1.key, urgencyNone, ProposalLifetime); problem != nil {
+	if problem := checkProposalQuota(&b, admin1.key, urgencyNone, record.ProposalLifetime); problem != nil {
 		t.Errorf("the problem after one change has expired is %v, expected none", problem)
 	}
 }
 
 func TestStoredBodiesOfOneChangeAreBounded(t *testing.T) {
-	const fittingCount = MaxProposalSize/api.MaxBodySize - 1
+	const fittingCount = record.MaxProposalSize/api.MaxBodySize - 1
 	f, admins := newFixture(t), []actor{admin1}
 	for i := range fittingCount + 1 {
 		admins = append(admins, newActor(fmt.Sprint("voter", i)))

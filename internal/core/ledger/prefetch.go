@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
@@ -12,14 +13,14 @@ const PrefetchWindow = 32
 
 // A prefetcher loads the state of a ledger's next commands into the CPU cache. It only reads that state.
 type prefetcher struct {
-	store *store
+	store *state.Store
 	index *paymentIndex
 	state disk.State
 
 	targets          []prefetchTarget
 	knownRequestKeys []knownRequestKey
-	// keyBuffer holds the argument of state.Prefetch, which would otherwise escape to the heap.
-	keyBuffer indexKey
+	// KeyBuffer holds the argument of state.Prefetch, which would otherwise escape to the heap.
+	keyBuffer state.IndexKey
 }
 
 // A prefetchTarget tracks the prefetching for one command, which has either a request or the id of an open
@@ -30,8 +31,8 @@ type prefetchTarget struct {
 	id       logformat.PaymentID
 	hash     hashtable.Hash // of the table slot that was prefetched last
 	payment  *Payment
-	business *business
-	wallet   *wallet
+	business *state.Business
+	wallet   *state.Wallet
 }
 
 // prefetchSteps each follow one pointer further. A command touches about a hundred cache lines, nearly
@@ -72,17 +73,17 @@ func (p *prefetcher) prefetchCommands(commands []logformat.Command) {
 type knownRequestKey struct {
 	request  *logformat.Request
 	business uint32
-	key      indexKey
+	key      state.IndexKey
 }
 
 // makeRequestKey returns the key of the request ID of request, whose wallet is w.
-func (p *prefetcher) makeRequestKey(w *wallet, request *logformat.Request) indexKey {
+func (p *prefetcher) makeRequestKey(w *state.Wallet, request *logformat.Request) state.IndexKey {
 	for i := range p.knownRequestKeys {
-		if known := &p.knownRequestKeys[i]; known.request == request && known.business == w.business {
+		if known := &p.knownRequestKeys[i]; known.request == request && known.business == w.BusinessNumber {
 			return known.key
 		}
 	}
-	return makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID)
+	return state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID)
 }
 
 func (p *prefetcher) runPrefetchSteps() {
@@ -98,7 +99,7 @@ func (p *prefetcher) runPrefetchSteps() {
 func (p *prefetcher) prefetchFirstSlot(t *prefetchTarget) {
 	if t.request != nil {
 		t.hash = hashtable.HashKey(t.request.Business)
-		p.store.businesses.prefetchSlot(t.hash)
+		p.store.Businesses.PrefetchSlot(t.hash)
 	} else {
 		t.hash = hashPaymentID(t.id)
 		p.index.byID.Prefetch(t.hash)
@@ -107,7 +108,7 @@ func (p *prefetcher) prefetchFirstSlot(t *prefetchTarget) {
 
 func (p *prefetcher) prefetchFirstObject(t *prefetchTarget) {
 	if t.request != nil {
-		t.business = p.store.businesses.peek(t.hash)
+		t.business = p.store.Businesses.Peek(t.hash)
 		prefetch.Value(t.business)
 	} else {
 		t.payment = p.index.byID.Peek(t.hash)
@@ -117,30 +118,30 @@ func (p *prefetcher) prefetchFirstObject(t *prefetchTarget) {
 
 func (p *prefetcher) prefetchWalletSlot(t *prefetchTarget) {
 	if payment := t.payment; payment != nil {
-		t.wallet = payment.wallet
-		prefetch.Value(payment.business)
+		t.wallet = payment.Wallet
+		prefetch.Value(payment.Business)
 		if payment.Seal != nil { // The next command is its record.
-			p.index.prefetchKey(payment.requestKey)
-			if !payment.hasOwnMemo {
-				p.index.prefetchKey(payment.payloadKey)
+			p.index.prefetchKey(payment.RequestKey)
+			if !payment.HasOwnMemo {
+				p.index.prefetchKey(payment.PayloadKey)
 			}
-			prefetch.String(payment.record.RequestID)
+			prefetch.String(payment.Record.RequestID)
 		}
 	} else if b := t.business; b != nil {
-		key := walletKey{b.number, t.request.Wallet}
+		key := state.WalletKey{BusinessNumber: b.Number, ID: t.request.Wallet}
 		t.hash = hashtable.HashKey(key)
-		p.store.wallets.prefetchSlot(t.hash)
-		prefetch.String(b.id)
-		prefetch.Value(b.policy)
-		requestKey := makeWalletIndexKey(prefixRequestID, key, t.request.RequestID)
-		p.knownRequestKeys = append(p.knownRequestKeys, knownRequestKey{t.request, b.number, requestKey})
+		p.store.Wallets.PrefetchSlot(t.hash)
+		prefetch.String(b.ID)
+		prefetch.Value(b.Policy)
+		requestKey := state.MakeWalletIndexKey(state.PrefixRequestID, key, t.request.RequestID)
+		p.knownRequestKeys = append(p.knownRequestKeys, knownRequestKey{t.request, b.Number, requestKey})
 		p.prefetchKey(requestKey)
 	}
 }
 
 func (p *prefetcher) prefetchWallet(t *prefetchTarget) {
 	if t.business != nil {
-		t.wallet = p.store.wallets.peek(t.hash)
+		t.wallet = p.store.Wallets.Peek(t.hash)
 	}
 	prefetch.Value(t.wallet)
 }
@@ -150,22 +151,22 @@ func (p *prefetcher) prefetchWalletFields(t *prefetchTarget) {
 	if w == nil {
 		return
 	}
-	prefetch.String(w.id)
-	prefetch.Value(w.policy)
-	w.reservations.Prefetch()
+	prefetch.String(w.ID)
+	prefetch.Value(w.Policy)
+	w.Reservations.Prefetch()
 	if t.request != nil {
-		prefetch.Slice(w.accounts.payees)
-		t.hash = hashtable.HashKey(w.key.Batch)
-		p.store.keyBatches.prefetchSlot(t.hash)
+		prefetch.Slice(w.Accounts.Payees)
+		t.hash = hashtable.HashKey(w.Key.Batch)
+		p.store.KeyBatches.PrefetchSlot(t.hash)
 	} else {
-		w.spending.Prefetch()
+		w.Spending.Prefetch()
 	}
 }
 
 func (p *prefetcher) prefetchPolicyFields(t *prefetchTarget) {
 	if t.request != nil && t.wallet != nil {
-		t.wallet.policy.Prefetch()
-		if batch := p.store.keyBatches.peek(t.hash).KeyBatch; batch != nil { // A signer looks it up next.
+		t.wallet.Policy.Prefetch()
+		if batch := p.store.KeyBatches.Peek(t.hash).KeyBatch; batch != nil { // A signer looks it up next.
 			prefetch.Value(&batch.ID)
 			prefetch.Value(&batch.DealingAttempt)
 			prefetch.Value(&batch.Root)
@@ -174,7 +175,7 @@ func (p *prefetcher) prefetchPolicyFields(t *prefetchTarget) {
 }
 
 // prefetchKey starts to load all that Ledger.findPayment reads for an unused key.
-func (p *prefetcher) prefetchKey(key indexKey) {
+func (p *prefetcher) prefetchKey(key state.IndexKey) {
 	p.index.prefetchKey(key)
 	p.keyBuffer = key
 	p.state.Prefetch(p.keyBuffer[:])

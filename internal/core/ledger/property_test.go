@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -74,7 +76,7 @@ func (s *simulation) addPut(walletID, requestID string, body api.PaymentRequest)
 func (s *simulation) addFollowUp(p *modelPayment) {
 	r := p.request
 	path, body := "/wallets/"+r.Wallet+"/payments/"+r.RequestID, api.PaymentRequest{Intent: r.Intent, Transaction: r.Transaction}
-	open := s.index.getByKey(makeWalletIndexKey(prefixRequestID, walletKey{1, r.Wallet}, r.RequestID))
+	open := s.index.getByKey(state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: 1, ID: r.Wallet}, r.RequestID))
 	switch choice := s.random.IntN(12); {
 	case choice == 0:
 		s.addPut(r.Wallet, fmt.Sprint("copy", s.timestamp), body)
@@ -135,7 +137,7 @@ func (s *simulation) applyCommands() {
 		}))
 		total.Signed, total.Reserved = total.Signed+budget.Signed, total.Reserved+budget.Reserved
 	}
-	total.Day, total.DailyCap = convertTime(s.now).Format(time.DateOnly), s.model.business.DailyCap
+	total.Day, total.DailyCap = record.ConvertTime(s.now).Format(time.DateOnly), s.model.business.DailyCap
 	total.IsBusinessFrozen = s.model.business.Frozen
 	expectEqual(s.t, "business budget", *must(s.mirror.GetBusinessBudget(admin1.key, "acme", s.now)), total)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -45,22 +46,22 @@ const (
 )
 
 // loadChangeBytes returns a total of b. owner is a key, a request's signature, or empty for the business.
-func (l *Ledger) loadChangeBytes(b *business, owner []byte) (total policy.DayTotal[uint64], key indexKey) {
-	key = makeWalletIndexKey(prefixChangeBytes, walletKey{business: b.number}, owner)
-	l.decode(l.copyIndexKey(key), total.Read)
+func (l *Ledger) loadChangeBytes(b *state.Business, owner []byte) (total policy.DayTotal[uint64], key state.IndexKey) {
+	key = state.MakeWalletIndexKey(state.PrefixChangeBytes, state.WalletKey{BusinessNumber: b.Number}, owner)
+	l.store.Decode(l.store.CopyIndexKey(key), total.Read)
 	return total, key
 }
 
-func (l *Ledger) getChangeBytes(b *business, owner []byte, now int64) uint64 {
+func (l *Ledger) getChangeBytes(b *state.Business, owner []byte, now int64) uint64 {
 	total, _ := l.loadChangeBytes(b, owner)
 	return total.Get(now)
 }
 
-func (l *Ledger) addChangeBytes(b *business, owner []byte, size int) {
+func (l *Ledger) addChangeBytes(b *state.Business, owner []byte, size int) {
 	if l.hasRule(rule.ChangeQuota) {
 		total, key := l.loadChangeBytes(b, owner)
-		total.Add(uint64(size), l.head.Time)
-		l.setShared(key[:], total.Append(nil))
+		total.Add(uint64(size), l.meta.Head.Time)
+		l.store.SetShared(key[:], total.Append(nil))
 	}
 }
 
@@ -69,13 +70,13 @@ func measureRequest(request *logformat.Request) (size int, isLarge bool) {
 	return bodySize + recordOverhead, bodySize > api.MaxPaymentBodySize
 }
 
-// chargeRequest charges b for an admin request. isStored says that it is a new vote or takes effect. A large
+// chargeRequest charges b for an admin request. IsStored says that it is a new vote or takes effect. A large
 // request is charged even otherwise, for its bytes in the log.
-func (l *Ledger) chargeRequest(b *business, request *logformat.Request, isStored bool) {
+func (l *Ledger) chargeRequest(b *state.Business, request *logformat.Request, isStored bool) {
 	size, isLarge := measureRequest(request)
 	isCharged := isStored
 	if isLarge {
-		isCharged = l.getChangeBytes(b, request.Signature[:], l.head.Time) == 0
+		isCharged = l.getChangeBytes(b, request.Signature[:], l.meta.Head.Time) == 0
 		l.addChangeBytes(b, request.Signature[:], size)
 	}
 	if isCharged {
@@ -89,8 +90,8 @@ func (l *Ledger) chargeRequest(b *business, request *logformat.Request, isStored
 
 // chargeSender charges request's key for what b's total has grown by since it was previousTotal. A small
 // request can store many policies.
-func (l *Ledger) chargeSender(b *business, request *logformat.Request, previousTotal uint64) {
-	if size := l.getChangeBytes(b, nil, l.head.Time) - previousTotal; size > 0 && l.hasRule(rule.SenderQuota) {
+func (l *Ledger) chargeSender(b *state.Business, request *logformat.Request, previousTotal uint64) {
+	if size := l.getChangeBytes(b, nil, l.meta.Head.Time) - previousTotal; size > 0 && l.hasRule(rule.SenderQuota) {
 		l.addChangeBytes(b, request.Key[:], int(size))
 	}
 }
@@ -98,7 +99,7 @@ func (l *Ledger) chargeSender(b *business, request *logformat.Request, previousT
 func makeReserveOwner(key api.Key, class urgency) []byte { return append(key[:], byte(class)) }
 
 // getChangeLimit returns the limit on b's total that applies to request.
-func (l *Ledger) getChangeLimit(b *business, request *logformat.Request) uint64 {
+func (l *Ledger) getChangeLimit(b *state.Business, request *logformat.Request) uint64 {
 	if l.fitsChangeTotal(b, request, request.Key[:], ReservedChangeBytes) {
 		return 2 * MaxChangeBytesPerDay
 	}
@@ -106,17 +107,17 @@ func (l *Ledger) getChangeLimit(b *business, request *logformat.Request) uint64 
 }
 
 // fitsChangeTotal reports whether request keeps the total of owner within limit.
-func (l *Ledger) fitsChangeTotal(b *business, request *logformat.Request, owner []byte, limit uint64) bool {
+func (l *Ledger) fitsChangeTotal(b *state.Business, request *logformat.Request, owner []byte, limit uint64) bool {
 	size, _ := measureRequest(request)
 	return l.getChangeBytes(b, owner, l.getRequestTime(request))+uint64(size) <= limit
 }
 
-func (l *Ledger) hasChangeQuota(b *business, request *logformat.Request) bool {
+func (l *Ledger) hasChangeQuota(b *state.Business, request *logformat.Request) bool {
 	return l.fitsChangeTotal(b, request, nil, l.getChangeLimit(b, request))
 }
 
 // hasUrgentQuota reports whether request may exceed b's quota.
-func (l *Ledger) hasUrgentQuota(b *business, request *logformat.Request) bool {
+func (l *Ledger) hasUrgentQuota(b *state.Business, request *logformat.Request) bool {
 	class := l.classifyUrgency(b, request)
 	_, isLarge := measureRequest(request)
 	return class == urgencyRemoval && !isLarge ||
@@ -125,10 +126,10 @@ func (l *Ledger) hasUrgentQuota(b *business, request *logformat.Request) bool {
 
 // checkChangeQuota returns a problem if an admin request exceeds its business's quota. A freeze is exempt:
 // it stores a policy only after another change has lifted the previous freeze or authorized a withdrawal.
-func (l *Ledger) checkChangeQuota(request *logformat.Request, check changeCheck) *api.Problem {
-	b, now := check.business, l.getRequestTime(request)
+func (l *Ledger) checkChangeQuota(request *logformat.Request, check state.ChangeCheck) *api.Problem {
+	b, now := check.Business, l.getRequestTime(request)
 	size, isLarge := measureRequest(request)
-	isFree := isFreeze(request) || !isLarge && (check.isInEffect || check.problem != nil)
+	isFree := isFreeze(request) || !isLarge && (check.IsInEffect || check.Problem != nil)
 	if b == nil || isFree || !l.hasRule(rule.ChangeQuota) {
 		return nil
 	}
@@ -144,5 +145,5 @@ func (l *Ledger) checkChangeQuota(request *logformat.Request, check changeCheck)
 	return newQuotaExceeded(policy.GetNextMidnight(now)-now,
 		"the changes of business %q have used %d of their %d bytes for this UTC day, and this one has %d: "+
 			"send it again after 00:00 UTC, or from an admin who has sent less than %d bytes today; a freeze or the removal of a key is still accepted",
-		b.id, used, limit, size, ReservedChangeBytes)
+		b.ID, used, limit, size, ReservedChangeBytes)
 }

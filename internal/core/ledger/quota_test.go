@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -21,11 +22,11 @@ func TestHeavyBusinessesLeaveRoomForPendingApprovals(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test sets the primary's counters instead of making that many payments.
 	fillBusiness := func() int {
-		b := new(business)
-		for f.hasAwaitingQuota(b, new(wallet)) {
-			b.awaitingCount, f.awaitingCount = b.awaitingCount+1, f.awaitingCount+1
+		b := new(state.Business)
+		for f.hasAwaitingQuota(b, new(state.Wallet)) {
+			b.AwaitingCount, f.awaitingCount = b.AwaitingCount+1, f.awaitingCount+1
 		}
-		return b.awaitingCount
+		return b.AwaitingCount
 	}
 	for i, expected := range []int{25_000, 25_000, 25_000, 12_500, 6250} {
 		expectEqual(t, fmt.Sprint("pending payments of business ", i), fillBusiness(), expected)
@@ -45,7 +46,7 @@ func TestOtherBusinessesCannotFillTheRejections(t *testing.T) {
 		_ = f.rememberRejection(request, api.ProblemForbidden)
 	}
 	for i := range MaxRejectionsPerShard {
-		f.rejections.add(indexKey{0, byte(i), byte(i >> 8)}, rejection{group: uint32(2 + i/MaxRejectionsPerBusiness), expiresAt: 2 * f.now})
+		f.rejections.add(state.IndexKey{0, byte(i), byte(i >> 8)}, rejection{group: uint32(2 + i/MaxRejectionsPerBusiness), expiresAt: 2 * f.now})
 	}
 	for expected, caller := range map[string]actor{"forbidden": roleless, "not_found": agent1} {
 		f.expect(f.submitAsLeader(f.sign(caller, "DELETE", "/wallets/w/payments/unknown", nil)), expected)
@@ -55,7 +56,7 @@ func TestOtherBusinessesCannotFillTheRejections(t *testing.T) {
 func TestChangesHaveADailyQuota(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test charges the primary instead of sending that many bytes.
-	b, setPayees := f.loadBusiness("acme"), func(p *api.WalletPolicy) { p.Payees = listDistinctPayees(1000) }
+	b, setPayees := f.store.LoadBusiness("acme"), func(p *api.WalletPolicy) { p.Payees = listDistinctPayees(1000) }
 	f.addChangeBytes(b, nil, MaxChangeBytesPerDay-100_000)
 	f.addChangeBytes(b, admin1.key[:], ReservedChangeBytes)
 	f.expect(f.editWallet(setPayees), "ok")
@@ -72,14 +73,14 @@ func TestChangesHaveADailyQuota(t *testing.T) {
 	document.Version++
 	f.expect(f.call(admin3, "PUT", "", document), "quota_exceeded")
 
-	f.advance(time.Hour) // startTime is shortly before midnight.
+	f.advance(time.Hour) // StartTime is shortly before midnight.
 	f.expect(f.editWallet(setPayees), "ok")
 }
 
 func TestAdminRemovesAnAgentAfterOthersSpentTheQuota(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test charges the primary instead of sending that many bytes.
-	f.addChangeBytes(f.loadBusiness("acme"), nil, MaxChangeBytesPerDay)
+	f.addChangeBytes(f.store.LoadBusiness("acme"), nil, MaxChangeBytesPerDay)
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Agents = listKeys(agent2) }), "ok")
 	f.expect(f.submitAsLeader(f.signPayment(agent1, "a", "a", 1)), "forbidden")
 }
@@ -87,7 +88,7 @@ func TestAdminRemovesAnAgentAfterOthersSpentTheQuota(t *testing.T) {
 func TestReplayOfALargeRequestIsFreeButBounded(t *testing.T) {
 	for version, expected := range map[uint64]string{2: "ok", 9: "version_conflict"} {
 		f, document := newFixture(t), newWalletPolicy()
-		getUsedBytes := func() uint64 { return f.getChangeBytes(f.loadBusiness("acme"), nil, f.now) }
+		getUsedBytes := func() uint64 { return f.getChangeBytes(f.store.LoadBusiness("acme"), nil, f.now) }
 		document.Version, document.Payees = version, listDistinctPayees(1000)
 		request := f.sign(admin1, "PUT", "/wallets/w/policy", document)
 		f.expect(f.submitAsLeader(request), expected)
@@ -137,7 +138,7 @@ func BenchmarkMaximalChange(b *testing.B) {
 					b.Fatalf("Precheck = %+v, %v", outcome.Problem, err)
 				}
 				checkedAt := time.Now()
-				f.check(f.Apply(f.head.Index+1, entry))
+				f.check(f.Apply(f.meta.Head.Index+1, entry))
 				precheckTime, applyTime = precheckTime+checkedAt.Sub(start), applyTime+time.Since(checkedAt)
 			}
 			b.ReportMetric(precheckTime.Seconds()*1000/float64(b.N), "precheck-ms")

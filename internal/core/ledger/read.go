@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -12,51 +14,43 @@ import (
 // startRead returns the time as of which a read answers.
 func (l *Ledger) startRead(now int64) int64 {
 	l.TrimCaches()
-	return max(now, l.head.Time)
-}
-
-// checkRead returns the error of a read. A disk error wins, because it makes objects look missing.
-func (s *store) checkRead(problem *api.Problem) error {
-	if s.err != nil || problem == nil {
-		return s.err
-	}
-	return problem
+	return max(now, l.meta.Head.Time)
 }
 
 // GetBusiness returns a business's policy to its admins.
 func (l *Ledger) GetBusiness(caller api.Key, businessID string, now int64) (*api.BusinessPolicy, error) {
 	l.startRead(now)
-	b, problem := l.authorizeBusiness(caller, roleAdmin, businessID)
-	if err := l.checkRead(problem); err != nil {
+	b, problem := l.store.AuthorizeBusiness(caller, state.RoleAdmin, businessID)
+	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
-	return b.policy.BusinessPolicy, nil
+	return b.Policy.BusinessPolicy, nil
 }
 
 // GetBusinessBudget returns the use of a business's daily cap to its admins.
 func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64) (*api.Budget, error) {
 	now = l.startRead(now)
-	b, problem := l.authorizeBusiness(caller, roleAdmin, businessID)
-	if err := l.checkRead(problem); err != nil {
+	b, problem := l.store.AuthorizeBusiness(caller, state.RoleAdmin, businessID)
+	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
 	return &api.Budget{
-		Day: policy.FormatDay(now), DailyCap: b.policy.DailyCap, Signed: b.signed.Get(now), Reserved: b.reserved, IsBusinessFrozen: b.policy.Frozen,
+		Day: policy.FormatDay(now), DailyCap: b.Policy.DailyCap, Signed: b.Signed.Get(now), Reserved: b.Reserved, IsBusinessFrozen: b.Policy.Frozen,
 	}, nil
 }
 
 // GetWallet returns a wallet to its agents and the admins.
 func (l *Ledger) GetWallet(caller api.Key, businessID, walletID string, now int64) (*api.Wallet, error) {
 	now = l.startRead(now)
-	b, w, problem := l.authorizeWallet(caller, roleAdmin|roleAgent, businessID, walletID, now)
-	if problem == nil && !w.isReady() {
+	b, w, problem := l.store.AuthorizeWallet(caller, state.RoleAdmin|state.RoleAgent, businessID, walletID, now)
+	if problem == nil && !w.IsReady() {
 		problem = newWalletUnavailable(w)
 	}
-	if err := l.checkRead(problem); err != nil {
+	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
-	description := l.describeWallet(b, w, now)
-	return &description, l.err
+	description := l.store.DescribeWallet(b, w, now)
+	return &description, l.store.Err
 }
 
 // GetPayment returns a payment, as the log records it, to its wallet's agents, the approvers and the admins.
@@ -67,11 +61,11 @@ func (l *Ledger) GetPayment(caller api.Key, businessID, walletID, requestID stri
 
 // GetPaymentOutcome is GetPayment with the verifier of the payment's signature.
 func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, requestID string, now int64) (Outcome, error) {
-	p, problem := l.authorizePayment(caller, roleAdmin|roleApprover|roleAgent, businessID, walletID, requestID, l.startRead(now))
-	if err := l.checkRead(problem); err != nil {
+	p, problem := l.authorizePayment(caller, state.RoleAdmin|state.RoleApprover|state.RoleAgent, businessID, walletID, requestID, l.startRead(now))
+	if err := l.store.CheckRead(problem); err != nil {
 		return Outcome{}, err
 	}
-	return p.describeOutcome(), nil
+	return describeOutcome(p), nil
 }
 
 // CheckPayment tells a wallet's agents and the admins what a new payment would get, and reserves
@@ -80,20 +74,66 @@ func (l *Ledger) CheckPayment(
 	caller api.Key, businessID, walletID string, request api.PaymentRequest, now int64,
 ) (*api.CheckResult, error) {
 	now = l.startRead(now)
-	b, w, problem := l.authorizeWallet(caller, roleAdmin|roleAgent, businessID, walletID, now)
+	b, w, problem := l.store.AuthorizeWallet(caller, state.RoleAdmin|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {
 		problem = checkPayable(w, &request.Intent)
 	}
-	if err := l.checkRead(problem); err != nil {
+	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
 	v := l.evaluate(candidate{
 		business: b, wallet: w, intent: &request.Intent,
 		transaction: request.Transaction, skipsTransaction: request.Transaction == nil,
 	}, now)
-	result := &api.CheckResult{Allowed: v.refusal == nil, ApprovalsRequired: v.approvalsRequired, PolicyVersion: getPolicyVersion(b, w)}
+	result := &api.CheckResult{Allowed: v.refusal == nil, ApprovalsRequired: v.approvalsRequired, PolicyVersion: state.GetPolicyVersion(b, w)}
 	if v.refusal != nil {
-		result.Reason = v.refusal.Describe(w.chain, request.Transaction, w.makeTransfer(&request.Intent))
+		result.Reason = v.refusal.Describe(w.Chain, request.Transaction, w.MakeTransfer(&request.Intent))
 	}
-	return result, l.err
+	return result, l.store.Err
+}
+
+// GetAuditHead returns the head of a business's history, or the zero value if the business does not
+// exist. It checks no role.
+func (l *Ledger) GetAuditHead(businessID string) api.AuditHead {
+	if b := l.store.LoadBusiness(businessID); b != nil {
+		return b.GetAuditHead()
+	}
+	return api.AuditHead{}
+}
+
+// CheckAnyRole returns the error that every list gives a caller without a role in the business, or in
+// the wallet if walletID is set. Anyone can make a key, so it must precede OpenLister, which is costly.
+// An empty businessID stands for the list of businesses.
+func (l *Ledger) CheckAnyRole(caller api.Key, businessID, walletID string, now int64) error {
+	if businessID == "" {
+		return l.store.CheckRead(l.store.AuthorizePlatform(caller))
+	}
+	_, _, problem := l.store.Authorize(caller, state.RoleAdmin|state.RoleApprover|state.RoleAgent, businessID, walletID, l.startRead(now))
+	return l.store.CheckRead(problem)
+}
+
+// OpenLister flushes, and returns a Lister of the state at the head. The caller must close it.
+func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*query.Lister, error) {
+	if err := l.Flush(); err != nil {
+		return nil, err
+	}
+	return query.NewLister(l.state.NewSnapshot(), l.store.Environment, l.meta, caller, businessID, now), nil
+}
+
+func newWalletUnavailable(w *state.Wallet) *api.Problem {
+	return api.NewProblem(api.ProblemUnavailable, "the key of wallet %q is still being generated", w.ID)
+}
+
+func (l *Ledger) authorizePayment(
+	caller api.Key, allowed state.RoleSet, businessID, walletID, requestID string, now int64,
+) (*Payment, *api.Problem) {
+	b, w, problem := l.store.AuthorizeWallet(caller, allowed, businessID, walletID, now)
+	if problem != nil {
+		return nil, problem
+	}
+	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, requestID))
+	if p == nil || p.Record.RequestID != requestID {
+		return nil, api.NewProblem(api.ProblemNotFound, "wallet %q has no payment with request ID %q", walletID, requestID)
+	}
+	return p, nil
 }

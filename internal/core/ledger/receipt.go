@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
@@ -11,27 +12,27 @@ import (
 // Only a recovery changes one, so all replicas that have the verdict return the same leaf, whatever their heads.
 func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found bool, err error) {
 	if key.Business == "" {
-		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.err
+		return key.Acknowledgement, l.hasAcknowledgement(key.Acknowledgement), l.store.Err
 	}
 	l.TrimCaches()
-	b := l.loadBusiness(key.Business)
-	w := l.loadWallet(b, key.Wallet)
+	b := l.store.LoadBusiness(key.Business)
+	w := l.store.LoadWallet(b, key.Wallet)
 	if w == nil {
-		return leaf, false, l.err
+		return leaf, false, l.store.Err
 	}
-	p := l.findPayment(b, w, makeWalletIndexKey(prefixRequestID, w.walletKey, key.RequestID))
-	if l.err != nil || p == nil {
-		return leaf, false, l.err
+	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, key.RequestID))
+	if l.store.Err != nil || p == nil {
+		return leaf, false, l.store.Err
 	}
 	//guard:require I1 TestOnlyRefusedOrSealedPaymentHasVerdict
-	if p.record.Signers != 0 {
-		return api.HashSealLeaf(b.id, p.Describe()), true, nil
+	if p.Record.Signers != 0 {
+		return api.HashSealLeaf(b.ID, p.Describe()), true, nil
 	}
 	//guard:reject I1 TestOnlyRefusedOrSealedPaymentHasVerdict
-	if p.record.Status != api.StatusRefused {
+	if p.Record.Status != api.StatusRefused {
 		return leaf, false, nil
 	}
-	return api.HashRefusalLeaf(b.id, p.Describe()), true, nil
+	return api.HashRefusalLeaf(b.ID, p.Describe()), true, nil
 }
 
 // IsAcknowledgement reports whether the outcome says that an admin request has taken effect.
@@ -45,7 +46,7 @@ func (l *Ledger) recordAcknowledgement(request *logformat.Request, a answer) {
 	//guard:require I1 TestOnlyEffectiveAdminRequestHasVerdict TestGoldenLogGivesGoldenState
 	if l.hasRule(rule.Acknowledgements) && a.problem == nil && a.pending == nil && a.payment == nil {
 		leaf := api.HashAcknowledgementLeaf(request.Key, request.Signature)
-		l.set(l.makeAcknowledgementKey(leaf), nil)
+		l.store.Set(l.store.MakeAcknowledgementKey(leaf), nil)
 	}
 }
 
@@ -56,6 +57,6 @@ func (l *Ledger) lacksAcknowledgement(request *logformat.Request, predicted *Out
 }
 
 func (l *Ledger) hasAcknowledgement(leaf api.Hash) bool {
-	_, found := l.get(l.makeAcknowledgementKey(leaf))
+	_, found := l.store.Get(l.store.MakeAcknowledgementKey(leaf))
 	return found
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -90,6 +91,6 @@ func TestAcknowledgementIsStoredUnderItsWholeLeaf(t *testing.T) {
 	request := f.sign(admin1, "POST", "/freeze", nil)
 	f.applyAndLookUp(request)
 	leaf := api.HashAcknowledgementLeaf(request.Key, request.Signature)
-	_, found := f.get(append([]byte{prefixAcknowledgement}, leaf[:]...))
+	_, found := f.store.Get(append([]byte{state.PrefixAcknowledgement}, leaf[:]...))
 	expectEqual(t, "found", found, true)
 }

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) expectBusinessTotal(expected api.Amount) {
 	f.t.Helper()
-	expectEqual(f.t, "the business's total", f.loadBusiness("acme").signed.Get(f.now), expected)
+	expectEqual(f.t, "the business's total", f.store.LoadBusiness("acme").Signed.Get(f.now), expected)
 }
 
 // The lost entries raised the wallet's cap of 1000, signed 1500, and lowered it again.

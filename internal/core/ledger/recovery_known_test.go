@@ -23,7 +23,7 @@ func TestEveryResentPaymentCountsOnTheDayOfTheRecovery(t *testing.T) {
 		f.advance(24 * time.Hour)
 		f.put(agent1, "order", f.newPayment("w", "other bytes", 0, 100))
 		var violation error
-		if total := f.loadBusiness("acme").signed.Get(f.now); total != 100 {
+		if total := f.store.LoadBusiness("acme").Signed.Get(f.now); total != 100 {
 			violation = fmt.Errorf("%s: the business's total is %d, expected 100", name, total)
 		}
 		knownbug.ExpectFailure(t, violation)
@@ -60,7 +60,7 @@ func TestResentPaymentOfAMissingWalletCounts(t *testing.T) {
 	f.recoverAfter(time.Second)
 	f.call(agent1, "PUT", "/wallets/lost/payments/order", f.newPayment("w", "order", 0, 100))
 	var violation error
-	if total := f.loadBusiness("acme").signed.Get(f.now); total != 100 {
+	if total := f.store.LoadBusiness("acme").Signed.Get(f.now); total != 100 {
 		violation = fmt.Errorf("the business's total is %d, expected 100", total)
 	}
 	knownbug.ExpectFailure(t, violation)

@@ -78,7 +78,7 @@ func TestRecoveryFreezeOfEntryVersion2SignsNoLostPayment(t *testing.T) {
 				}), true)
 			}
 			upgraded.check(upgraded.Flush())
-			expectEqual(t, "stored losses", fmt.Sprint(openLedger(upgraded.state, &recorder{}, 1).losses), fmt.Sprint(upgraded.losses))
+			expectEqual(t, "stored losses", fmt.Sprint(openLedger(upgraded.state, &recorder{}, 1).meta.Losses), fmt.Sprint(upgraded.meta.Losses))
 			expectEqual(t, "the open payment has ended", upgraded.getPayment("pending").Payment.Status == api.StatusFailed, c.expected == "outcome_unknown")
 		})
 	}

@@ -111,7 +111,7 @@ func TestUnknownOutcomesSaturateTheTotals(t *testing.T) {
 func TestRefusalQuotaDoesNotStopAReconciliation(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil
-	f.loadWallet(f.loadBusiness("acme"), "w").refusalCount.Add(MaxRefusalsPerDay, f.now)
+	f.store.LoadWallet(f.store.LoadBusiness("acme"), "w").RefusalCount.Add(MaxRefusalsPerDay, f.now)
 	f.recoverAfter(time.Second)
 	f.expect(f.submitAsLeader(f.signPayment(agent1, "lost", "lost", 1)), "reconciliation_required")
 	f.expect(f.editBusiness(func(*api.BusinessPolicy) {}), "ok")

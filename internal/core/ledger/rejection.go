@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -52,15 +53,15 @@ type rejection struct {
 
 // rejectionTable holds all stored rejections in memory, so that a payment needs no read for them.
 type rejectionTable struct {
-	byKey         map[indexKey]rejection
+	byKey         map[state.IndexKey]rejection
 	countByCaller map[api.Key]int
 	countByGroup  map[uint32]int
 	rolelessCount int
-	// nextExpiry is the earliest expiresAt, or zero if the table is empty.
+	// nextExpiry is the earliest ExpiresAt, or zero if the table is empty.
 	nextExpiry int64
 }
 
-func (t *rejectionTable) add(key indexKey, r rejection) {
+func (t *rejectionTable) add(key state.IndexKey, r rejection) {
 	t.byKey[key], t.nextExpiry = r, selectEarlier(t.nextExpiry, r.expiresAt)
 	t.count(r, 1)
 }
@@ -103,24 +104,24 @@ func (t *rejectionTable) find(request *logformat.Request) (r rejection, found bo
 func selectEarlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // makeSingleRejectionKey identifies request by its signature, which only the key's holder can vary.
-func makeSingleRejectionKey(request *logformat.Request) indexKey {
+func makeSingleRejectionKey(request *logformat.Request) state.IndexKey {
 	var buffer [128]byte
-	return makeIndexKey(prefixRejection, append(append(append(buffer[:0], 0), request.Key[:]...), request.Signature[:]...))
+	return state.MakeIndexKey(state.PrefixRejection, append(append(append(buffer[:0], 0), request.Key[:]...), request.Signature[:]...))
 }
 
-func makeIntervalRejectionKey(request *logformat.Request) indexKey {
+func makeIntervalRejectionKey(request *logformat.Request) state.IndexKey {
 	var buffer [512]byte
 	data := binary.AppendVarint(append(append(buffer[:0], 1), request.Key[:]...), request.Timestamp/rejectionInterval)
-	return makeIndexKey(prefixRejection, codec.AppendBytes(codec.AppendBytes(data, request.Business), request.Wallet))
+	return state.MakeIndexKey(state.PrefixRejection, codec.AppendBytes(codec.AppendBytes(data, request.Business), request.Wallet))
 }
 
 func (l *Ledger) loadRejections() {
-	l.rejections = rejectionTable{byKey: map[indexKey]rejection{}, countByCaller: map[api.Key]int{}, countByGroup: map[uint32]int{}}
-	l.scan(l.makeKey(prefixRejection), nil, false, func(stored, value []byte) bool {
-		return l.decodeValue(stored, value, func(d *codec.Decoder) {
+	l.rejections = rejectionTable{byKey: map[state.IndexKey]rejection{}, countByCaller: map[api.Key]int{}, countByGroup: map[uint32]int{}}
+	l.store.Scan(l.store.MakeKey(state.PrefixRejection), nil, false, func(stored, value []byte) bool {
+		return l.store.DecodeValue(stored, value, func(d *codec.Decoder) {
 			r := rejection{group: uint32(d.ReadUvarint()), expiresAt: int64(d.ReadUvarint()), code: api.ProblemCode(d.ReadString())}
 			d.ReadFixed(r.caller[:])
-			var key indexKey
+			var key state.IndexKey
 			copy(key[:], stored)
 			l.rejections.add(key, r)
 		})
@@ -130,18 +131,18 @@ func (l *Ledger) loadRejections() {
 // expireRejections forgets the requests whose timestamps are no longer accepted.
 func (l *Ledger) expireRejections() {
 	t := &l.rejections
-	if t.nextExpiry == 0 || l.head.Time < t.nextExpiry {
+	if t.nextExpiry == 0 || l.meta.Head.Time < t.nextExpiry {
 		return
 	}
 	t.nextExpiry = 0
 	for key, r := range t.byKey { // The order is immaterial.
-		if r.expiresAt > l.head.Time {
+		if r.expiresAt > l.meta.Head.Time {
 			t.nextExpiry = selectEarlier(t.nextExpiry, r.expiresAt)
 			continue
 		}
 		delete(t.byKey, key)
 		t.count(r, -1)
-		l.delete(l.copyIndexKey(key))
+		l.store.Delete(l.store.CopyIndexKey(key))
 	}
 }
 
@@ -175,7 +176,7 @@ func (l *Ledger) planRejection(request *logformat.Request, code api.ProblemCode)
 	if _, found := l.rejections.find(request); found {
 		return 0, false, nil
 	}
-	untilNextExpiry := l.rejections.nextExpiry - max(l.head.Time, l.clusterTime)
+	untilNextExpiry := l.rejections.nextExpiry - max(l.meta.Head.Time, l.clusterTime)
 	if code == api.ProblemUnauthenticated {
 		if !l.rejections.hasRoom(request.Key, futureGroup) {
 			return 0, false, newQuotaExceeded(untilNextExpiry, "%s %d is more than %s ahead of the cluster's time: correct the client's clock",
@@ -183,9 +184,9 @@ func (l *Ledger) planRejection(request *logformat.Request, code api.ProblemCode)
 		}
 		return futureGroup, true, nil
 	}
-	b := l.loadBusiness(request.Business)
-	if w := l.loadWallet(b, request.Wallet); b.hasRole(request.Key, roleAdmin|roleApprover) || w != nil && w.policy.IsAgent(request.Key, l.head.Time) {
-		group = b.number
+	b := l.store.LoadBusiness(request.Business)
+	if w := l.store.LoadWallet(b, request.Wallet); b.HasRole(request.Key, state.RoleAdmin|state.RoleApprover) || w != nil && w.Policy.IsAgent(request.Key, l.meta.Head.Time) {
+		group = b.Number
 	} else {
 		group = firstRolelessGroup + uint32(sha256.Sum256([]byte(request.Business))[31])
 	}
@@ -209,7 +210,7 @@ func (l *Ledger) rememberRejection(request *logformat.Request, code api.ProblemC
 	// timestamp in it.
 	expiresAt := ((request.Timestamp+api.MaxClockSkew.Milliseconds())/rejectionSweepInterval + 1) * rejectionSweepInterval
 	l.rejections.add(key, rejection{request.Key, group, expiresAt, code})
-	l.setShared(key[:], append(codec.AppendBytes(codec.AppendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
+	l.store.SetShared(key[:], append(codec.AppendBytes(codec.AppendUvarints(nil, uint64(group), uint64(expiresAt)), code), request.Key[:]...))
 	l.verdicts = append(append(l.verdicts, verdictRejection), key[:]...)
 	return nil
 }
@@ -218,11 +219,11 @@ func (l *Ledger) rememberRejection(request *logformat.Request, code api.ProblemC
 // record it, the waiting caller gets a problem with command.Code.
 func (l *Ledger) applyRejection(command *logformat.Rejection) {
 	request := &command.Request
-	problem := checkTimestamp(request, l.head.Time)
-	if problem == nil || IsFromFuture(request, l.head.Time) {
+	problem := checkTimestamp(request, l.meta.Head.Time)
+	if problem == nil || IsFromFuture(request, l.meta.Head.Time) {
 		problem = l.rememberRejection(request, command.Code)
 	}
-	if l.err == nil && l.observer.AwaitsRequest(&request.Signature) {
+	if l.store.Err == nil && l.observer.AwaitsRequest(&request.Signature) {
 		l.observer.HandleOutcome(&request.Signature, Outcome{Problem: cmp.Or(problem, l.checkNotRejected(request))})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -89,7 +90,7 @@ func TestRejectedRequestNeverTakesEffect(t *testing.T) {
 }
 
 func (f *fixture) countStoredRejections() int {
-	return strings.Count(strings.Join(dumpState(f.Ledger), "\n"), fmt.Sprintf("%c ", prefixRejection))
+	return strings.Count(strings.Join(dumpState(f.Ledger), "\n"), fmt.Sprintf("%c ", state.PrefixRejection))
 }
 
 // fillRejections applies count rejections of distinct requests by caller.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -36,7 +37,7 @@ func BenchmarkReplicas(b *testing.B) {
 	for b.Loop() {
 		directory := b.TempDir()
 		options := storage.Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")}
-		store, budget := must(storage.Open(options)), NewCacheBudget(cacheSize)
+		store, budget := must(storage.Open(options)), state.NewCacheBudget(cacheSize)
 		var ledgers []*Ledger
 		for shard := range cluster.Shard(shardCount) {
 			_, state, err := store.OpenShard(shard)
@@ -55,13 +56,13 @@ func BenchmarkReplicas(b *testing.B) {
 			// Shards with low numbers are busier, so the shards do not all flush at the same time.
 			i := min(random.IntN(len(running)), random.IntN(2*len(running)))
 			l := running[i]
-			must(0, l.Apply(l.head.Index+1, f.entries[l.head.Index]))
+			must(0, l.Apply(l.meta.Head.Index+1, f.entries[l.meta.Head.Index]))
 			if l.GetDirtyCount() >= flushDirtyCount {
 				flushStart := time.Now()
 				must(0, l.Flush())
 				longestFlush = max(longestFlush, time.Since(flushStart))
 			}
-			if l.head.Index == f.head.Index {
+			if l.meta.Head.Index == f.meta.Head.Index {
 				expectEqual(b, "head", l.GetHead(), f.GetHead())
 				running = slices.Delete(running, i, i+1)
 			}

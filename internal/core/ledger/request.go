@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -20,7 +22,7 @@ type answer struct {
 	isPermanent bool
 	payment     *Payment
 	// business is set for an admin request. If pending is nil, its change is in effect.
-	business *business
+	business *state.Business
 	pending  *api.Change
 }
 
@@ -34,23 +36,23 @@ func (l *Ledger) makeOutcome(request *logformat.Request, a answer) Outcome {
 		return Outcome{Pending: a.pending}
 	case a.payment == nil:
 		return l.describeChangeInEffect(a.business, request)
-	case (request.Kind == logformat.PutPayment || request.Kind == logformat.SignWithdrawal) && (a.payment.Phase == PhaseSigning || a.payment.Phase == PhaseSealed):
+	case (request.Kind == logformat.PutPayment || request.Kind == logformat.SignWithdrawal) && (a.payment.Phase == record.PhaseSigning || a.payment.Phase == record.PhaseSealed):
 		return Outcome{Open: a.payment}
 	}
-	return a.payment.describeOutcome()
+	return describeOutcome(a.payment)
 }
 
 func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
-	if (a.needsRejection() || IsFromFuture(request, l.head.Time)) && l.hasRule(rule.RememberedRejections) {
+	if (a.needsRejection() || IsFromFuture(request, l.meta.Head.Time)) && l.hasRule(rule.RememberedRejections) {
 		a.problem = ReplaceRejection(a.problem, l.rememberRejection(request, a.problem.Code))
 	}
 	if a.problem != nil {
 		l.verdicts = append(l.verdicts, verdictProblem, byte(a.problem.Status-400))
 	}
-	if l.err != nil || !l.observer.AwaitsRequest(&request.Signature) {
+	if l.store.Err != nil || !l.observer.AwaitsRequest(&request.Signature) {
 		return
 	}
-	if outcome := l.makeOutcome(request, a); l.err == nil {
+	if outcome := l.makeOutcome(request, a); l.store.Err == nil {
 		outcome.IsLateFreezeConflict = IsFreezeConflict(a.problem)
 		l.observer.HandleOutcome(&request.Signature, outcome)
 	}
@@ -69,8 +71,8 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcome Outcome, done bool, err error) {
 	defer l.useClusterTime(clusterTime)()
 	if outcome, done, err = l.predictOutcome(request); done && l.lacksAcknowledgement(request, &outcome) {
-		problem := l.checkChangeQuota(request, changeCheck{business: l.loadBusiness(request.Business), isInEffect: true})
-		return Outcome{Problem: problem}, problem != nil, l.err
+		problem := l.checkChangeQuota(request, state.ChangeCheck{Business: l.store.LoadBusiness(request.Business), IsInEffect: true})
+		return Outcome{Problem: problem}, problem != nil, l.store.Err
 	} else if err != nil {
 		return outcome, done, err
 	}
@@ -81,7 +83,7 @@ func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcom
 	if outcome.IsProvisional {
 		outcome = l.predictRejection(request, outcome.Problem)
 	}
-	return outcome, done, l.err
+	return outcome, done, l.store.Err
 }
 
 // RejectFutureRequest returns the answer to a request for which IsFromFuture holds at clusterTime. Log time
@@ -116,8 +118,8 @@ func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, do
 		a, done = l.precheckPayment(request)
 	case logformat.DecidePayment, logformat.CancelPayment:
 		a = l.resolveDecision(request)
-		w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet)
-		done = (a.problem != nil || a.payment.Phase == PhaseFinal) && !l.mayHaveExpired(w, request)
+		w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet)
+		done = (a.problem != nil || a.payment.Phase == record.PhaseFinal) && !l.mayHaveExpired(w, request)
 	case logformat.SignWithdrawal:
 		_, _, a = l.resolveWithdrawal(request)
 		done = a != answer{}
@@ -125,12 +127,12 @@ func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, do
 		a, done = l.precheckChange(request)
 		done = done || IsFreezeConflict(a.problem) && l.checkReconciliation(request) == nil
 	}
-	if done && l.err == nil {
+	if done && l.store.Err == nil {
 		outcome = l.makeOutcome(request, a)
 		outcome.IsProvisional = a.needsRejection()
 	}
-	if l.err != nil {
-		return Outcome{}, false, l.err
+	if l.store.Err != nil {
+		return Outcome{}, false, l.store.Err
 	}
 	return outcome, done, nil
 }
@@ -138,8 +140,8 @@ func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, do
 // AppendRequest appends the shortest command that carries request.
 func (l *Ledger) AppendRequest(commands []byte, request *logformat.Request) []byte {
 	if request.IsCanonical() {
-		if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
-			l.compactBuffer = w.chain.Compact(l.compactBuffer[:0], request.Transaction, w.makeTransfer(&request.Intent), request.RequestID)
+		if w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet); w != nil && w.IsReady() {
+			l.compactBuffer = w.Chain.Compact(l.compactBuffer[:0], request.Transaction, w.MakeTransfer(&request.Intent), request.RequestID)
 			return logformat.AppendCompactPayment(commands, request, l.compactBuffer)
 		}
 	}
@@ -180,15 +182,15 @@ func (l *Ledger) useClusterTime(clusterTime int64) (reset func()) {
 // may be old, because it stands still in an idle shard, and the cluster's time or the timestamp of request
 // gives a better bound.
 func (l *Ledger) getRequestTime(request *logformat.Request) int64 {
-	return max(l.head.Time, l.clusterTime, request.Timestamp-api.MaxClockSkew.Milliseconds())
+	return max(l.meta.Head.Time, l.clusterTime, request.Timestamp-api.MaxClockSkew.Milliseconds())
 }
 
 // mayHaveExpired reports whether the caller's key expires so close to the request's timestamp that
 // Precheck cannot tell whether it still is an agent of w. Only a log entry, which carries the cluster's
 // time, can then decide. w may be nil.
-func (l *Ledger) mayHaveExpired(w *wallet, request *logformat.Request) bool {
-	return w != nil && w.policy.IsAgent(request.Key, l.getRequestTime(request)) &&
-		!w.policy.IsAgent(request.Key, request.Timestamp+api.MaxClockSkew.Milliseconds())
+func (l *Ledger) mayHaveExpired(w *state.Wallet, request *logformat.Request) bool {
+	return w != nil && w.Policy.IsAgent(request.Key, l.getRequestTime(request)) &&
+		!w.Policy.IsAgent(request.Key, request.Timestamp+api.MaxClockSkew.Milliseconds())
 }
 
 func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
@@ -198,8 +200,8 @@ func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 		// in memory.
 		call.Body = bytes.Clone(call.Body)
 	}
-	request, err := l.parsed.parse(call, l.version)
-	if err != nil || !request.Kind.IsKnownAt(l.version) || l.usesLaterSyntax(request) {
+	request, err := l.parsed.parse(call, l.meta.Version)
+	if err != nil || !request.Kind.IsKnownAt(l.meta.Version) || l.usesLaterSyntax(request) {
 		l.verdicts = append(l.verdicts, verdictMalformed)
 		return
 	}
@@ -220,13 +222,13 @@ func setsFeeCap(request *logformat.Request) bool {
 }
 
 func (l *Ledger) applyRequest(request *logformat.Request) answer {
-	if problem := checkTimestamp(request, l.head.Time); problem != nil {
+	if problem := checkTimestamp(request, l.meta.Head.Time); problem != nil {
 		return answer{problem: problem}
 	}
 	if request.Kind == logformat.PutPayment {
 		return l.applyPayment(request, nil)
 	}
-	signingText := request.AppendSigningText(nil, l.clusterID)
+	signingText := request.AppendSigningText(nil, l.store.ClusterID)
 	//guard:reject I1 TestApplyAuthenticatesRequests
 	if !zip215.Verify(request.Key, signingText, request.Signature) {
 		return answer{problem: api.NewProblem(api.ProblemUnauthenticated,
@@ -244,15 +246,15 @@ func (l *Ledger) applyRequest(request *logformat.Request) answer {
 func (l *Ledger) applyCompactPayment(command *logformat.CompactPayment) {
 	request, compactTransaction := &command.Request, command.Transaction
 	command.Transaction = nil // The request may be kept for days, and must not keep the whole entry in memory.
-	if w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet); w != nil && w.isReady() {
-		transaction, err := w.chain.Expand(compactTransaction, w.makeTransfer(&request.Intent), request.RequestID)
+	if w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet); w != nil && w.IsReady() {
+		transaction, err := w.Chain.Expand(compactTransaction, w.MakeTransfer(&request.Intent), request.RequestID)
 		//guard:reject I9 TestOversizedCompactPaymentIsMalformed
 		if request.Transaction = transaction; err != nil || !request.IsParsable() {
 			l.verdicts = append(l.verdicts, verdictMalformed)
 			return
 		}
 	}
-	if problem := checkTimestamp(request, l.head.Time); problem != nil {
+	if problem := checkTimestamp(request, l.meta.Head.Time); problem != nil {
 		l.reportAnswer(request, answer{problem: problem})
 		return
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -20,24 +22,24 @@ const maxExpiriesPerEntry = 1000
 // attachPayment adds p to the index of open payments and, as phase requires, to the counts, the reserved
 // sums and the heap of deadlines. A payment that is in none of those is called detached, and p must be. No
 // other function adds a payment to them, so they always agree.
-func (l *Ledger) attachPayment(p *Payment, phase Phase) {
+func (l *Ledger) attachPayment(p *Payment, phase record.Phase) {
 	p.Phase = phase
-	if !p.isIndexed {
+	if !p.IsIndexed {
 		l.index.addOpen(p)
-		p.isIndexed = true
+		p.IsIndexed = true
 	}
 	l.countPayment(p, 1)
 	l.updateDecisionSize(p)
-	if phase.isReserved() && p.record.usesBudget() {
+	if phase.IsReserved() && p.Record.UsesBudget() {
 		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-		p.wallet.reservations.Add(&p.record.Intent)
+		p.Wallet.Reservations.Add(&p.Record.Intent)
 		//guard:effect I4 TestFeeCap
-		p.wallet.reservations.Fees += p.fee
+		p.Wallet.Reservations.Fees += p.Fee
 		//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-		p.business.reserved += p.record.Intent.Amount
+		p.Business.Reserved += p.Record.Intent.Amount
 	}
-	if phase.isReserved() {
-		p.deadline = l.computeDeadline(p)
+	if phase.IsReserved() {
+		p.Deadline = l.computeDeadline(p)
 		heap.Push(&l.deadlines, p)
 	}
 }
@@ -45,7 +47,7 @@ func (l *Ledger) attachPayment(p *Payment, phase Phase) {
 // detachPayment undoes attachPayment. The caller then attaches p again or finishes it.
 func (l *Ledger) detachPayment(p *Payment) {
 	l.index.removeOpen(p)
-	p.isIndexed = false
+	p.IsIndexed = false
 	l.releasePayment(p)
 }
 
@@ -54,34 +56,34 @@ func (l *Ledger) detachPayment(p *Payment) {
 func (l *Ledger) releasePayment(p *Payment) {
 	l.countPayment(p, -1)
 	l.setDecisionSize(p, 0)
-	if p.Phase.isReserved() && p.record.usesBudget() {
-		p.wallet.reservations.Remove(&p.record.Intent)
-		p.wallet.reservations.Fees -= p.fee
-		p.business.reserved -= p.record.Intent.Amount
+	if p.Phase.IsReserved() && p.Record.UsesBudget() {
+		p.Wallet.Reservations.Remove(&p.Record.Intent)
+		p.Wallet.Reservations.Fees -= p.Fee
+		p.Business.Reserved -= p.Record.Intent.Amount
 	}
-	if p.Phase.isReserved() {
-		heap.Remove(&l.deadlines, p.heapIndex)
+	if p.Phase.IsReserved() {
+		heap.Remove(&l.deadlines, p.HeapIndex)
 	}
 }
 
 func (l *Ledger) countPayment(p *Payment, delta int) {
-	p.wallet.openCount += delta
-	p.business.openCount += delta
+	p.Wallet.OpenCount += delta
+	p.Business.OpenCount += delta
 	switch {
-	case p.Phase.isAwaiting():
-		p.wallet.awaitingCount += delta
-		p.business.awaitingCount += delta
+	case p.Phase.IsAwaiting():
+		p.Wallet.AwaitingCount += delta
+		p.Business.AwaitingCount += delta
 		l.awaitingCount += delta
-	case p.Phase == PhaseSigning && p.record.usesBudget():
-		p.wallet.reservations.SigningCount += delta
+	case p.Phase == record.PhaseSigning && p.Record.UsesBudget():
+		p.Wallet.Reservations.SigningCount += delta
 	}
 }
 
 // GetNextExpiry returns the earliest log time at which an open payment or a rejection expires, or a
 // charge is due, or else 0. From that time on the leader should propose an entry, even one without commands.
 func (l *Ledger) GetNextExpiry() int64 {
-	if l.supersession.businessCount > 0 {
-		return l.head.Time
+	if l.meta.Supersession.BusinessCount > 0 {
+		return l.meta.Head.Time
 	}
 	if len(l.deadlines) == 0 {
 		return l.rejections.nextExpiry
@@ -92,10 +94,10 @@ func (l *Ledger) GetNextExpiry() int64 {
 // getRevocationTime returns the first time at which the agent or the submitter of p is no longer an agent
 // of the wallet. For a key that has been removed it returns 1, because a deadline of zero would mean
 // never.
-func (p *Payment) getRevocationTime() int64 {
-	expiry := p.wallet.policy.GetAgentExpiry(p.record.Agent)
-	if p.record.Submitter != p.record.Agent {
-		expiry = min(expiry, p.wallet.policy.GetAgentExpiry(p.record.Submitter))
+func getRevocationTime(p *Payment) int64 {
+	expiry := p.Wallet.Policy.GetAgentExpiry(p.Record.Agent)
+	if p.Record.Submitter != p.Record.Agent {
+		expiry = min(expiry, p.Wallet.Policy.GetAgentExpiry(p.Record.Submitter))
 	}
 	return max(expiry, 1)
 }
@@ -104,24 +106,24 @@ func (p *Payment) getRevocationTime() int64 {
 // of its agent, or that of its transaction. A payment that waits for approval can still get new bytes.
 func (l *Ledger) computeDeadline(p *Payment) int64 {
 	if !l.hasRule(rule.ReservationDeadlines) {
-		return p.record.ExpiresAt
+		return p.Record.ExpiresAt
 	}
-	deadline := p.record.ExpiresAt
-	if p.record.Withdrawal == nil {
-		deadline = min(deadline, p.getRevocationTime())
+	deadline := p.Record.ExpiresAt
+	if p.Record.Withdrawal == nil {
+		deadline = min(deadline, getRevocationTime(p))
 	}
-	if p.Phase == PhaseSigning {
-		return selectEarlier(deadline, p.validUntil)
+	if p.Phase == record.PhaseSigning {
+		return selectEarlier(deadline, p.ValidUntil)
 	}
 	return deadline
 }
 
 // updateDeadlines computes the deadlines of the reserved payments of wallets again, or of all if wallets is nil.
-func (l *Ledger) updateDeadlines(wallets map[*wallet]bool) {
+func (l *Ledger) updateDeadlines(wallets map[*state.Wallet]bool) {
 	for i := range l.deadlines {
-		if p := l.deadlines[i].payment; wallets == nil || wallets[p.wallet] {
-			p.deadline = l.computeDeadline(p)
-			l.deadlines[i].expiresAt = p.deadline
+		if p := l.deadlines[i].payment; wallets == nil || wallets[p.Wallet] {
+			p.Deadline = l.computeDeadline(p)
+			l.deadlines[i].expiresAt = p.Deadline
 		}
 	}
 	heap.Init(&l.deadlines)
@@ -129,22 +131,22 @@ func (l *Ledger) updateDeadlines(wallets map[*wallet]bool) {
 
 // handleAgentChange refuses the reserved payments of the agents that w's new policy revokes, and moves
 // the deadlines of those whose expiry it changes.
-func (l *Ledger) handleAgentChange(w *wallet, previous *policy.Wallet) {
-	isUnchanged := slices.Equal(w.policy.Agents, previous.Agents) && maps.EqualFunc(w.policy.AgentExpiry, previous.AgentExpiry, time.Time.Equal)
-	if l.hasRule(rule.ReservationDeadlines) && w.openCount > 0 && !isUnchanged {
+func (l *Ledger) handleAgentChange(w *state.Wallet, previous *policy.Wallet) {
+	isUnchanged := slices.Equal(w.Policy.Agents, previous.Agents) && maps.EqualFunc(w.Policy.AgentExpiry, previous.AgentExpiry, time.Time.Equal)
+	if l.hasRule(rule.ReservationDeadlines) && w.OpenCount > 0 && !isUnchanged {
 		//guard:effect I5 TestRemovingAnAgentRefusesItsReservations
-		l.updateDeadlines(map[*wallet]bool{w: true})
+		l.updateDeadlines(map[*state.Wallet]bool{w: true})
 		l.expireOverduePayments()
 	}
 }
 
 func (l *Ledger) isOverdue(p *Payment) bool {
-	return p.Phase.isReserved() && p.deadline <= l.head.Time
+	return p.Phase.IsReserved() && p.Deadline <= l.meta.Head.Time
 }
 
 func (l *Ledger) expireOverduePayments() {
-	for i := 0; len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.head.Time; i++ {
-		//guard:require I4 TestAnyNumberOfReservationsEndsInOneEntry only=version
+	for i := 0; len(l.deadlines) > 0 && l.deadlines[0].expiresAt <= l.meta.Head.Time; i++ {
+		//guard:require I4 TestAnyNumberOfReservationsEndsInOneEntry only=hasRule
 		if i == maxExpiriesPerEntry && !l.hasRule(rule.UnboundedExpiry) {
 			return
 		}
@@ -161,22 +163,22 @@ func (l *Ledger) expireIfOverdue(p *Payment) {
 }
 
 func (l *Ledger) refuseOverduePayment(p *Payment) {
-	if p.deadline < p.record.ExpiresAt && p.record.Withdrawal == nil {
-		if refusal := policy.CheckAgents(p.wallet.policy, p.deadline, p.record.Agent, p.record.Submitter); refusal != nil {
+	if p.Deadline < p.Record.ExpiresAt && p.Record.Withdrawal == nil {
+		if refusal := policy.CheckAgents(p.Wallet.Policy, p.Deadline, p.Record.Agent, p.Record.Submitter); refusal != nil {
 			l.applyVerdict(p, nil, &verdict{refusal: refusal})
 			return
 		}
 	}
 	// An outage must not cost a payment its approvals, nor may the expiry of its bytes end it before its own.
 	// No round of the ended evaluation can be sealed any more.
-	expiresAt := cmp.Or(p.approvalDeadline, p.record.ExpiresAt)
-	if l.hasRule(rule.ReplaceableExpiredBytes) && p.Phase == PhaseSigning && expiresAt > l.head.Time && !p.hasLateStop && p.record.Withdrawal == nil {
-		p.record.Status, p.record.ExpiresAt = api.StatusApproved, expiresAt
-		l.enterPhase(p, PhaseApproved)
+	expiresAt := cmp.Or(p.ApprovalDeadline, p.Record.ExpiresAt)
+	if l.hasRule(rule.ReplaceableExpiredBytes) && p.Phase == record.PhaseSigning && expiresAt > l.meta.Head.Time && !p.HasLateStop && p.Record.Withdrawal == nil {
+		p.Record.Status, p.Record.ExpiresAt = api.StatusApproved, expiresAt
+		l.enterPhase(p, record.PhaseApproved)
 		l.expireIfOverdue(p)
 		return
 	}
-	l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(p.record.Status)})
+	l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(p.Record.Status)})
 }
 
 // deadlineHeap orders reserved payments by expiry and then by ID, so that a replica that rebuilt it
@@ -198,12 +200,12 @@ func (h deadlineHeap) Less(i, j int) bool {
 
 func (h deadlineHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].payment.heapIndex, h[j].payment.heapIndex = i, j
+	h[i].payment.HeapIndex, h[j].payment.HeapIndex = i, j
 }
 
 func (h *deadlineHeap) Push(item any) {
 	p := item.(*Payment)
-	p.heapIndex, *h = len(*h), append(*h, deadline{p.deadline, p.ID, p})
+	p.HeapIndex, *h = len(*h), append(*h, deadline{p.Deadline, p.ID, p})
 }
 
 func (h *deadlineHeap) Pop() any {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
@@ -11,7 +12,7 @@ import (
 // findVoidTimestamp returns the timestamp up to which approver's calls are void, or zero if it has retracted
 // nothing. A delayed or replayed copy of such a call thus cannot undo a later decision. The retracted
 // approval counts too, because it may come from a clock that is ahead.
-func (r *PaymentRecord) findVoidTimestamp(approver api.Key) (timestamp int64) {
+func findVoidTimestamp(r *record.Payment, approver api.Key) (timestamp int64) {
 	for _, call := range slices.Concat(r.Retractions, r.RetractedApprovals) {
 		if call.Key == approver {
 			timestamp = max(timestamp, call.Timestamp)
@@ -22,9 +23,9 @@ func (r *PaymentRecord) findVoidTimestamp(approver api.Key) (timestamp int64) {
 
 // checkDecisionOrder returns a problem for a void approval or retraction that would change p, under the
 // rules of entry version 2.
-func (p *Payment) checkDecisionOrder(request *logformat.Request) *api.Problem {
-	voidTimestamp := p.record.findVoidTimestamp(request.Key)
-	isInEffect := hasCaller(p.record.Approvals, request.Key) == (request.Decision == api.DecisionApprove)
+func checkDecisionOrder(p *Payment, request *logformat.Request) *api.Problem {
+	voidTimestamp := findVoidTimestamp(&p.Record, request.Key)
+	isInEffect := record.HasCaller(p.Record.Approvals, request.Key) == (request.Decision == api.DecisionApprove)
 	if request.Timestamp > voidTimestamp || request.Decision == api.DecisionReject || isInEffect {
 		return nil
 	}
@@ -34,31 +35,31 @@ func (p *Payment) checkDecisionOrder(request *logformat.Request) *api.Problem {
 
 // retractApproval removes the caller's approval, if any, from a payment that is awaiting.
 func (l *Ledger) retractApproval(p *Payment, request *logformat.Request) {
-	r := &p.record
-	if index := slices.Index(listCallers(r.Approvals), request.Key); index >= 0 {
+	r := &p.Record
+	if index := slices.Index(record.ListCallers(r.Approvals), request.Key); index >= 0 {
 		r.RetractedApprovals = keepLatestCall(r.RetractedApprovals, r.Approvals[index])
 		r.Approvals = slices.Delete(r.Approvals, index, index+1)
 	}
 	r.Retractions = keepLatestCall(r.Retractions, request.GetSignedCall())
 	if l.hasRule(rule.BoundedRetractions) {
 		//guard:effect I7 TestRetractionsDoNotGrowAPaymentsRecord
-		r.trimRetractions(request.Key)
+		trimRetractions(r, request.Key)
 		//guard:reject I7 TestDecisionsOfAShardAreBounded
-		if !l.hasDecisionQuota(p.business) {
+		if !l.hasDecisionQuota(p.Business) {
 			r.Retractions, r.RetractedApprovals = nil, nil
 		}
 	}
 	l.markPaymentDirty(p)
-	if p.Phase == PhaseApproved && !p.recountApprovals(p.wallet.policy.CountRequiredApprovals(r.Intent.Amount)) {
+	if p.Phase == record.PhaseApproved && !p.RecountApprovals(p.Wallet.Policy.CountRequiredApprovals(r.Intent.Amount)) {
 		l.detachPayment(p)
 		r.Status = api.StatusPendingApproval
-		l.enterPhase(p, PhasePendingApproval)
+		l.enterPhase(p, record.PhasePendingApproval)
 	}
 }
 
 // keepLatestCall adds call to calls, which holds only the latest call of each key.
 func keepLatestCall(calls []logformat.SignedCall, call logformat.SignedCall) []logformat.SignedCall {
-	index := slices.Index(listCallers(calls), call.Key)
+	index := slices.Index(record.ListCallers(calls), call.Key)
 	if index < 0 {
 		return append(calls, call)
 	}

@@ -71,7 +71,7 @@ func TestRetractionIsMalformedInEntryVersion1(t *testing.T) {
 	for _, entry := range f.entries[:lastIndex] { // The wallet's dealings need version 2.
 		old.applyEntry(entry)
 	}
-	old.version, old.mirror = logformat.EntryVersion1, nil
+	old.meta.Version, old.mirror = logformat.EntryVersion1, nil
 	old.applyEntry(append([]byte{byte(logformat.EntryVersion1)}, f.entries[lastIndex][1:]...))
 	expectEqual(t, "outcome count", len(old.outcomes), 0)
 	old.expect(old.getPayment("a"), "approved")

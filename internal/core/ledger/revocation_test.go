@@ -7,10 +7,12 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
 func (f *fixture) setAgentExpiry(agent actor, delay time.Duration) {
-	expiry := map[api.Key]time.Time{agent.key: convertTime(f.now).Add(delay)}
+	expiry := map[api.Key]time.Time{agent.key: record.ConvertTime(f.now).Add(delay)}
 	f.expect(f.editWallet(func(p *api.WalletPolicy) { p.AgentExpiry = expiry }), "ok")
 }
 
@@ -60,7 +62,7 @@ func TestExpiredAgentLearnsNothingInAnIdleShard(t *testing.T) {
 
 func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 	f, base := newEmptyFixture(t, 1), evm.New(testManifest.Base)
-	f.mirror, f.chains = nil, map[api.Chain]chain.Chain{api.ChainBase: base}
+	f.mirror, f.store.Chains = nil, map[api.Chain]chain.Chain{api.ChainBase: base}
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainBase, Bytes: [32]byte{1}}, Amount: 1}
 	document := newWalletPolicy()
 	document.Payees = []api.Address{intent.Payee}
@@ -71,7 +73,7 @@ func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 	reserved := f.put(agent1, "a", api.PaymentRequest{Intent: intent, Transaction: transaction})
 
 	f.check(f.Flush())
-	reopened := must(Open(Config{Manifest: testManifest, State: f.state, Chains: f.chains, CacheBudget: NewCacheBudget(0)}))
+	reopened := must(Open(Config{Manifest: testManifest, State: f.state, Chains: f.store.Chains, CacheBudget: state.NewCacheBudget(0)}))
 	f.now += 5000
 	expectEqual(t, "next expiry after a restart", reopened.GetNextExpiry(), f.now)
 	f.expect(f.finish(reserved), "approved")

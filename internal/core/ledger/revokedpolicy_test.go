@@ -14,17 +14,17 @@ func TestRevocationBeyondTheQuotaStoresNoWholePolicy(t *testing.T) {
 		if isEdited {
 			f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Payees = listDistinctPayees(1000) }), "ok")
 		}
-		b := f.loadBusiness("acme")
+		b := f.store.LoadBusiness("acme")
 		f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
 		f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyRemoval), UrgentChangeBytes)
 		var expected, inHistory, inEvents []api.WalletPolicy
 		for _, key := range []api.Key{agent2.key, agent1.key} {
 			f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: key, Wallets: []string{"w"}}), "ok")
-			b = f.loadBusiness("acme")
-			if _, size := f.loadEvent(b, b.eventCount); size > recordOverhead {
+			b = f.store.LoadBusiness("acme")
+			if _, size := f.store.LoadEvent(b, b.EventCount); size > recordOverhead {
 				t.Errorf("the event of the derived policy has %d bytes", size)
 			}
-			expected = append(expected, f.loadWallet(b, "w").policy.WalletPolicy)
+			expected = append(expected, f.store.LoadWallet(b, "w").Policy.WalletPolicy)
 		}
 		lister := must(f.OpenLister(admin1.key, "acme", f.now))
 		for _, change := range slices.Backward(must(lister.ListHistory("w", "", "", 2)).Items) {

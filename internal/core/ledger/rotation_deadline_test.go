@@ -12,8 +12,8 @@ func TestRotationComputesOnlyItsWalletsDeadlines(t *testing.T) {
 	f.createWallets(newWalletPolicy(), "x")
 	f.expect(f.reserve("waiting", 300), "pending_approval")
 	payment := f.deadlines[0].payment
-	payment.deadline++ // Another computation would undo this.
-	expected := payment.deadline
+	payment.Deadline++ // Another computation would undo this.
+	expected := payment.Deadline
 	f.expect(f.call(admin1, "POST", "/agent-rotations", api.AgentRotation{OldKey: agent1.key, Wallets: []string{"x"}}), "ok")
-	expectEqual(t, "deadline", payment.deadline, expected)
+	expectEqual(t, "deadline", payment.Deadline, expected)
 }

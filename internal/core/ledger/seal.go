@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -15,7 +15,7 @@ import (
 func (l *Ledger) findSigningPayment(id logformat.PaymentID, digest [32]byte) *Payment {
 	p := l.index.getByID(id)
 	//guard:reject I3 TestMalformedSealOrRecordHasNoEffect
-	if l.expireIfOverdue(p); p == nil || p.Phase != PhaseSigning || p.Evaluation.Digest != digest {
+	if l.expireIfOverdue(p); p == nil || p.Phase != record.PhaseSigning || p.Evaluation.Digest != digest {
 		return nil
 	}
 	return p
@@ -38,34 +38,34 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 		return
 	}
 	l.releasePayment(p)
-	p.seal = *seal
-	p.seal.R = p.copyBytes(seal.R, nil)
-	p.Seal, p.record.Signers, p.record.ExpiresAt, p.record.DecidedAt = &p.seal, seal.Signers, 0, l.head.Time
+	p.InlineSeal = *seal
+	p.InlineSeal.R = p.CopyBytes(seal.R, nil)
+	p.Seal, p.Record.Signers, p.Record.ExpiresAt, p.Record.DecidedAt = &p.InlineSeal, seal.Signers, 0, l.meta.Head.Time
 	//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
-	p.SealIndex = l.head.Index
-	if p.record.usesBudget() {
+	p.SealIndex = l.meta.Head.Index
+	if p.Record.UsesBudget() {
 		l.chargePayment(p)
 	}
-	l.enterPhase(p, PhaseSealed)
+	l.enterPhase(p, record.PhaseSealed)
 }
 
 // chargePayment adds p's amount and fee to its wallet's totals, and businessAmount to its business's.
 func (l *Ledger) chargePayment(p *Payment) {
-	b, w, intent, now := p.business, p.wallet, &p.record.Intent, l.head.Time
-	if w.spending.NeedsPayeeTotal(w.policy, &intent.Payee, now) {
-		total, key := l.loadPayeeTotal(w, intent.Payee)
+	b, w, intent, now := p.Business, p.Wallet, &p.Record.Intent, l.meta.Head.Time
+	if w.Spending.NeedsPayeeTotal(w.Policy, &intent.Payee, now) {
+		total, key := l.store.LoadPayeeTotal(w, intent.Payee)
 		//guard:effect I4 TestPayeeCapCountsEarlierPaymentsToManyPayees
 		total.Add(intent.Amount, now)
-		l.set(l.copyIndexKey(key), total.Append(nil))
+		l.store.Set(l.store.CopyIndexKey(key), total.Append(nil))
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	w.spending.Charge(w.policy, intent, now)
-	if p.fee > 0 {
+	w.Spending.Charge(w.Policy, intent, now)
+	if p.Fee > 0 {
 		//guard:effect I4 TestFeeCap
-		w.fees.Add(p.fee, now)
+		w.Fees.Add(p.Fee, now)
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
-	b.signed.Add(intent.Amount, now)
+	b.Signed.Add(intent.Amount, now)
 	l.markWalletDirty(w)
 	l.markBusinessDirty(b)
 }
@@ -73,19 +73,11 @@ func (l *Ledger) chargePayment(p *Payment) {
 // ComputeObjectionDigest returns the digest that an operator signs to object to every evaluation of p. Its
 // index is zero, so it equals no evaluation's digest.
 func (l *Ledger) ComputeObjectionDigest(p *Payment) [32]byte {
-	r := &p.record
+	r := &p.Record
 	approval := logformat.SigningStatement{
-		ClusterID: l.clusterID, Shard: l.shard, Business: p.business.id, Wallet: r.Wallet, RequestID: r.RequestID, Intent: r.Intent, Time: r.CreatedAt,
+		ClusterID: l.store.ClusterID, Shard: l.store.Shard, Business: p.Business.ID, Wallet: r.Wallet, RequestID: r.RequestID, Intent: r.Intent, Time: r.CreatedAt,
 	}
 	return approval.ComputeDigest()
-}
-
-// GetObjector returns the operator whose signed objection refused p, or zero.
-func (p *Payment) GetObjector() cluster.Operator {
-	if refusal := p.record.Refusal; refusal != nil && refusal.Code == api.ReasonSignerDisagreement {
-		return cluster.Operator(refusal.Limit)
-	}
-	return 0
 }
 
 func (l *Ledger) applyAbort(abort *logformat.Abort) {
@@ -102,7 +94,7 @@ func (l *Ledger) applyAbort(abort *logformat.Abort) {
 	refusal := &policy.Refusal{Code: api.ReasonSignerDisagreement, Detail: fmt.Sprintf("operator %d: %s", abort.Objector, message)}
 	if l.hasRule(rule.SignedAborts) {
 		//guard:reject I1 TestAbortNeedsTheObjectorsSignature sim.TestLeaderCannotAbortInAnotherOperatorsName
-		if !abort.IsAuthentic(l.manifest) {
+		if !abort.IsAuthentic(l.store.Manifest) {
 			return
 		}
 		refusal.Limit = uint64(abort.Objector)

@@ -3,8 +3,8 @@ package ledger
 import (
 	"time"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
@@ -19,50 +19,33 @@ const (
 	// leaves 10^15 events before a sequence number is no longer exact in a float64.
 	maxNonceTime = 1 << 52
 	nonceDivisor = 8
-	// sequenceLimit exceeds every sequence number.
-	sequenceLimit = 1 << 53
 )
 
 // raiseSequenceOffset takes an operator's previous and new nonce. If a false time has put the offset ahead of
 // nonce, it grows with the time between the two, so that each operator can exhaust only its own part of the range.
-func (m *metadata) raiseSequenceOffset(previous, nonce uint64) {
+func raiseSequenceOffset(m *record.Metadata, previous, nonce uint64) {
 	switch previous, nonce = min(previous, maxNonceTime), min(nonce, maxNonceTime); {
-	case !m.version.Has(rule.SequenceOffsets) || nonce < minSequenceOffset:
-	case nonce > m.sequenceOffset:
-		m.sequenceOffset = nonce
+	case !m.Version.Has(rule.SequenceOffsets) || nonce < minSequenceOffset:
+	case nonce > m.SequenceOffset:
+		m.SequenceOffset = nonce
 	default:
-		m.sequenceOffset += (nonce - previous) / nonceDivisor
+		m.SequenceOffset += (nonce - previous) / nonceDivisor
 	}
 }
 
 // acceptRecoveryNonce stores the nonce of signed and returns true, if it is new and its operator has signed statement.
 func (l *Ledger) acceptRecoveryNonce(signed logformat.FreezeAll, statement []byte) bool {
 	//guard:reject I1 TestFreezeAll only=l.
-	if !signed.Operator.IsValid() || signed.Nonce <= l.freezeNonces[signed.Operator-1] ||
-		!l.manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
+	if !signed.Operator.IsValid() || signed.Nonce <= l.meta.FreezeNonces[signed.Operator-1] ||
+		!l.store.Manifest.VerifyStatement(signed.Operator, statement, signed.Signature) {
 		return false
 	}
-	l.raiseSequenceOffset(l.freezeNonces[signed.Operator-1], signed.Nonce)
-	l.freezeNonces[signed.Operator-1] = signed.Nonce
+	raiseSequenceOffset(&l.meta, l.meta.FreezeNonces[signed.Operator-1], signed.Nonce)
+	l.meta.FreezeNonces[signed.Operator-1] = signed.Nonce
 	return true
 }
 
 // ChooseFreezeNonce returns the nonce for operator's logformat.FreezeAll or logformat.Renumbering in a recovery at the time now.
 func (l *Ledger) ChooseFreezeNonce(operator cluster.Operator, now time.Time) uint64 {
-	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.freezeNonces[operator-1]+1)
-}
-
-// countEventsThrough returns the number of b's events up to the sequence number after. A number from before the latest
-// recovery is a problem, because a log that this one knows nothing of may have given it to another event.
-func (r *Lister) countEventsThrough(b *business, after uint64) (uint64, *api.Problem) {
-	switch offset := r.sequenceOffset; {
-	case after == 0 || offset == 0 || after >= sequenceLimit:
-		return min(after, b.eventCount), nil
-	case after >= offset && after <= offset+b.eventCount:
-		return after - offset, nil
-	default:
-		return 0, api.NewProblem(api.ProblemVersionConflict,
-			"after is %d, but a recovery has renumbered the events as %d to %d: "+
-				"continue with after=0, and expect events that you already have", after, offset+1, offset+b.eventCount)
-	}
+	return max(uint64(max(now.UnixMicro(), minSequenceOffset)), l.meta.FreezeNonces[operator-1]+1)
 }

@@ -89,7 +89,7 @@ func TestSequenceNumbersIncreaseWithAnyFreezeNonce(t *testing.T) {
 func TestRenumberingNeedsItsOwnSignatureAndFreezesNothing(t *testing.T) {
 	f := newFixture(t)
 	renumbering := logformat.Renumbering{Operator: 2, Nonce: minSequenceOffset}
-	for i, statement := range [][]byte{(*logformat.FreezeAll)(&renumbering).AppendStatement(nil, f.clusterID, 0), renumbering.AppendStatement(nil, f.clusterID, 0)} {
+	for i, statement := range [][]byte{(*logformat.FreezeAll)(&renumbering).AppendStatement(nil, f.store.ClusterID, 0), renumbering.AppendStatement(nil, f.store.ClusterID, 0)} {
 		renumbering.Signature = [64]byte(ed25519.Sign(newOperator(2).private, statement))
 		f.apply(logformat.AppendRenumbering(nil, renumbering))
 		f.expect(f.finish(f.reserve(fmt.Sprint("payment-", i), 1)), "signed")

@@ -8,8 +8,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
@@ -18,6 +16,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/klauspost/compress/zstd"
 )
 
 // storedLog is one line of testdata/version-3-logs.jsonl.zst, which testdata/README.md describes.
@@ -93,7 +93,7 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 }
 
 func openReplica(t *testing.T, config ledger.Config) *ledger.Ledger {
-	config.CacheBudget = ledger.NewCacheBudget(64 << 20)
+	config.CacheBudget = state.NewCacheBudget(64 << 20)
 	replica, err := ledger.Open(config)
 	checkError(t, err)
 	return replica

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -11,12 +12,12 @@ import (
 // takes as long as several new ones, and it never changes, so the read need not run on the Ledger's goroutine.
 type StoredRetry struct {
 	request    *logformat.Request
-	requestKey indexKey
-	// These are copies of the immutable fields that restorePayment reads.
-	environment  *environment
+	requestKey state.IndexKey
+	// These are copies of the immutable fields that RestorePayment reads.
+	environment  *state.Environment
 	reader       disk.Reader
-	walletKey    walletKey
-	walletRecord walletRecord
+	walletKey    state.WalletKey
+	walletRecord state.WalletRecord
 }
 
 // FindStoredRetry returns nil unless the disk may hold a payment with the request ID of request. It reads no
@@ -25,16 +26,16 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 	if request.Kind != logformat.PutPayment {
 		return nil
 	}
-	w := l.loadWallet(l.loadBusiness(request.Business), request.Wallet)
+	w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet)
 	if w == nil {
 		return nil
 	}
 	key := l.prefetcher.makeRequestKey(w, request)
-	if !l.state.MayContain(l.copyIndexKey(key)) {
+	if !l.state.MayContain(l.store.CopyIndexKey(key)) {
 		return nil
 	}
 	return &StoredRetry{
-		request: request, requestKey: key, environment: &l.environment, reader: l.state, walletKey: w.walletKey, walletRecord: w.walletRecord,
+		request: request, requestKey: key, environment: &l.store.Environment, reader: l.state, walletKey: w.WalletKey, walletRecord: w.WalletRecord,
 	}
 }
 
@@ -42,20 +43,20 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 // every other case, a disk error included, isFound is false and Ledger.Precheck must decide. Any goroutine may
 // call it.
 func (r *StoredRetry) ReadOutcome() (outcome Outcome, isFound bool) {
-	s := &store{environment: *r.environment, reader: r.reader, keyBuffer: make([]byte, 0, len(r.requestKey))}
-	sequence := s.loadFinalSequence(r.requestKey)
+	s := &state.Store{Environment: *r.environment, Reader: r.reader, KeyBuffer: make([]byte, 0, len(r.requestKey))}
+	sequence := s.LoadFinalSequence(r.requestKey)
 	if sequence == 0 {
 		return Outcome{}, false
 	}
-	b := &business{id: r.request.Business, number: r.walletKey.business}
-	p := s.loadFinalPayment(b, &wallet{walletKey: r.walletKey, walletRecord: r.walletRecord}, r.requestKey, sequence)
-	if s.err != nil {
+	b := &state.Business{ID: r.request.Business, Number: r.walletKey.BusinessNumber}
+	p := s.LoadFinalPayment(b, &state.Wallet{WalletKey: r.walletKey, WalletRecord: r.walletRecord}, r.requestKey, sequence)
+	if s.Err != nil {
 		return Outcome{}, false
 	}
 	//guard:reject I3 TestStoredRetryAnswersOnlyAnExactRepetition
-	if !p.isOwnedBy(r.request.Key) || p.record.RequestID != r.request.RequestID ||
-		p.record.Intent != r.request.Intent || !bytes.Equal(p.transaction, r.request.Transaction) {
+	if !p.IsOwnedBy(r.request.Key) || p.Record.RequestID != r.request.RequestID ||
+		p.Record.Intent != r.request.Intent || !bytes.Equal(p.Transaction, r.request.Transaction) {
 		return Outcome{}, false
 	}
-	return p.describeOutcome(), true
+	return describeOutcome(p), true
 }

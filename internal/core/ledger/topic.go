@@ -4,14 +4,8 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
-
-// Topic is what a long poll waits for: a change of one payment, or, if only Business is set, any event of
-// that business. With Key, it is that key's removal from the wallet's policy, or without Wallet from the business's.
-type Topic struct {
-	Business, Wallet, RequestID string
-	Key                         api.Key
-}
 
 // reportRemovedKeys tells the observer of each key that is in previous and not in current.
 func (l *Ledger) reportRemovedKeys(businessID, walletID string, previous, current []api.Key) {
@@ -29,14 +23,9 @@ func (l *Ledger) reportRemovedKeys(businessID, walletID string, previous, curren
 	}
 }
 
-func (l *Ledger) listUnexpiredAgents(w *wallet) []api.Key {
-	return slices.DeleteFunc(slices.Clone(w.policy.Agents), func(key api.Key) bool {
-		expiry, hasExpiry := w.policy.AgentExpiry[key]
-		return hasExpiry && expiry.UnixMilli() <= l.head.Time
+func (l *Ledger) listUnexpiredAgents(w *state.Wallet) []api.Key {
+	return slices.DeleteFunc(slices.Clone(w.Policy.Agents), func(key api.Key) bool {
+		expiry, hasExpiry := w.Policy.AgentExpiry[key]
+		return hasExpiry && expiry.UnixMilli() <= l.meta.Head.Time
 	})
-}
-
-// GetTopic returns the topic of p's changes.
-func (p *Payment) GetTopic() Topic {
-	return Topic{Business: p.business.id, Wallet: p.record.Wallet, RequestID: p.record.RequestID}
 }

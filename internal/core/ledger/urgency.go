@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -22,14 +23,14 @@ const (
 )
 
 // classifyUrgency requires that the wallet which request names, if any, exists.
-func (l *Ledger) classifyUrgency(b *business, request *logformat.Request) urgency {
+func (l *Ledger) classifyUrgency(b *state.Business, request *logformat.Request) urgency {
 	var isRemoval, isFrozen bool
 	switch request.Kind {
 	case logformat.PutBusiness:
-		isRemoval, isFrozen = isProperSubset(request.BusinessPolicy.Admins, b.policy.Admins), b.policy.Frozen
-		isRemoval = isRemoval || slices.Equal(request.BusinessPolicy.Admins, b.policy.Admins) && isProperSubset(request.BusinessPolicy.Approvers, b.policy.Approvers)
+		isRemoval, isFrozen = isProperSubset(request.BusinessPolicy.Admins, b.Policy.Admins), b.Policy.Frozen
+		isRemoval = isRemoval || slices.Equal(request.BusinessPolicy.Admins, b.Policy.Admins) && isProperSubset(request.BusinessPolicy.Approvers, b.Policy.Approvers)
 	case logformat.PutWalletPolicy:
-		current := l.loadWallet(b, request.Wallet).policy
+		current := l.store.LoadWallet(b, request.Wallet).Policy
 		isRemoval, isFrozen = isProperSubset(request.WalletPolicy.Agents, current.Agents), current.Frozen
 	default:
 		isRemoval = request.Kind == logformat.CloseWallet || request.Kind == logformat.RotateAgent && request.Rotation.NewKey == nil

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 func TestRotationsUseOnlyTheirSendersReserve(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil // The test charges the primary instead of sending that many bytes.
 	ids, oldKey, newKey := f.createWalletsWithPayees(6, 9000), agent1.key, roleless.key
-	f.addChangeBytes(f.loadBusiness("acme"), nil, MaxChangeBytesPerDay)
+	f.addChangeBytes(f.store.LoadBusiness("acme"), nil, MaxChangeBytesPerDay)
 	rotate := func(caller actor) Outcome {
 		return f.call(caller, "POST", "/agent-rotations", api.AgentRotation{OldKey: oldKey, NewKey: &newKey, Wallets: ids})
 	}
@@ -30,7 +31,7 @@ func TestNoQuotaStopsARemovalOrAnUnfreeze(t *testing.T) {
 		f.mirror = nil // The test charges the primary instead of sending that many bytes.
 		f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Payees = payees }), "ok")
 		f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.PayeeLists = map[string][]api.Address{"all": payees} }), "ok")
-		b := f.loadBusiness("acme")
+		b := f.store.LoadBusiness("acme")
 		f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
 		f.addChangeBytes(b, admin1.key[:], 2*MaxChangeBytesPerDay)
 
@@ -57,7 +58,7 @@ func TestNoQuotaStopsARemovalOrAnUnfreeze(t *testing.T) {
 func TestPendingChangesLeaveRoomForARemoval(t *testing.T) {
 	f := newQuorumFixture(t)
 	var commands []byte
-	for i := range MaxProposalsPerAdmin {
+	for i := range record.MaxProposalsPerAdmin {
 		commands = f.AppendRequest(commands, f.sign(admin1, "PUT", fmt.Sprint(withdrawalPath, i), testWithdrawal))
 	}
 	f.apply(commands)
@@ -68,7 +69,7 @@ func TestPendingChangesLeaveRoomForARemoval(t *testing.T) {
 func TestRemovalThatLiftsAFreezeHasAQuota(t *testing.T) {
 	f := newQuorumFixture(t)
 	f.mirror = nil // The test charges the primary instead of sending that many bytes.
-	b := f.loadBusiness("acme")
+	b := f.store.LoadBusiness("acme")
 	f.addChangeBytes(b, nil, 2*MaxChangeBytesPerDay)
 	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyRemoval), UrgentChangeBytes)
 	f.addChangeBytes(b, makeReserveOwner(admin1.key, urgencyUnfreeze), UrgentChangeBytes-2*recordOverhead)

@@ -14,9 +14,9 @@ func TestRepeatedVoteDoesNotStoreItsChangeAgain(t *testing.T) {
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 2 }), "ok")
 	document := must(api.Encode(newCreation(newWalletPolicy(), "new")))
 	vote := func(body []byte) (writeCost int) {
-		previous := f.writeCost
+		previous := f.store.WriteCost
 		f.expect(f.submit(f.signBody(admin1, "POST", "/wallets", body)), "pending")
-		return f.writeCost - previous
+		return f.store.WriteCost - previous
 	}
 	first, repeated := vote(append(bytes.Repeat([]byte{' '}, 1<<20), document...)), vote(document)
 	if first < 1024 || repeated > 10 {

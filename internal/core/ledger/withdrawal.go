@@ -7,31 +7,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
-
-// A withdrawal has two steps, because a blockhash expires while admins decide. The quorum first authorizes
-// the transfer, as an admin change. One admin then sends the bytes, which become the one payment of that
-// request ID. journal/withdrawals.md has the design.
-
-// A withdrawalGrant is an authorized withdrawal that has no payment yet. It ends at expiresAt, or as soon
-// as either policy has another version, so a freeze or a change of admins cancels it.
-type withdrawalGrant struct {
-	withdrawal    *api.Withdrawal
-	policyVersion api.PolicyVersion
-	expiresAt     int64
-}
-
-func (g *withdrawalGrant) read(d *codec.Decoder) {
-	*g = withdrawalGrant{policy.ReadWithdrawal(d), api.PolicyVersion{Business: d.ReadUvarint(), Wallet: d.ReadUvarint()}, int64(d.ReadUvarint())}
-}
-
-func newWithdrawalChange(businessID, walletID, requestID string, withdrawal *api.Withdrawal) *ChangeRecord {
-	return newChangeRecord(api.ChangeWithdrawal, businessID, walletID, policy.AppendWithdrawal(codec.AppendBytes(nil, requestID), withdrawal))
-}
 
 func (l *Ledger) listEquivalentWithdrawals(request *logformat.Request) []*api.Withdrawal {
 	if !l.hasRule(rule.EquivalentWithdrawals) {
@@ -41,10 +22,10 @@ func (l *Ledger) listEquivalentWithdrawals(request *logformat.Request) []*api.Wi
 }
 
 // selectChange returns the change that request votes for. A withdrawal joins an equivalent one that is pending.
-func (l *Ledger) selectChange(b *business, request *logformat.Request) *ChangeRecord {
+func (l *Ledger) selectChange(b *state.Business, request *logformat.Request) *record.Change {
 	if request.Kind == logformat.PutWithdrawal {
 		for _, withdrawal := range l.listEquivalentWithdrawals(request) {
-			if c := newWithdrawalChange(b.id, request.Wallet, request.RequestID, withdrawal); b.findProposal(c.ID, l.head.Time) >= 0 {
+			if c := record.NewWithdrawalChange(b.ID, request.Wallet, request.RequestID, withdrawal); b.FindProposal(c.ID, l.meta.Head.Time) >= 0 {
 				return c
 			}
 		}
@@ -58,60 +39,61 @@ func (l *Ledger) getWithdrawalLimits(withdrawal *api.Withdrawal, now int64) chai
 	return limits
 }
 
-func (l *Ledger) grantWithdrawal(b *business, w *wallet, change *api.Change) {
+func (l *Ledger) grantWithdrawal(b *state.Business, w *state.Wallet, change *api.Change) {
 	//guard:reject I3 TestAuthorizationAloneEndsALostWithdrawal
 	if l.mayHaveLostPayments(b) {
 		l.failLostWithdrawal(b, w, change)
 		return
 	}
-	data := codec.AppendUvarints(policy.AppendWithdrawal(nil, change.Withdrawal),
-		b.policy.Version, w.policy.Version, uint64(l.head.Time+api.WithdrawalLifetime.Milliseconds()))
-	l.set(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, change.RequestID)), data)
+	grant := record.WithdrawalGrant{
+		Withdrawal: change.Withdrawal, PolicyVersion: state.GetPolicyVersion(b, w), ExpiresAt: l.meta.Head.Time + api.WithdrawalLifetime.Milliseconds(),
+	}
+	l.store.Set(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, change.RequestID)), grant.Append(nil))
 }
 
 // findGrantedWithdrawal returns the withdrawal that may be signed under request's ID, or nil.
-func (l *Ledger) findGrantedWithdrawal(b *business, w *wallet, request *logformat.Request) *api.Withdrawal {
-	var grant withdrawalGrant
-	l.decode(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)), grant.read)
+func (l *Ledger) findGrantedWithdrawal(b *state.Business, w *state.Wallet, request *logformat.Request) *api.Withdrawal {
+	var grant record.WithdrawalGrant
+	l.store.Decode(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)), grant.Read)
 	//guard:reject I5 TestWithdrawalAuthorizationEnds
-	if grant.policyVersion != getPolicyVersion(b, w) || l.getRequestTime(request) >= grant.expiresAt {
+	if grant.PolicyVersion != state.GetPolicyVersion(b, w) || l.getRequestTime(request) >= grant.ExpiresAt {
 		return nil
 	}
-	return grant.withdrawal
+	return grant.Withdrawal
 }
 
-func (l *Ledger) checkWithdrawal(request *logformat.Request) changeCheck {
-	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
+func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
+	b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
 	if problem == nil {
 		problem = checkWithdrawable(w, request.Withdrawal)
 	}
 	if problem != nil {
-		return changeCheck{problem: problem}
+		return state.ChangeCheck{Problem: problem}
 	}
 	existing := l.findGrantedWithdrawal(b, w, request)
-	p := l.findPayment(b, w, makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID))
+	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
 	if p != nil {
-		existing = p.record.Withdrawal
+		existing = p.Record.Withdrawal
 	}
 	isSame := existing != nil && slices.ContainsFunc(l.listEquivalentWithdrawals(request), func(equivalent *api.Withdrawal) bool {
 		return bytes.Equal(policy.AppendWithdrawal(nil, existing), policy.AppendWithdrawal(nil, equivalent))
 	})
 	if !isSame && (p != nil || existing != nil) {
-		return changeCheck{problem: api.NewProblem(api.ProblemRequestIDConflict,
-			"request ID %q belongs to a payment or to another withdrawal of wallet %q", request.RequestID, w.id)}
+		return state.ChangeCheck{Problem: api.NewProblem(api.ProblemRequestIDConflict,
+			"request ID %q belongs to a payment or to another withdrawal of wallet %q", request.RequestID, w.ID)}
 	}
-	return changeCheck{business: b, isInEffect: isSame}
+	return state.ChangeCheck{Business: b, IsInEffect: isSame}
 }
 
-func checkWithdrawable(w *wallet, withdrawal *api.Withdrawal) *api.Problem {
-	usdc := w.chain.GetUSDCAddress()
+func checkWithdrawable(w *state.Wallet, withdrawal *api.Withdrawal) *api.Problem {
+	usdc := w.Chain.GetUSDCAddress()
 	switch payee, token := withdrawal.Payee, withdrawal.GetToken(); {
 	// USDC must not be named by its token address: the withdrawal would then have no amount in dollars for the
 	// operators' deny rules to compare.
 	//guard:reject I1 TestInvalidWithdrawalsAreRejected
 	case token == usdc:
 		return api.NewProblem(api.ProblemInvalidRequest, "asset %s is USDC: expected %q", token, api.AssetUSDC)
-	case payee == w.address || payee == token || payee == usdc || payee.Bytes == [32]byte{}:
+	case payee == w.Address || payee == token || payee == usdc || payee.Bytes == [32]byte{}:
 		return api.NewProblem(api.ProblemInvalidRequest, "payee %s is the wallet itself, a token or the zero address", payee)
 	}
 	return checkPayable(w, new(withdrawal.GetIntent()))
@@ -120,16 +102,16 @@ func checkWithdrawable(w *wallet, withdrawal *api.Withdrawal) *api.Problem {
 // resolveWithdrawal returns the authorized withdrawal whose bytes request has, or else the answer. It
 // changes no state.
 func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest, *api.Withdrawal, answer) {
-	b, w, problem := l.authorizeWallet(request.Key, roleAdmin, request.Business, request.Wallet, l.head.Time)
+	b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
 	if problem != nil {
 		return resolvedRequest{}, nil, answer{problem: problem}
 	}
-	s := resolvedRequest{business: b, wallet: w, requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID)}
+	s := resolvedRequest{business: b, wallet: w, requestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID)}
 	if p := l.findPayment(b, w, s.requestKey); p != nil {
 		//guard:reject I3 TestWithdrawalIsSignedOnce TestWithdrawalAndPaymentShareRequestIDs
-		if p.record.Withdrawal == nil || !p.isLostWithdrawal() && !bytes.Equal(p.transaction, request.Transaction) {
+		if p.Record.Withdrawal == nil || !isLostWithdrawal(p) && !bytes.Equal(p.Transaction, request.Transaction) {
 			return s, nil, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict,
-				"request ID %q has another transaction, and its status is %s", request.RequestID, p.record.Status)}
+				"request ID %q has another transaction, and its status is %s", request.RequestID, p.Record.Status)}
 		}
 		return s, nil, answer{payment: p}
 	}
@@ -138,7 +120,7 @@ func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest,
 	}
 	return s, nil, answer{problem: api.NewProblem(api.ProblemForbidden,
 		"withdrawal %q of wallet %q is not authorized: the admin quorum has not sent it, or a policy has changed or %s have passed since",
-		request.RequestID, w.id, api.WithdrawalLifetime)}
+		request.RequestID, w.ID, api.WithdrawalLifetime)}
 }
 
 // CheckWithdrawalTransaction tells an admin whether a logformat.SignWithdrawal with request's fields would be
@@ -147,19 +129,19 @@ func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int6
 	now = l.startRead(now)
 	defer l.useClusterTime(now)()
 	s, withdrawal, a := l.resolveWithdrawal(request)
-	if err := l.checkRead(a.problem); err != nil {
+	if err := l.store.CheckRead(a.problem); err != nil {
 		return nil, err
 	}
-	result := &api.CheckResult{Allowed: true, PolicyVersion: getPolicyVersion(s.business, s.wallet)}
+	result := &api.CheckResult{Allowed: true, PolicyVersion: state.GetPolicyVersion(s.business, s.wallet)}
 	if withdrawal != nil {
-		transfer := chain.NewWithdrawalTransfer(s.wallet.address, withdrawal)
+		transfer := chain.NewWithdrawalTransfer(s.wallet.Address, withdrawal)
 		if v := l.checkTransfer(s.makeCandidate(request), transfer, l.getWithdrawalLimits(withdrawal, now)); v.refusal != nil {
-			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.chain, request.Transaction, transfer)
+			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.Chain, request.Transaction, transfer)
 		}
-	} else if a.payment.record.Refusal != nil {
+	} else if a.payment.Record.Refusal != nil {
 		result.Allowed, result.Reason = false, a.payment.Describe().Reason
 	}
-	return result, l.err
+	return result, l.store.Err
 }
 
 // applyWithdrawalTransaction executes a logformat.SignWithdrawal whose signature is valid.
@@ -168,25 +150,22 @@ func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
 	if withdrawal == nil {
 		return a
 	}
-	b, w, now := s.business, s.wallet, l.head.Time
+	b, w, now := s.business, s.wallet, l.meta.Head.Time
 	//guard:reject I1 TestRejectedWithdrawalTransactionNeverTakesEffect
 	if problem := cmp.Or(l.checkNotRejected(request), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
 		return answer{problem: problem}
 	}
-	l.delete(l.copyIndexKey(makeWalletIndexKey(prefixWithdrawalGrant, w.walletKey, request.RequestID)))
-	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.address, withdrawal), l.getWithdrawalLimits(withdrawal, now))
+	l.store.Delete(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)))
+	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.Address, withdrawal), l.getWithdrawalLimits(withdrawal, now))
 	p := l.newWithdrawalPayment(b, w, withdrawal, request)
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}
 }
 
-func (l *Ledger) newWithdrawalPayment(b *business, w *wallet, withdrawal *api.Withdrawal, request *logformat.Request) *Payment {
-	p := &Payment{business: b, wallet: w, requestKey: makeWalletIndexKey(prefixRequestID, w.walletKey, request.RequestID), record: PaymentRecord{
-		Wallet: w.id, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: l.head.Time,
+func (l *Ledger) newWithdrawalPayment(b *state.Business, w *state.Wallet, withdrawal *api.Withdrawal, request *logformat.Request) *Payment {
+	p := &Payment{Business: b, Wallet: w, RequestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID), Record: record.Payment{
+		Wallet: w.ID, RequestID: request.RequestID, Intent: withdrawal.GetIntent(), Withdrawal: withdrawal, Agent: request.Key, CreatedAt: l.meta.Head.Time,
 	}}
 	l.setRequest(p, request, nil)
 	return p
 }
-
-// usesBudget reports whether the payment counts against the caps, which bound only what agents spend.
-func (r *PaymentRecord) usesBudget() bool { return r.Withdrawal == nil }

@@ -47,7 +47,6 @@ const (
 	tagFailure
 	tagDivergence
 	tagCheckpointWithLog
-
 	// The tags of EntryVersion4. One that readCommand does not decode is reserved, and malformed.
 	tagCompactPaymentWithQuery
 	tagPaymentBlock

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -100,7 +101,7 @@ func (o observer) HandlePayment(payment *ledger.Payment) {
 	if o.coordinator != nil {
 		o.coordinator.HandlePayment(payment)
 	}
-	if payment.Phase == ledger.PhaseSealed {
+	if payment.Phase == record.PhaseSealed {
 		o.sealed = append(o.sealed, payment)
 	} else if objector := payment.GetObjector(); objector != 0 && o.status.IsCaughtUp {
 		o.set.signer.ObjectionCounts[objector-1].Add(1)

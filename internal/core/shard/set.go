@@ -20,7 +20,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/latency"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/placement"
@@ -70,7 +70,7 @@ type Set struct {
 	signer      *signer.Signer
 	receipts    *receipt.Service
 	shards      []*Shard
-	cacheBudget *ledger.CacheBudget
+	cacheBudget *state.CacheBudget
 	submissions *work.Queue[unverifiedRequest]
 	background  *work.Queue[func()]
 	throttle    throttle
@@ -93,7 +93,7 @@ type Set struct {
 // NewSet returns a node's shards. Each opens its stored replica in its first Run.
 func NewSet(config Config) *Set {
 	s := &Set{config: config, clusterID: config.Manifest.ComputeClusterID(), Alarms: alarm.NewList(config.Logger)}
-	s.cacheBudget = ledger.NewCacheBudget(config.Tuning.CacheSize)
+	s.cacheBudget = state.NewCacheBudget(config.Tuning.CacheSize)
 	s.network = loopbackNetwork{s}
 	notify := config.Driver.ScheduleWork
 	s.Peers = peers.NewTable(config.Self, config.Manifest.ShardCount, config.Clock, s.network)

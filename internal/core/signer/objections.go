@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -45,7 +46,7 @@ func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, 
 
 func (s *ShardSigner) acceptObjection(objection *peerproto.Objection) {
 	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.objections.byPayment[objection.Payment]
-	if payment == nil || payment.Phase != ledger.PhaseSigning || known != nil {
+	if payment == nil || payment.Phase != record.PhaseSigning || known != nil {
 		return
 	}
 	config := &s.signer.config
@@ -74,9 +75,9 @@ func (s *ShardSigner) applyRules(payment *ledger.Payment) *peerproto.Objection {
 func (s *ShardSigner) updateObjection(payment *ledger.Payment) {
 	switch known := s.objections.byPayment[payment.ID]; {
 	case known == nil:
-	case payment.Phase == ledger.PhaseSealed || payment.Phase == ledger.PhaseFinal:
+	case payment.Phase == record.PhaseSealed || payment.Phase == record.PhaseFinal:
 		delete(s.objections.byPayment, payment.ID)
-	case payment.Phase == ledger.PhaseSigning && known.Index != payment.Evaluation.Index:
+	case payment.Phase == record.PhaseSigning && known.Index != payment.Evaluation.Index:
 		//guard:effect I1 sim.TestObjectorObjectsAgainToANewEvaluation
 		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: known.Abort})
 	}

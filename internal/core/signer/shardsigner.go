@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -98,7 +99,7 @@ func (s *ShardSigner) HandleSignRequest(now time.Duration, link peers.Link, requ
 // requested ahead of its log entry.
 func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 	s.updateObjection(payment)
-	if s.early.Len() == 0 || payment.Phase != ledger.PhaseSigning {
+	if s.early.Len() == 0 || payment.Phase != record.PhaseSigning {
 		return
 	}
 	switch early := s.findEarlyRound(peerproto.GetRequestTag(payment.Evaluation.Request)); {
@@ -144,7 +145,7 @@ func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
 func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 	payment := s.ledger.GetOpenPayment(round.payment)
 	//guard:reject I1 sim.TestSignerApprovesOnlyItsOwnReservation sim.TestSignerAbstainsIfItsClockIsFarFromTheEvaluation
-	if payment == nil || payment.Phase != ledger.PhaseSigning || payment.Evaluation.Index != round.Request.Index ||
+	if payment == nil || payment.Phase != record.PhaseSigning || payment.Evaluation.Index != round.Request.Index ||
 		!peers.IsClockNear(payment.Evaluation.Time, wallTime) {
 		s.signer.abstain(round)
 		return nil
@@ -174,7 +175,7 @@ func (s *ShardSigner) decide(round *Round, wallTime int64) (err error) {
 // has applied (I3), and nil for any other.
 func (s *ShardSigner) DeriveMaskShare(payment *ledger.Payment) *peerproto.MaskShare {
 	//guard:reject I3 sim.TestLeaderOpensOnlyTheSealedRound
-	if payment == nil || payment.Phase != ledger.PhaseSealed {
+	if payment == nil || payment.Phase != record.PhaseSealed {
 		return nil
 	}
 	id := scheme.GetByChain(payment.Evaluation.Chain)
@@ -185,7 +186,7 @@ func (s *ShardSigner) DeriveMaskShare(payment *ledger.Payment) *peerproto.MaskSh
 // DeriveFastShare is DeriveMaskShare for the fast share. head is the hash after the seal's entry.
 func (s *ShardSigner) DeriveFastShare(payment *ledger.Payment, head *[32]byte) *peerproto.MaskShare {
 	//guard:reject I3 TestFastShareNeedsTheSealedPhase
-	if payment.Phase != ledger.PhaseSealed {
+	if payment.Phase != record.PhaseSealed {
 		return nil
 	}
 	id := scheme.GetByChain(payment.Evaluation.Chain)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
@@ -27,7 +28,7 @@ func TestEarlyRoundSelectsOnlyAnUnambiguousPayment(t *testing.T) {
 		shardSigner.HandleSignRequest(0, testLink, &peerproto.SignRequest{Tag: peerproto.GetRequestTag(request), Index: roundIndex, Signers: cluster.NewOperatorSet(1, 2, 3)})
 		for i, index := range test.evaluationIndexes {
 			shardSigner.HandlePayment(&ledger.Payment{
-				ID: logformat.PaymentID(i + 1), Phase: ledger.PhaseSigning, Evaluation: &ledger.Evaluation{Index: index, Request: request},
+				ID: logformat.PaymentID(i + 1), Phase: record.PhaseSigning, Evaluation: &ledger.Evaluation{Index: index, Request: request},
 			})
 		}
 		if actual := shardSigner.waiting[0].round.payment; actual != test.expected {

@@ -6,14 +6,15 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
 
-func prepareListAuditRecords(_ *call, q *query) (reader, error) {
+func prepareListAuditRecords(_ *call, q *queryParser) (reader, error) {
 	after, limit := q.takeSequence("after"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListAuditRecords(after, limit) }}, nil
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListAuditRecords(after, limit) }}, nil
 }
 
-func prepareAttestHistory(_ *call, q *query) (reader, error) {
+func prepareAttestHistory(_ *call, q *queryParser) (reader, error) {
 	head := api.AuditHead{Count: q.takeSequence("count")}
 	head.Hash = takeParameter(q, "hash", "64 hex digits", func(text string) (hash api.Hash, isValid bool) {
 		err := hash.UnmarshalText([]byte(text))
@@ -22,7 +23,7 @@ func prepareAttestHistory(_ *call, q *query) (reader, error) {
 	if q.err == nil && (head.Count == 0 || head.Hash == api.Hash{}) {
 		return reader{}, errors.New("query parameters count and hash are required, and must not be zero")
 	}
-	return reader{list: func(l *ledger.Lister) (any, error) { return nil, l.CheckAuditHead(head) }, attested: &head}, nil
+	return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckAuditHead(head) }, attested: &head}, nil
 }
 
 // readOwnReplica answers a call of a local route. The leader checks the role first, because this node's

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
@@ -23,7 +24,7 @@ func TestLaggingReplicaAttestsNothingForARemovedAdmin(t *testing.T) {
 	f := newFixture(t, 1)
 	manifest := must(cluster.ParseManifest(decode[api.Cluster](f.expect(200, nil, "GET", "/v1/cluster", nil)).Manifest))
 	lagging := must(ledger.Open(ledger.Config{
-		Manifest: manifest, State: memorydisk.New().State(), Observer: silentObserver{}, CacheBudget: ledger.NewCacheBudget(1 << 20),
+		Manifest: manifest, State: memorydisk.New().State(), Observer: silentObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
 	}))
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
 
 // businessesPath lists the businesses of one shard after another. Its cursor is the shard's number, a
@@ -27,10 +27,10 @@ func (c *call) resolveListedShard(manifest *cluster.Manifest) error {
 	return nil
 }
 
-func prepareListBusinesses(c *call, q *query) (reader, error) {
+func prepareListBusinesses(c *call, q *queryParser) (reader, error) {
 	_, cursor, _ := strings.Cut(q.takeText("cursor"), ":")
 	shard, isLastShard, limit := c.shard, c.isLastShard, q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) {
+	return reader{list: func(l *query.Lister) (any, error) {
 		page, err := l.ListBusinesses(cursor, limit)
 		if page.NextCursor != "" {
 			page.NextCursor = fmt.Sprintf("%d:%s", shard, page.NextCursor)

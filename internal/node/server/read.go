@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
 
 // reader is a read whose parameters are valid. Exactly one of get and list is set.
@@ -19,7 +20,7 @@ type reader struct {
 	// the call. now is Unix time in milliseconds.
 	get func(l *ledger.Ledger, now int64) (any, error)
 	// list runs on the call's goroutine, on a snapshot.
-	list func(*ledger.Lister) (any, error)
+	list func(*query.Lister) (any, error)
 	// listedWallet is the wallet whose agents may call list, if any.
 	listedWallet string
 	// listedStatus is the filter of a list of payments.
@@ -149,12 +150,12 @@ func (s *Server) readPage(ctx context.Context, c *call, r *reader) response {
 		return unavailableResponse
 	}
 	defer s.snapshots.leave()
-	closeLister := func(lister *ledger.Lister) {
+	closeLister := func(lister *query.Lister) {
 		if err := lister.Close(); err != nil {
 			s.config.Logger.Warn("cannot close a snapshot", "error", err)
 		}
 	}
-	openLister := func(l *ledger.Ledger, now int64) (*ledger.Lister, error) {
+	openLister := func(l *ledger.Ledger, now int64) (*query.Lister, error) {
 		if _, err := checkRole(l, now); err != nil {
 			return nil, err
 		}
@@ -212,22 +213,22 @@ func readLedgerState[T any](ctx context.Context, s *Server, c *call, needsBarrie
 	return result, getErr
 }
 
-func prepareGetBusiness(c *call, _ *query) (reader, error) {
+func prepareGetBusiness(c *call, _ *queryParser) (reader, error) {
 	caller, business := c.key, c.business
 	return reader{get: func(l *ledger.Ledger, now int64) (any, error) { return l.GetBusiness(caller, business, now) }}, nil
 }
 
-func prepareGetBudget(c *call, _ *query) (reader, error) {
+func prepareGetBudget(c *call, _ *queryParser) (reader, error) {
 	caller, business := c.key, c.business
 	return reader{get: func(l *ledger.Ledger, now int64) (any, error) { return l.GetBusinessBudget(caller, business, now) }}, nil
 }
 
-func prepareGetWallet(c *call, _ *query) (reader, error) {
+func prepareGetWallet(c *call, _ *queryParser) (reader, error) {
 	caller, business, wallet := c.key, c.business, c.wallet
 	return reader{get: func(l *ledger.Ledger, now int64) (any, error) { return l.GetWallet(caller, business, wallet, now) }}, nil
 }
 
-func prepareGetPayment(c *call, q *query) (reader, error) {
+func prepareGetPayment(c *call, q *queryParser) (reader, error) {
 	caller, business, wallet, requestID := c.key, c.business, c.wallet, c.requestID
 	return reader{
 		get: func(l *ledger.Ledger, now int64) (any, error) {
@@ -241,7 +242,7 @@ func prepareGetPayment(c *call, q *query) (reader, error) {
 	}, nil
 }
 
-func prepareCheckPayment(c *call, _ *query) (reader, error) {
+func prepareCheckPayment(c *call, _ *queryParser) (reader, error) {
 	caller, business, wallet := c.key, c.business, c.wallet
 	var request api.CheckRequest
 	err := api.Decode(c.body, &request)
@@ -250,16 +251,16 @@ func prepareCheckPayment(c *call, _ *query) (reader, error) {
 	}}, err
 }
 
-func prepareListWallets(_ *call, q *query) (reader, error) {
+func prepareListWallets(_ *call, q *queryParser) (reader, error) {
 	prefix, search, cursor, limit := q.takeText("prefix"), q.takeText("search"), q.takeText("cursor"), q.takeLimit()
-	list := (*ledger.Lister).ListWallets
+	list := (*query.Lister).ListWallets
 	if q.takeInclusion("generating") {
-		list = (*ledger.Lister).ListAllWallets
+		list = (*query.Lister).ListAllWallets
 	}
-	return reader{list: func(l *ledger.Lister) (any, error) { return list(l, prefix, search, cursor, limit) }}, nil
+	return reader{list: func(l *query.Lister) (any, error) { return list(l, prefix, search, cursor, limit) }}, nil
 }
 
-func prepareListPayments(c *call, q *query) (reader, error) {
+func prepareListPayments(c *call, q *queryParser) (reader, error) {
 	filter := api.PaymentFilter{
 		Wallet: c.wallet, Status: q.takeStatus(), Payee: q.takeAddress("payee"), Since: q.takeTime("since"), Until: q.takeTime("until"),
 		RequestID: q.takeID("request_id"),
@@ -269,26 +270,26 @@ func prepareListPayments(c *call, q *query) (reader, error) {
 	}
 	cursor, limit := q.takeText("cursor"), q.takeLimit()
 	return reader{
-		list:         func(l *ledger.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) },
+		list:         func(l *query.Lister) (any, error) { return l.ListPayments(filter, cursor, limit) },
 		listedWallet: filter.Wallet, listedStatus: filter.Status,
 	}, nil
 }
 
-func prepareListChanges(_ *call, q *query) (reader, error) {
+func prepareListChanges(_ *call, q *queryParser) (reader, error) {
 	cursor, limit := q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListChanges(cursor, limit) }}, nil
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListChanges(cursor, limit) }}, nil
 }
 
-func prepareListHistory(_ *call, q *query) (reader, error) {
+func prepareListHistory(_ *call, q *queryParser) (reader, error) {
 	wallet, kind, cursor, limit := q.takeID("wallet"), api.ChangeKind(q.takeText("kind")), q.takeText("cursor"), q.takeLimit()
-	return reader{list: func(l *ledger.Lister) (any, error) { return l.ListHistory(wallet, kind, cursor, limit) }}, nil
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListHistory(wallet, kind, cursor, limit) }}, nil
 }
 
-func prepareListEvents(_ *call, q *query) (reader, error) {
+func prepareListEvents(_ *call, q *queryParser) (reader, error) {
 	after, limit := max(q.takeSequence("after"), q.takeSequence("cursor")), q.takeLimit()
 	includesPending := q.takeInclusion("pending_changes")
 	return reader{
-		list: func(l *ledger.Lister) (any, error) {
+		list: func(l *query.Lister) (any, error) {
 			page, err := l.ListEvents(after, limit)
 			page.Items = slices.DeleteFunc(page.Items, func(event api.Event) bool { return event.PendingChange != nil && !includesPending })
 			return page, err

@@ -31,7 +31,7 @@ type route struct {
 	isFeed bool
 
 	serve       func(*Server) response
-	prepareRead func(*call, *query) (reader, error)
+	prepareRead func(*call, *queryParser) (reader, error)
 }
 
 // paymentRoute is the index in routes of the call whose cost and latency matter most.

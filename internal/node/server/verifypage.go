@@ -2,11 +2,11 @@ package server
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 )
 
 // verifyPage does for the payments of a page, in place, what verifyPayment does for one.
-func (s *Server) verifyPage(c *call, lister *ledger.Lister, page any) error {
+func (s *Server) verifyPage(c *call, lister *query.Lister, page any) error {
 	var payments []*api.Payment
 	switch page := page.(type) {
 	case api.Page[api.Payment]:

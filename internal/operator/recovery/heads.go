@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/fork"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node"
@@ -195,14 +196,14 @@ func (a *appliedLog) findFirstHashedIndex() uint64 {
 
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
 func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog, error) {
-	log, state, err := store.OpenShard(shard)
+	log, diskState, err := store.OpenShard(shard)
 	if err != nil {
 		return nil, err
 	}
 	stored, loadErr := log.Load()
 	applied, err := ledger.Open(ledger.Config{
-		Manifest: p.manifest, Shard: shard, State: state, Chains: node.NewChains(p.manifest), Observer: ledger.NoObserver{},
-		CacheBudget: ledger.NewCacheBudget(ledgerCacheSize),
+		Manifest: p.manifest, Shard: shard, State: diskState, Chains: node.NewChains(p.manifest), Observer: ledger.NoObserver{},
+		CacheBudget: state.NewCacheBudget(ledgerCacheSize),
 	})
 	if err := cmp.Or(loadErr, err); err != nil {
 		return nil, err

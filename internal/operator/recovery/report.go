@@ -10,7 +10,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
@@ -171,7 +171,7 @@ func openReplica(store Store, shard cluster.Shard) (disk.Log, replica.Survivor, 
 		return nil, replica.Survivor{}, 0, err
 	}
 	stored, inspectErr := replica.InspectLog(log)
-	appliedIndex, err := ledger.ReadAppliedIndex(state)
+	appliedIndex, err := inspect.ReadAppliedIndex(state)
 	return log, stored, appliedIndex, cmp.Or(inspectErr, err)
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 )
 
 var archiveSeedCount = flag.Uint64("archive-seeds", limitUnderRace(12), "number of seeds of TestRandomFaultsWithArchiving")
@@ -20,7 +20,7 @@ func (n *node) archiveLog(id cluster.Shard, index uint64) {
 			if stored == nil || stored != n.storage.disks[id] {
 				return
 			}
-			if last := min(releasedIndex, must(ledger.ReadAppliedIndex(stored.State()))); last > must(stored.Log().Load()).BaseIndex {
+			if last := min(releasedIndex, must(inspect.ReadAppliedIndex(stored.State()))); last > must(stored.Log().Load()).BaseIndex {
 				n.world.coverage["log archived"]++
 				stored.ArchiveLog(last)
 			}

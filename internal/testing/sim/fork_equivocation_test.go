@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -114,7 +114,7 @@ func (e *equivocator) sealOnEachSide(isPadded bool) {
 		side.seal = logformat.Seal{Payment: open.ID, Digest: open.Evaluation.Digest, Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}}
 		return logformat.AppendSeal(nil, side.seal)
 	})
-	e.require(e.sides[1].ledger.ListOpenPayments()[0].Phase == ledger.PhaseSealed, "the seal had no effect")
+	e.require(e.sides[1].ledger.ListOpenPayments()[0].Phase == record.PhaseSealed, "the seal had no effect")
 	e.advance()
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
@@ -140,7 +141,7 @@ func (s *scenario) dropLog(n *node) {
 	stored := n.storage.disks[0].Clone()
 	n.kill()
 	base := must(stored.Log().Load())
-	base.BaseIndex = must(ledger.ReadAppliedIndex(stored.State()))
+	base.BaseIndex = must(inspect.ReadAppliedIndex(stored.State()))
 	base.BaseTerm = readEntries(stored.Log(), base.BaseIndex-1, base.BaseIndex)[0].Term
 	base.HardState.Commit = base.BaseIndex
 	installation := memorydisk.NewInstallation(func(installed *memorydisk.Disk) { n.storage.disks[0] = installed })

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -38,7 +38,7 @@ func TestRecoveryKeepsTheLatestChangesAndRequestIDs(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		r := newRepeatedRecoveryRun(s, t.TempDir())
 		countChanges := func(kind api.ChangeKind) int {
-			return len(must(readList(s, func(lister *ledger.Lister) (api.Page[api.Change], error) {
+			return len(must(readList(s, func(lister *query.Lister) (api.Page[api.Change], error) {
 				return lister.ListHistory("", kind, "", api.MaxPageSize)
 			})).Items)
 		}

@@ -12,12 +12,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // readList runs list as the admin of the first business.
-func readList[T any](s *scenario, list func(*ledger.Lister) (api.Page[T], error)) (page api.Page[T], err error) {
+func readList[T any](s *scenario, list func(*query.Lister) (api.Page[T], error)) (page api.Page[T], err error) {
 	s.read(0, func(state *ledger.Ledger, now int64) (ledger.Outcome, error) {
 		lister := must(state.OpenLister(s.credentials.admin.key, s.businesses[0].name, now))
 		defer lister.Close()
@@ -29,13 +30,13 @@ func readList[T any](s *scenario, list func(*ledger.Lister) (api.Page[T], error)
 }
 
 func (s *scenario) listEvents(after uint64) (api.Page[api.Event], error) {
-	return readList(s, func(lister *ledger.Lister) (api.Page[api.Event], error) {
+	return readList(s, func(lister *query.Lister) (api.Page[api.Event], error) {
 		return lister.ListEvents(after, api.MaxPageSize)
 	})
 }
 
 func (s *scenario) listPolicyChanges() []api.Change {
-	return must(readList(s, func(lister *ledger.Lister) (api.Page[api.Change], error) {
+	return must(readList(s, func(lister *query.Lister) (api.Page[api.Change], error) {
 		return lister.ListHistory("", api.ChangeBusinessPolicy, "", api.MaxPageSize)
 	})).Items
 }
@@ -192,7 +193,7 @@ func (r *repeatedRecoveryRun) checkSignedPayments() error {
 		slices.Values(r.listPolicyChanges())(func(change api.Change) bool { return yield(change, nil) })
 	}))
 	statuses := map[string]api.Status{}
-	for _, listed := range must(readList(r.scenario, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
+	for _, listed := range must(readList(r.scenario, func(lister *query.Lister) (api.Page[api.Payment], error) {
 		return lister.ListPayments(api.PaymentFilter{}, "", api.MaxPageSize)
 	})).Items {
 		statuses[listed.RequestID] = listed.Status
@@ -378,7 +379,7 @@ func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 func (r *repeatedRecoveryRun) requireRefusal(p *payment) { mustSucceed(r.checkRefusal(p)) }
 
 func (r *repeatedRecoveryRun) checkRefusal(p *payment) error {
-	listed := must(readList(r.scenario, func(lister *ledger.Lister) (api.Page[api.Payment], error) {
+	listed := must(readList(r.scenario, func(lister *query.Lister) (api.Page[api.Payment], error) {
 		return lister.ListPayments(api.PaymentFilter{RequestID: p.requestID}, "", 1)
 	})).Items[0]
 	if listed.Status != api.StatusRefused {

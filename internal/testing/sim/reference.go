@@ -6,6 +6,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -35,7 +37,7 @@ func newReference(w *world, id cluster.Shard) *reference {
 	}
 	r.ledger = must(ledger.Open(ledger.Config{
 		Manifest: w.credentials.manifest, Shard: id, State: r.state, Chains: w.newChains(), Observer: r,
-		CacheBudget: ledger.NewCacheBudget(1 << 20),
+		CacheBudget: state.NewCacheBudget(1 << 20),
 	}))
 	return r
 }
@@ -112,7 +114,7 @@ func (r *reference) HandlePayment(payment *ledger.Payment) {
 	if r.evaluations[evaluation.Digest] == nil {
 		r.evaluations[evaluation.Digest] = &trackedEvaluation{Evaluation: evaluation, payment: payment.ID}
 	}
-	if payment.Phase != ledger.PhaseSealed {
+	if payment.Phase != record.PhaseSealed {
 		return
 	}
 	r.seals[payment.ID], r.newSeals = payment.Seal, append(r.newSeals, payment.ID)

@@ -11,7 +11,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -104,7 +104,7 @@ func findUnverified(ctx context.Context, changes *client.List[api.Change], curso
 func Verify(business string, change *api.Change) error {
 	isBusinessPolicy, isWalletPolicy := change.Kind == api.ChangeBusinessPolicy, change.Kind == api.ChangeWalletPolicy
 	if isBusinessPolicy != (change.BusinessPolicy != nil) || isWalletPolicy != (change.WalletPolicy != nil) ||
-		ledger.ComputeChangeID(business, change) != change.ID {
+		record.ComputeChangeID(business, change) != change.ID {
 		return fmt.Errorf("a node returned content for change %s that does not have that ID", change.ID)
 	}
 	return nil

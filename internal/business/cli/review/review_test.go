@@ -5,12 +5,12 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
-	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 func TestVerifyRejectsOtherContentUnderAnID(t *testing.T) {
 	original := api.Change{Kind: api.ChangeWalletPolicy, Wallet: "purchasing", WalletPolicy: &api.WalletPolicy{Version: 2, DailyCap: api.Dollar}}
-	original.ID = ledger.ComputeChangeID("acme", &original)
+	original.ID = record.ComputeChangeID("acme", &original)
 	if err := review.Verify("acme", &original); err != nil {
 		t.Fatal(err)
 	}

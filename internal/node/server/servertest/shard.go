@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
@@ -58,7 +59,7 @@ func newShard(platformKey [32]byte) *shard {
 
 func (s *shard) openLedger() {
 	s.ledger = must(ledger.Open(ledger.Config{
-		CacheBudget: ledger.NewCacheBudget(32 << 20),
+		CacheBudget: state.NewCacheBudget(32 << 20),
 		Manifest:    s.manifest, State: memorydisk.New().State(), Observer: s,
 		Chains: map[api.Chain]chain.Chain{api.ChainSolana: solana.New()},
 	}))

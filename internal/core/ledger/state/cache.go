@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"sync/atomic"
@@ -6,8 +6,8 @@ import (
 	"github.com/cuvane/cuvane/internal/lib/hashtable"
 )
 
-// cacheUnitSize is the number of bytes of one unit of cost, which is about one small wallet.
-const cacheUnitSize = 2048
+// CacheUnitSize is the number of bytes of one unit of cost, which is about one small wallet.
+const CacheUnitSize = 2048
 
 // CacheBudget bounds the cached businesses, wallets and key batches of several ledgers together, so
 // that a shard with many busy wallets can use the memory that others leave. It affects only speed, and
@@ -19,7 +19,7 @@ type CacheBudget struct {
 
 // NewCacheBudget returns a budget of about size bytes.
 func NewCacheBudget(size int) *CacheBudget {
-	return &CacheBudget{capacity: int64(size / cacheUnitSize)}
+	return &CacheBudget{capacity: int64(size / CacheUnitSize)}
 }
 
 type cacheable[K comparable] interface {
@@ -58,7 +58,7 @@ func (c *cache[K, V]) findEntry(key K) *cacheEntry[V] {
 	return c.entries.Find(hashtable.HashKey(key), c.matchKey(key))
 }
 
-func (c *cache[K, V]) get(key K) (value V, found bool) {
+func (c *cache[K, V]) Get(key K) (value V, found bool) {
 	entry := c.findEntry(key)
 	if entry == nil {
 		return value, false
@@ -68,8 +68,8 @@ func (c *cache[K, V]) get(key K) (value V, found bool) {
 }
 
 // put adds value, or replaces the one with its key. size estimates the bytes that vary between values.
-func (c *cache[K, V]) put(value V, size int) {
-	key, cost := value.getCacheKey(), int32(1+size/cacheUnitSize)
+func (c *cache[K, V]) Put(value V, size int) {
+	key, cost := value.getCacheKey(), int32(1+size/CacheUnitSize)
 	c.addCost(int(cost))
 	if entry := c.findEntry(key); entry != nil {
 		c.addCost(-int(entry.cost))
@@ -82,7 +82,7 @@ func (c *cache[K, V]) put(value V, size int) {
 
 // trim evicts this cache's share of the budget's excess. Its work is proportional to that share, even if
 // all values are pinned.
-func (c *cache[K, V]) trim() {
+func (c *cache[K, V]) Trim() {
 	const stepsPerUnit = 4
 	total := c.budget.cost.Load()
 	if total <= c.budget.capacity {
@@ -103,8 +103,8 @@ func (c *cache[K, V]) trim() {
 	c.excessCost = min(c.excessCost, 1)
 }
 
-// prefetchSlot starts to load the table slot of hash into the CPU cache.
-func (c *cache[K, V]) prefetchSlot(hash hashtable.Hash) { c.entries.Prefetch(hash) }
+// PrefetchSlot starts to load the table slot of hash into the CPU cache.
+func (c *cache[K, V]) PrefetchSlot(hash hashtable.Hash) { c.entries.Prefetch(hash) }
 
 // peek returns a value whose key probably has hash, or the zero value. It does not count as a use.
-func (c *cache[K, V]) peek(hash hashtable.Hash) V { return c.entries.Peek(hash).value }
+func (c *cache[K, V]) Peek(hash hashtable.Hash) V { return c.entries.Peek(hash).value }

@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"slices"
@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
 // A changeList is a position in a linked list of changes.
@@ -14,13 +16,13 @@ type changeList struct {
 	sequence uint64
 	// kind is that of all members, or empty if they differ.
 	kind    api.ChangeKind
-	getNext func(eventLinks) uint64
+	getNext func(record.EventLinks) uint64
 }
 
 // ListHistory lists for admins the changes that took effect, newest first: all of the business's,
 // those of one wallet if walletID is set, or those of one kind if kind is set.
 func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string, limit int) (page api.Page[api.Change], err error) {
-	b, w, err := r.startPage(roleAdmin, walletID)
+	b, w, err := r.startPage(state.RoleAdmin, walletID)
 	if err != nil {
 		return page, err
 	}
@@ -28,7 +30,7 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 	if err != nil {
 		return page, err
 	}
-	if cursor != "" && !seekHistory(lists, cursor, b.lastChange) {
+	if cursor != "" && !seekHistory(lists, cursor, b.LastChange) {
 		return page, newInvalidCursor(cursor)
 	}
 	for lists[0].sequence != 0 && !r.isPageFull(len(page.Items), limit) {
@@ -42,7 +44,7 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 		}
 		r.restoreContent(b, event)
 		change := r.describeChangeEvent(event)
-		if list.sequence = list.getNext(event.links); w != nil {
+		if list.sequence = list.getNext(event.Links); w != nil {
 			change.Wallets = slices.DeleteFunc(change.Wallets, func(created api.NewWallet) bool { return created.ID != walletID })
 		}
 		if w == nil || change.Wallet == walletID || len(change.Wallets) > 0 {
@@ -54,25 +56,25 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 	if lists[0].sequence != 0 {
 		page.NextCursor = formatHistoryCursor(lists)
 	}
-	return page, r.err
+	return page, r.store.Err
 }
 
 // selectHistory returns the linked lists that hold the matches of a filter. The first list ends with the
 // oldest match. w is nil and kind is empty if unset.
-func selectHistory(b *business, w *wallet, kind api.ChangeKind) ([]changeList, error) {
+func selectHistory(b *state.Business, w *state.Wallet, kind api.ChangeKind) ([]changeList, error) {
 	selectKind := func(kind api.ChangeKind) changeList {
-		return changeList{b.getLastChange(kind), kind, func(links eventLinks) uint64 { return links.inSubset }}
+		return changeList{b.GetLastChange(kind), kind, func(links record.EventLinks) uint64 { return links.InSubset }}
 	}
 	switch {
 	case kind == "" && w == nil:
-		return []changeList{{sequence: b.lastChange, getNext: func(links eventLinks) uint64 { return links.inBusiness }}}, nil
+		return []changeList{{sequence: b.LastChange, getNext: func(links record.EventLinks) uint64 { return links.InBusiness }}}, nil
 	case kind == "": // The wallet's own list holds only its creation and its policies.
-		policies := changeList{sequence: w.lastChange, getNext: func(links eventLinks) uint64 { return links.inWallet }}
+		policies := changeList{sequence: w.LastChange, getNext: func(links record.EventLinks) uint64 { return links.InWallet }}
 		return []changeList{policies, selectKind(api.ChangeWithdrawal), selectKind(api.ChangeCloseWallet)}, nil
-	case !slices.Contains(changeKinds[:], kind):
-		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %.160q: expected one of %q", kind, changeKinds)
+	case !slices.Contains(record.ChangeKinds[:], kind):
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %.160q: expected one of %q", kind, record.ChangeKinds)
 	case w != nil:
-		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %q and wallet is %q: expected at most one of them", kind, w.id)
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "kind is %q and wallet is %q: expected at most one of them", kind, w.ID)
 	default:
 		return []changeList{selectKind(kind)}, nil
 	}

@@ -1,4 +1,4 @@
-package ledger
+package query
 
 import (
 	"encoding/binary"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
@@ -20,8 +22,8 @@ const (
 // paymentQuery is one page of ListPayments in progress.
 type paymentQuery struct {
 	*Lister
-	business *business
-	wallet   *wallet // nil unless the filter names one
+	business *state.Business
+	wallet   *state.Wallet // nil unless the filter names one
 	filter   api.PaymentFilter
 	limit    int
 	page     api.Page[api.Payment]
@@ -35,12 +37,12 @@ type paymentQuery struct {
 // that becomes final between two pages is never missed, but may appear in both. With
 // filter.RequestID, the final payments are in the order of their wallets.
 func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int) (api.Page[api.Payment], error) {
-	b, w, err := r.startPage(roleAdmin|roleApprover|roleAgent, filter.Wallet)
+	b, w, err := r.startPage(state.RoleAdmin|state.RoleApprover|state.RoleAgent, filter.Wallet)
 	if err != nil {
 		return api.Page[api.Payment]{}, err
 	}
 	// A step moves payments to the head of the list, where later pages would miss them.
-	if err := r.checkRead(r.checkNoPendingRefusals(b)); err != nil {
+	if err := r.store.CheckRead(r.store.CheckNoPendingRefusals(b)); err != nil {
 		return api.Page[api.Payment]{}, err
 	}
 	q := paymentQuery{Lister: r, business: b, wallet: w, filter: filter, limit: limit}
@@ -49,10 +51,10 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	}
 	if start, isWalletCursor := strings.CutPrefix(cursor, string(cursorWallet)); isWalletCursor && filter.RequestID != "" && w == nil {
 		q.findFinalByRequestID(start)
-		return q.page, r.err
+		return q.page, r.store.Err
 	}
 	kind, position, err := parseCursor(cursor, string([]byte{cursorOpen, cursorFinal}))
-	if err != nil || kind == cursorFinal && position > b.eventCount {
+	if err != nil || kind == cursorFinal && position > b.EventCount {
 		return q.page, newInvalidCursor(cursor)
 	}
 	if kind != cursorFinal {
@@ -72,15 +74,15 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	case q.page.NextCursor == "" && q.lastUnverified != 0:
 		q.scanFinal(min(q.lastUnverified, q.findLastEvent()))
 	}
-	return q.page, r.err
+	return q.page, r.store.Err
 }
 
 // findLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
-func (r *Lister) findLastUnverifiedEvent(b *business) (sequence uint64) {
-	if !r.version.Has(rule.VerifiedRecords) {
-		return b.eventCount
+func (r *Lister) findLastUnverifiedEvent(b *state.Business) (sequence uint64) {
+	if !r.meta.Version.Has(rule.VerifiedRecords) {
+		return b.EventCount
 	}
-	r.decode(r.makeBusinessKey(prefixLastUnverified, b.number), func(d *codec.Decoder) { sequence = d.ReadUvarint() })
+	r.store.Decode(r.store.MakeBusinessKey(state.PrefixLastUnverified, b.Number), func(d *codec.Decoder) { sequence = d.ReadUvarint() })
 	return sequence
 }
 
@@ -89,14 +91,14 @@ func (q *paymentQuery) selectsUnsigned() bool {
 }
 
 func (q *paymentQuery) isTooOld(logTime int64) bool {
-	return !q.filter.Since.IsZero() && convertTime(logTime).Before(q.filter.Since)
+	return !q.filter.Since.IsZero() && record.ConvertTime(logTime).Before(q.filter.Since)
 }
 
 func (q *paymentQuery) isTooNew(logTime int64) bool {
-	return !q.filter.Until.IsZero() && !convertTime(logTime).Before(q.filter.Until)
+	return !q.filter.Until.IsZero() && !record.ConvertTime(logTime).Before(q.filter.Until)
 }
 
-func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
+func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 	f := &q.filter
 	if f.Wallet != "" && f.Wallet != record.Wallet || f.RequestID != "" && f.RequestID != record.RequestID ||
 		f.Payee != (api.Address{}) && f.Payee != record.Intent.Payee || q.isTooOld(logTime) || q.isTooNew(logTime) {
@@ -104,16 +106,16 @@ func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
 	}
 	if record.Status == api.StatusApproved || record.Status == api.StatusPendingApproval && (f.Status == "" || f.Status == record.Status) {
 		if w := q.readWallet(q.business, record.Wallet); w != nil {
-			record = record.withCurrentApprovals(q.business, w)
+			record = state.WithCurrentApprovals(record, q.business, w)
 		}
 	}
 	needsVerification := f.Status == api.StatusFailed && record.Status == api.StatusSigned
 	if f.Status == "" || f.Status == record.Status || needsVerification {
 		payment := q.describePayment(q.business, record)
 		if payment != nil && needsVerification {
-			q.spend(signatureCost, 0)
+			q.spend(SignatureCost, 0)
 			w := q.walletRecords[record.Wallet]
-			payment, _ = (&RecordVerifier{w.chain, w.address}).Verify(payment)
+			payment, _ = (&state.RecordVerifier{Chain: w.Chain, Address: w.Address}).Verify(payment)
 		}
 		if payment != nil && (!needsVerification || payment.Status == api.StatusFailed) {
 			q.page.Items = append(q.page.Items, *payment)
@@ -121,7 +123,7 @@ func (q *paymentQuery) addIfMatching(record *PaymentRecord, logTime int64) {
 	}
 }
 
-func (q *paymentQuery) addFinalIfMatching(event *Event) {
+func (q *paymentQuery) addFinalIfMatching(event *record.Event) {
 	index := len(q.page.Items)
 	if q.addIfMatching(event.Payment, q.getFilterTime(q.business, event)); index < len(q.page.Items) {
 		q.page.Items[index].MayHaveOtherSignature = q.wasSealedDuringLoss(event)
@@ -140,14 +142,14 @@ func (q *paymentQuery) listOpen(startID uint64) {
 	if startID == 0 {
 		startID = math.MaxInt64
 	}
-	prefix, start := q.makeBusinessKey(prefixOpenPayment, q.business.number), binary.BigEndian.AppendUint64(nil, startID)
-	q.scan(prefix, start, true, func(key, value []byte) bool {
-		var record openPaymentRecord
-		if q.endPageIfFull(cursorOpen, readSerial(key)) || !q.decodeValue(key, value, record.read) {
+	prefix, start := q.store.MakeBusinessKey(state.PrefixOpenPayment, q.business.Number), binary.BigEndian.AppendUint64(nil, startID)
+	q.store.Scan(prefix, start, true, func(key, value []byte) bool {
+		var record record.OpenPayment
+		if q.endPageIfFull(cursorOpen, state.ReadSerial(key)) || !q.store.DecodeValue(key, value, record.Read) {
 			return false
 		}
 		q.spend(scanCost, len(value)/4)
-		q.addIfMatching(&record.PaymentRecord, record.CreatedAt)
+		q.addIfMatching(&record.Payment, record.CreatedAt)
 		return true
 	})
 }
@@ -156,7 +158,7 @@ func (q *paymentQuery) listOpen(startID uint64) {
 // startWalletID on. Its cost therefore does not depend on the number of payments.
 func (q *paymentQuery) findFinalByRequestID(startWalletID string) {
 	if q.wallet != nil {
-		q.addFinalOfWallet(q.wallet.id)
+		q.addFinalOfWallet(q.wallet.ID)
 		return
 	}
 	q.scanWalletIDs(q.business, "", startWalletID, func(walletID string) bool {
@@ -171,13 +173,13 @@ func (q *paymentQuery) findFinalByRequestID(startWalletID string) {
 
 func (q *paymentQuery) addFinalOfWallet(walletID string) {
 	q.spend(pointReadCost, 0)
-	key := makeWalletIndexKey(prefixRequestID, walletKey{q.business.number, walletID}, q.filter.RequestID)
+	key := state.MakeWalletIndexKey(state.PrefixRequestID, state.WalletKey{BusinessNumber: q.business.Number, ID: walletID}, q.filter.RequestID)
 	var sequence uint64
-	if !q.decode(q.copyIndexKey(key), func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
+	if !q.store.Decode(q.store.CopyIndexKey(key), func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
 		return
 	}
 	event := q.readEvent(q.business, sequence)
-	if successor := q.findSupersedingEvent(q.business, sequence, event); successor != 0 {
+	if successor := q.store.FindSupersedingEvent(q.business, sequence, event); successor != 0 {
 		event = q.readEvent(q.business, successor)
 	}
 	if event != nil && event.Payment != nil {
@@ -188,9 +190,9 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 // findLastEvent returns the sequence of the last event that can hold a payment from before Until.
 func (q *paymentQuery) findLastEvent() uint64 {
 	if q.filter.Until.IsZero() {
-		return q.business.eventCount
+		return q.business.EventCount
 	}
-	return q.countEventsUntil(q.business, q.findLastRecordTime(q.business, q.filter.Until.UnixMilli()))
+	return countEventsUntil(&q.store, q.business, findLastRecordTime(&q.store, q.business, q.filter.Until.UnixMilli()))
 }
 
 // scanFinal reads the business's events backwards from start, or from the result of findLastEvent.
@@ -198,7 +200,7 @@ func (q *paymentQuery) scanFinal(start uint64) {
 	if start == 0 {
 		start = q.findLastEvent()
 	}
-	q.scanEvents(q.business, start, true, func(sequence uint64, event *Event) bool {
+	q.scanEvents(q.business, start, true, func(sequence uint64, event *record.Event) bool {
 		if q.isTooOld(event.Time) || q.endPageIfFull(cursorFinal, sequence) {
 			return false
 		}
@@ -210,9 +212,9 @@ func (q *paymentQuery) scanFinal(start uint64) {
 }
 
 // isLinked reports whether event is a member of the linked list that the filter selects.
-func (q *paymentQuery) isLinked(event *Event) bool {
+func (q *paymentQuery) isLinked(event *record.Event) bool {
 	record := event.Payment
-	return record != nil && record.Status.IsFinal() && (q.wallet == nil || record.Wallet == q.wallet.id) &&
+	return record != nil && record.Status.IsFinal() && (q.wallet == nil || record.Wallet == q.wallet.ID) &&
 		(!q.selectsUnsigned() || record.Status != api.StatusSigned)
 }
 
@@ -220,11 +222,11 @@ func (q *paymentQuery) isLinked(event *Event) bool {
 // follow the links through all newer members. It returns 0 if there is none nearby. The list then has few
 // members, and following it from its head is quick.
 func (q *paymentQuery) seekLinked() (start uint64) {
-	q.scanEvents(q.business, q.findLastEvent(), true, func(sequence uint64, event *Event) bool {
+	q.scanEvents(q.business, q.findLastEvent(), true, func(sequence uint64, event *record.Event) bool {
 		if q.isLinked(event) {
 			start = sequence
 		}
-		return start == 0 && q.budget > pageBudget/2
+		return start == 0 && q.budget > PageBudget/2
 	})
 	return start
 }
@@ -232,11 +234,11 @@ func (q *paymentQuery) seekLinked() (start uint64) {
 // followFinal follows the shortest linked list that holds all matches. It returns false if start
 // is not a member of that list.
 func (q *paymentQuery) followFinal(start uint64) bool {
-	sequence, getNext := q.business.lastUnsigned, func(links eventLinks) uint64 { return links.inBusiness }
+	sequence, getNext := q.business.LastUnsigned, func(links record.EventLinks) uint64 { return links.InBusiness }
 	if q.wallet != nil && q.selectsUnsigned() {
-		sequence, getNext = q.wallet.lastUnsigned, func(links eventLinks) uint64 { return links.inSubset }
+		sequence, getNext = q.wallet.LastUnsigned, func(links record.EventLinks) uint64 { return links.InSubset }
 	} else if q.wallet != nil {
-		sequence, getNext = q.wallet.lastPayment, func(links eventLinks) uint64 { return links.inWallet }
+		sequence, getNext = q.wallet.LastPayment, func(links record.EventLinks) uint64 { return links.InWallet }
 	}
 	if start == 0 && !q.filter.Until.IsZero() {
 		start = q.seekLinked()
@@ -258,7 +260,7 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 		if !q.isSuperseded(q.business, sequence, event) {
 			q.addFinalIfMatching(event)
 		}
-		sequence = getNext(event.links)
+		sequence = getNext(event.Links)
 	}
 	return true
 }

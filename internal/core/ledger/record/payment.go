@@ -1,4 +1,4 @@
-package ledger
+package record
 
 import (
 	"slices"
@@ -10,8 +10,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// PaymentRecord is the stored form of a payment. Times are log times.
-type PaymentRecord struct {
+// Payment is the stored form of a payment. Times are log times.
+type Payment struct {
 	Wallet, RequestID string
 	Status            api.Status
 	Intent            api.Intent
@@ -52,7 +52,7 @@ var statuses = []api.Status{
 	api.StatusPendingApproval, api.StatusApproved, api.StatusSigning,
 }
 
-// The flags of a stored PaymentRecord say which optional fields follow.
+// The flags of a stored Payment say which optional fields follow.
 const (
 	flagSubmitter = 1 << iota
 	flagDecisions
@@ -63,7 +63,7 @@ const (
 	flagFields
 )
 
-func (r *PaymentRecord) getFlags() (flags byte) {
+func (r *Payment) getFlags() (flags byte) {
 	for bit, isSet := range [...]bool{
 		r.Submitter != r.Agent,
 		r.ApprovalsRequired+len(r.Approvals)+len(r.Veto) > 0,
@@ -80,8 +80,8 @@ func (r *PaymentRecord) getFlags() (flags byte) {
 	return flags
 }
 
-// append stores times relative to baseTime, which must not precede any of them but ExpiresAt.
-func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
+// Append stores times relative to baseTime, which must not precede any of them but ExpiresAt.
+func (r *Payment) Append(data []byte, baseTime int64) []byte {
 	flags := r.getFlags()
 	data = append(data, byte(slices.Index(statuses, r.Status)), flags, byte(r.Signers))
 	data = logformat.AppendIntent(codec.AppendBytes(codec.AppendBytes(data, r.Wallet), r.RequestID), &r.Intent)
@@ -114,7 +114,7 @@ func (r *PaymentRecord) append(data []byte, baseTime int64) []byte {
 	return data
 }
 
-func (r *PaymentRecord) read(d *codec.Decoder, baseTime int64) {
+func (r *Payment) read(d *codec.Decoder, baseTime int64) {
 	statusNumber, flags := int(d.ReadUint8()), d.ReadUint8()
 	if statusNumber >= len(statuses) {
 		d.Fail("unknown payment status")
@@ -183,13 +183,30 @@ func readCalls(d *codec.Decoder) (calls []logformat.SignedCall) {
 	return calls
 }
 
-func listCallers(calls []logformat.SignedCall) (keys []api.Key) {
+// ListCallers returns the key of each call.
+func ListCallers(calls []logformat.SignedCall) (keys []api.Key) {
 	for i := range calls {
 		keys = append(keys, calls[i].Key)
 	}
 	return keys
 }
 
-func hasCaller(calls []logformat.SignedCall, key api.Key) bool {
+// HasCaller reports whether key signed one of calls.
+func HasCaller(calls []logformat.SignedCall, key api.Key) bool {
 	return slices.ContainsFunc(calls, func(call logformat.SignedCall) bool { return call.Key == key })
+}
+
+// HasUnknownOutcome reports whether a lost log may have signed r.
+func (r *Payment) HasUnknownOutcome() bool {
+	return r.Status == api.StatusFailed && r.Refusal != nil && r.Refusal.Code == api.ReasonOutcomeUnknown
+}
+
+// SupersedesRefusal reports whether r replaces an earlier record that refused its request ID.
+func (r *Payment) SupersedesRefusal() bool {
+	return r.HasUnknownOutcome() && r.Refusal.Detail != ""
+}
+
+// IsRefusal accepts a nil e.
+func (e *Event) IsRefusal() bool {
+	return e != nil && e.Payment != nil && e.Payment.Status == api.StatusRefused
 }

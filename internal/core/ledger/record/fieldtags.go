@@ -1,6 +1,8 @@
-package ledger
+package record
 
-import "github.com/cuvane/cuvane/internal/core/codec"
+import (
+	"github.com/cuvane/cuvane/internal/core/codec"
+)
 
 // The tags of the codec.Fields of all stored records. A record gains a field only through a new tag here, which
 // only a rule of entry version 4 or later sets. Its positional fields, optional ones included, precede any tagged one.

@@ -1,4 +1,5 @@
-package ledger
+// Package query serves the lists of the API from a snapshot of a ledger.
+package query
 
 import (
 	"bytes"
@@ -11,17 +12,19 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// A page ends early, with a cursor, once it has cost pageBudget. The unit is about a microsecond of
+// A page ends early, with a cursor, once it has cost PageBudget. The unit is about a microsecond of
 // CPU with a warm cache, so a filter that matches nothing cannot make a page slow. It also ends a
 // page at about 2 MB of stored bytes. Skipped items cost a quarter as much for their bytes.
 const (
-	pageBudget     = 25_000
+	PageBudget     = 25_000
 	scanCost       = 1
 	pointReadCost  = 8
-	signatureCost  = 50
+	SignatureCost  = 50
 	bytesPerCost   = 80
 	listCursorBase = 36
 )
@@ -30,41 +33,22 @@ const (
 // Ledger, so any one goroutine may use it. Each list checks the caller's role and returns errors as
 // the Ledger's reads do. cursor is empty or a page's NextCursor, and limit is at least 1.
 type Lister struct {
-	store
+	store      state.Store
 	snapshot   disk.Snapshot
 	caller     api.Key
 	businessID string
 	now        int64
-	metadata
+	meta       record.Metadata
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
-	walletRecords map[string]*wallet
+	walletRecords map[string]*state.Wallet
 	budget        int
 }
 
-// CheckAnyRole returns the error that every list gives a caller without a role in the business, or in
-// the wallet if walletID is set. Anyone can make a key, so it must precede OpenLister, which is costly.
-// An empty businessID stands for the list of businesses.
-func (l *Ledger) CheckAnyRole(caller api.Key, businessID, walletID string, now int64) error {
-	if businessID == "" {
-		return l.checkRead(l.authorizePlatform(caller))
-	}
-	_, _, problem := l.authorize(caller, roleAdmin|roleApprover|roleAgent, businessID, walletID, l.startRead(now))
-	return l.checkRead(problem)
-}
-
-// OpenLister flushes, and returns a Lister of the state at the head. The caller must close it.
-func (l *Ledger) OpenLister(caller api.Key, businessID string, now int64) (*Lister, error) {
-	if err := l.Flush(); err != nil {
-		return nil, err
-	}
-	return NewLister(l.state.NewSnapshot(), l.environment, l.metadata, caller, businessID, now), nil
-}
-
 // NewLister takes ownership of snapshot, whose metadata is meta. now is the cluster's Unix time in milliseconds.
-func NewLister(snapshot disk.Snapshot, e environment, meta metadata, caller api.Key, businessID string, now int64) *Lister {
+func NewLister(snapshot disk.Snapshot, e state.Environment, meta record.Metadata, caller api.Key, businessID string, now int64) *Lister {
 	return &Lister{
-		store: newStore(snapshot, e, NewCacheBudget(api.MaxPageSize*cacheUnitSize)), snapshot: snapshot,
-		metadata: meta, caller: caller, businessID: businessID, now: max(now, meta.head.Time),
+		store: state.NewStore(snapshot, e, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)), snapshot: snapshot,
+		meta: meta, caller: caller, businessID: businessID, now: max(now, meta.Head.Time),
 	}
 }
 
@@ -72,18 +56,18 @@ func NewLister(snapshot disk.Snapshot, e environment, meta metadata, caller api.
 func (r *Lister) Close() error { return r.snapshot.Close() }
 
 // startPage checks the caller's role in the business, or in the wallet if walletID is set.
-func (r *Lister) startPage(allowed roleSet, walletID string) (b *business, w *wallet, err error) {
-	r.wallets.trim()
-	r.keyBatches.trim()
-	r.budget, r.walletRecords = pageBudget, make(map[string]*wallet)
-	b, w, problem := r.authorize(r.caller, allowed, r.businessID, walletID, r.now)
-	return b, w, r.checkRead(problem)
+func (r *Lister) startPage(allowed state.RoleSet, walletID string) (b *state.Business, w *state.Wallet, err error) {
+	r.store.Wallets.Trim()
+	r.store.KeyBatches.Trim()
+	r.budget, r.walletRecords = PageBudget, make(map[string]*state.Wallet)
+	b, w, problem := r.store.Authorize(r.caller, allowed, r.businessID, walletID, r.now)
+	return b, w, r.store.CheckRead(problem)
 }
 
 func (r *Lister) spend(cost, size int) { r.budget -= cost + size/bytesPerCost }
 
 func (r *Lister) isPageFull(itemCount, limit int) bool {
-	return itemCount >= limit || r.budget <= 0 || r.err != nil
+	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil
 }
 
 // A cursor names the next item of a list: a letter for the kind of position, and a number.
@@ -123,7 +107,7 @@ const (
 
 // ListAllWallets is ListWallets with the wallets whose keys are still being generated.
 func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page api.Page[api.Wallet], err error) {
-	b, _, err := r.startPage(roleAdmin, "")
+	b, _, err := r.startPage(state.RoleAdmin, "")
 	if err != nil {
 		return page, err
 	}
@@ -134,7 +118,7 @@ func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page 
 	search = strings.ToLower(search)
 	r.scanWalletIDs(b, prefix, cursor, func(id string) bool {
 		// Half of the budget is left for loading the matches, so that each page makes progress.
-		if r.spend(scanCost, 0); r.budget < pageBudget/2 {
+		if r.spend(scanCost, 0); r.budget < PageBudget/2 {
 			page.NextCursor = id
 			return false
 		}
@@ -144,122 +128,122 @@ func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page 
 		return len(ids) <= limit
 	})
 	var reservations map[string]policy.Reservations
-	reservations, b.reserved = r.sumReservations(b)
+	reservations, b.Reserved = r.sumReservations(b)
 	payeeBudget := max(limit*payeesPerPageItem, minPagePayeeBudget)
 	for i, id := range ids {
 		if r.isPageFull(i, limit) {
 			page.NextCursor = id
 			break
 		}
-		if w := r.loadWallet(b, id); w != nil {
-			if payeeBudget -= len(w.policy.Payees); payeeBudget < 0 && i > 0 {
+		if w := r.store.LoadWallet(b, id); w != nil {
+			if payeeBudget -= len(w.Policy.Payees); payeeBudget < 0 && i > 0 {
 				page.NextCursor = id
 				break
 			}
-			w.reservations = reservations[id]
-			page.Items = append(page.Items, r.describeWallet(b, w, r.now))
+			w.Reservations = reservations[id]
+			page.Items = append(page.Items, r.store.DescribeWallet(b, w, r.now))
 			r.spendOnWallet(w)
 		}
 	}
-	return page, r.err
+	return page, r.store.Err
 }
 
-// readWallet is loadWallet, and charges the page for a wallet that is not cached.
-func (r *Lister) readWallet(b *business, id string) *wallet {
-	_, isCached := r.wallets.get(walletKey{b.number, id})
-	w := r.loadWallet(b, id)
+// readWallet is LoadWallet, and charges the page for a wallet that is not cached.
+func (r *Lister) readWallet(b *state.Business, id string) *state.Wallet {
+	_, isCached := r.store.Wallets.Get(state.WalletKey{BusinessNumber: b.Number, ID: id})
+	w := r.store.LoadWallet(b, id)
 	if w != nil && !isCached {
 		r.spendOnWallet(w)
 	}
 	return w
 }
 
-func (r *Lister) spendOnWallet(w *wallet) {
-	r.spend(2*pointReadCost, len(api.Address{}.Bytes)*(len(w.policy.Payees)+len(w.policy.Agents)))
+func (r *Lister) spendOnWallet(w *state.Wallet) {
+	r.spend(2*pointReadCost, len(api.Address{}.Bytes)*(len(w.Policy.Payees)+len(w.Policy.Agents)))
 }
 
 // scanWalletIDs visits in order the IDs of b's wallets that have prefix, from start on. start is empty or has prefix.
-func (r *Lister) scanWalletIDs(b *business, prefix, start string, visit func(id string) bool) {
-	keyPrefix := r.makeWalletKey(prefixWallet, walletKey{b.number, prefix})
+func (r *Lister) scanWalletIDs(b *state.Business, prefix, start string, visit func(id string) bool) {
+	keyPrefix := r.store.MakeWalletKey(state.PrefixWallet, state.WalletKey{BusinessNumber: b.Number, ID: prefix})
 	idOffset := len(keyPrefix) - len(prefix)
-	r.scan(keyPrefix, []byte(strings.TrimPrefix(start, prefix)), false, func(key, _ []byte) bool { return visit(string(key[idOffset:])) })
+	r.store.Scan(keyPrefix, []byte(strings.TrimPrefix(start, prefix)), false, func(key, _ []byte) bool { return visit(string(key[idOffset:])) })
 }
 
 // sumReservations returns the reserved amount and fees of each wallet of b, and the amount of all together.
-func (r *Lister) sumReservations(b *business) (byWallet map[string]policy.Reservations, total api.Amount) {
+func (r *Lister) sumReservations(b *state.Business) (byWallet map[string]policy.Reservations, total api.Amount) {
 	byWallet = make(map[string]policy.Reservations)
-	r.scan(r.makeBusinessKey(prefixOpenPayment, b.number), nil, false, func(key, value []byte) bool {
-		var record openPaymentRecord
-		if r.decodeValue(key, value, record.read) && record.phase.isReserved() && record.usesBudget() {
+	r.store.Scan(r.store.MakeBusinessKey(state.PrefixOpenPayment, b.Number), nil, false, func(key, value []byte) bool {
+		var record record.OpenPayment
+		if r.store.DecodeValue(key, value, record.Read) && record.Phase.IsReserved() && record.UsesBudget() {
 			sum := byWallet[record.Wallet]
-			sum.Total, sum.Fees = sum.Total+record.Intent.Amount, sum.Fees+record.fee
+			sum.Total, sum.Fees = sum.Total+record.Intent.Amount, sum.Fees+record.Fee
 			byWallet[record.Wallet], total = sum, total+record.Intent.Amount
 		}
-		return r.err == nil
+		return r.store.Err == nil
 	})
 	return byWallet, total
 }
 
 // ListChanges lists for admins the changes that wait for a quorum, oldest first.
 func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change], err error) {
-	b, _, err := r.startPage(roleAdmin, "")
+	b, _, err := r.startPage(state.RoleAdmin, "")
 	if err != nil {
 		return page, err
 	}
 	// The position is a time and an ID, so that it stays valid when earlier proposals are removed.
-	getPosition := func(p proposal) string { return fmt.Sprintf("%012x%s", p.createdAt, p.id) }
-	if cursor != "" && len(cursor) != len(getPosition(proposal{})) {
+	getPosition := func(p record.Proposal) string { return fmt.Sprintf("%012x%s", p.CreatedAt, p.ID) }
+	if cursor != "" && len(cursor) != len(getPosition(record.Proposal{})) {
 		return page, newInvalidCursor(cursor)
 	}
-	proposals := slices.SortedFunc(slices.Values(b.proposals), func(p, q proposal) int {
-		return cmp.Or(cmp.Compare(p.createdAt, q.createdAt), bytes.Compare(p.id[:], q.id[:]))
+	proposals := slices.SortedFunc(slices.Values(b.Proposals), func(p, q record.Proposal) int {
+		return cmp.Or(cmp.Compare(p.CreatedAt, q.CreatedAt), bytes.Compare(p.ID[:], q.ID[:]))
 	})
 	for _, p := range proposals {
-		if p.isExpired(r.now) || getPosition(p) < cursor {
+		if p.IsExpired(r.now) || getPosition(p) < cursor {
 			continue
 		}
 		if r.isPageFull(len(page.Items), limit) {
 			page.NextCursor = getPosition(p)
 			break
 		}
-		c := r.loadProposal(b, p.id)
-		change := r.describeChange(c, p.createdAt)
+		c := r.store.LoadProposal(b, p.ID)
+		change := r.store.DescribeChange(c, p.CreatedAt)
 		if change.Rotation != nil {
-			check := r.checkRotatedWallets(r.caller, b, change.Rotation, r.readWallet)
-			change.IsObsolete = check.problem != nil || check.isInEffect
+			check := r.store.CheckRotatedWallets(r.caller, b, change.Rotation, r.readWallet)
+			change.IsObsolete = check.Problem != nil || check.IsInEffect
 		}
 		page.Items = append(page.Items, *change)
-		r.spend(pointReadCost, 2*len(c.content))
+		r.spend(pointReadCost, 2*len(c.Content))
 	}
-	return page, r.err
+	return page, r.store.Err
 }
 
 // ListEvents lists the events with a sequence above after, oldest first. Admins get all of them, and
 // approvers those of payments. NextCursor is always set: it is the after of the next call, in decimal.
 func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], err error) {
-	b, _, err := r.startPage(roleAdmin|roleApprover, "")
+	b, _, err := r.startPage(state.RoleAdmin|state.RoleApprover, "")
 	if err != nil {
 		return page, err
 	}
 	count, problem := r.countEventsThrough(b, after)
-	if err := r.checkRead(problem); err != nil {
+	if err := r.store.CheckRead(problem); err != nil {
 		return page, err
 	}
-	if count < b.eventCount {
-		r.scanEvents(b, count+1, false, func(position uint64, event *Event) bool {
-			sequence := r.sequenceOffset + position
-			item := api.Event{Sequence: sequence, Time: convertTime(event.Time)}
+	if count < b.EventCount {
+		r.scanEvents(b, count+1, false, func(position uint64, event *record.Event) bool {
+			sequence := r.meta.SequenceOffset + position
+			item := api.Event{Sequence: sequence, Time: record.ConvertTime(event.Time)}
 			switch {
 			case r.isSuperseded(b, position, event):
 			case event.Payment != nil:
 				item.Payment = r.describePayment(b, event.Payment)
-			case !b.policy.IsAdmin(r.caller):
+			case !b.Policy.IsAdmin(r.caller):
 			case event.Pending != nil:
 				item.PendingChange = event.Pending
 			default:
 				r.restoreContent(b, event)
 				item.Change = r.describeChangeEvent(event)
-				r.spend(0, len(event.Change.content))
+				r.spend(0, len(event.Change.Content))
 			}
 			if after = sequence; item.Payment != nil || item.Change != nil || item.PendingChange != nil {
 				page.Items = append(page.Items, item)
@@ -267,40 +251,40 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 			return !r.isPageFull(len(page.Items), limit)
 		})
 	}
-	page.NextCursor, page.LastSequence = strconv.FormatUint(after, 10), r.sequenceOffset+b.eventCount
-	return page, r.err
+	page.NextCursor, page.LastSequence = strconv.FormatUint(after, 10), r.meta.SequenceOffset+b.EventCount
+	return page, r.store.Err
 }
 
-func (r *Lister) readEvent(b *business, sequence uint64) *Event {
-	event, size := r.loadEvent(b, sequence)
+func (r *Lister) readEvent(b *state.Business, sequence uint64) *record.Event {
+	event, size := r.store.LoadEvent(b, sequence)
 	r.spend(pointReadCost, size)
 	return event
 }
 
 // scanEvents visits the events from sequence start on. An event is valid only during its visit. It is
 // charged afterwards, so a page gets past its first event however large that is.
-func (r *Lister) scanEvents(b *business, start uint64, descending bool, visit func(sequence uint64, event *Event) bool) {
-	r.scan(r.makeBusinessKey(prefixEvent, b.number), binary.BigEndian.AppendUint64(nil, start), descending,
+func (r *Lister) scanEvents(b *state.Business, start uint64, descending bool, visit func(sequence uint64, event *record.Event) bool) {
+	r.store.Scan(r.store.MakeBusinessKey(state.PrefixEvent, b.Number), binary.BigEndian.AppendUint64(nil, start), descending,
 		func(key, value []byte) bool {
-			var event Event
+			var event record.Event
 			defer r.spend(scanCost, len(value)/4)
-			return r.decodeValue(key, value, event.read) && visit(readSerial(key), &event)
+			return r.store.DecodeValue(key, value, event.Read) && visit(state.ReadSerial(key), &event)
 		})
 }
 
 // describePayment returns a value that does not alias record, or nil after an error.
-func (r *Lister) describePayment(b *business, record *PaymentRecord) *api.Payment {
+func (r *Lister) describePayment(b *state.Business, record *record.Payment) *api.Payment {
 	w := r.walletRecords[record.Wallet]
 	if w == nil {
-		w = &wallet{walletKey: walletKey{b.number, record.Wallet}}
+		w = &state.Wallet{WalletKey: state.WalletKey{BusinessNumber: b.Number, ID: record.Wallet}}
 		var found bool
-		if w.walletRecord, found = r.loadWalletRecord(w.walletKey); !found {
-			r.fail(fmt.Errorf("load wallet %q: %w", record.Wallet, errMissingKey))
+		if w.WalletRecord, found = r.store.LoadWalletRecord(w.WalletKey); !found {
+			r.store.Fail(fmt.Errorf("load wallet %q: %w", record.Wallet, state.ErrMissingKey))
 			return nil
 		}
 		r.walletRecords[record.Wallet] = w
 	}
-	payment := r.restorePayment(b, w, record).Describe()
+	payment := r.store.RestorePayment(b, w, record).Describe()
 	payment.Transaction, payment.Signature = bytes.Clone(payment.Transaction), bytes.Clone(payment.Signature)
 	r.spend(scanCost, len(payment.Transaction)+len(payment.Intent.Description))
 	return payment

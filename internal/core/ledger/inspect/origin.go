@@ -1,41 +1,43 @@
-package ledger
+package inspect
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 // FindStateOrigin tells from the latest signed change of each business whether a flushed state belongs
-// to the cluster clusterID. It also returns the state's head.
-func FindStateOrigin(clusterID cluster.ID, reader disk.Reader) (origin disk.Origin, head Head, err error) {
-	s := newStore(reader, environment{}, NewCacheBudget(0))
-	meta := s.loadMetadata()
-	for number := meta.businessCount; number > 0 && origin != disk.OriginThisCluster && s.err == nil; number-- {
-		if b := s.loadBusinessByNumber(number); b != nil {
-			origin = max(origin, s.findBusinessOrigin(clusterID, b))
+// to the cluster ClusterID. It also returns the state's head.
+func FindStateOrigin(clusterID cluster.ID, reader disk.Reader) (origin disk.Origin, head record.Head, err error) {
+	s := state.NewStore(reader, state.Environment{}, state.NewCacheBudget(0))
+	meta := s.LoadMetadata()
+	for number := meta.BusinessCount; number > 0 && origin != disk.OriginThisCluster && s.Err == nil; number-- {
+		if b := s.LoadBusinessByNumber(number); b != nil {
+			origin = max(origin, findBusinessOrigin(&s, clusterID, b))
 		}
-		s.trimCaches()
+		s.TrimCaches()
 	}
-	return origin, meta.head, s.err
+	return origin, meta.Head, s.Err
 }
 
-func (s *store) findBusinessOrigin(clusterID cluster.ID, b *business) disk.Origin {
-	for sequence := b.lastChange; sequence != 0; {
-		event, _ := s.loadEvent(b, sequence)
+func findBusinessOrigin(s *state.Store, clusterID cluster.ID, b *state.Business) disk.Origin {
+	for sequence := b.LastChange; sequence != 0; {
+		event, _ := s.LoadEvent(b, sequence)
 		if event == nil {
 			break
 		}
 		if event.Change != nil && len(event.Change.Calls) > 0 {
 			return findCallOrigin(clusterID, &event.Change.Calls[0])
 		}
-		sequence = event.links.inBusiness
+		sequence = event.Links.InBusiness
 	}
 	return disk.OriginUnknown
 }
 
-// FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster clusterID.
+// FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster ClusterID.
 func FindEntryOrigin(clusterID cluster.ID, entry []byte) (origin disk.Origin) {
 	if _, hasStamp := logformat.ReadStamp(entry); !hasStamp {
 		return origin

@@ -1,0 +1,55 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+)
+
+// isSuperseded reads no key in a shard that has applied no logformat.Divergence.
+func (r *Lister) isSuperseded(b *state.Business, sequence uint64, event *record.Event) bool {
+	return len(r.meta.Losses) > 0 && (r.store.FindSupersedingEvent(b, sequence, event) != 0 || r.store.IsPendingRefusal(b, sequence, event))
+}
+
+// wasSealedDuringLoss reports whether event precedes a recovery whose loss may have begun before its payment's seal.
+func (r *Lister) wasSealedDuringLoss(event *record.Event) bool {
+	return event.Payment.Signers != 0 && slices.ContainsFunc(r.meta.Losses, func(loss record.DataLoss) bool {
+		return event.SequenceOffset < loss.SequenceOffset && uint64(event.Payment.DecidedAt) >= loss.StartTime
+	})
+}
+
+// describeChangeEvent is DescribeChange for a change that took effect. It adds LostSince to a recovery's freeze.
+func (r *Lister) describeChangeEvent(event *record.Event) *api.Change {
+	change := r.store.DescribeChange(event.Change, event.Time)
+	if change == nil || event.Change.FreezeAll == nil {
+		return change
+	}
+	startTime := uint64(event.Time)
+	for _, loss := range r.meta.Losses {
+		if loss.SequenceOffset == event.SequenceOffset {
+			startTime = min(startTime, loss.StartTime)
+			change.LostSince = record.ConvertTime(int64(startTime))
+		}
+	}
+	return change
+}
+
+// sequenceLimit exceeds every sequence number.
+const sequenceLimit = 1 << 53
+
+// countEventsThrough returns the number of b's events up to the sequence number after. A number from before the latest
+// recovery is a problem, because a log that this one knows nothing of may have given it to another event.
+func (r *Lister) countEventsThrough(b *state.Business, after uint64) (uint64, *api.Problem) {
+	switch offset := r.meta.SequenceOffset; {
+	case after == 0 || offset == 0 || after >= sequenceLimit:
+		return min(after, b.EventCount), nil
+	case after >= offset && after <= offset+b.EventCount:
+		return after - offset, nil
+	default:
+		return 0, api.NewProblem(api.ProblemVersionConflict,
+			"after is %d, but a recovery has renumbered the events as %d to %d: "+
+				"continue with after=0, and expect events that you already have", after, offset+1, offset+b.EventCount)
+	}
+}

@@ -1,0 +1,81 @@
+package record
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// OpenPayment is the stored form of a payment that was open at a Flush.
+type OpenPayment struct {
+	Payment
+	TransactionTerms
+	CallOrder
+	Phase            Phase
+	ApprovalDeadline int64
+	Request          logformat.SignedCall
+	Seal             logformat.Seal // only R and Masked
+}
+
+// Append appends the stored form of r, with request instead of r.Request, whose body would need an allocation.
+func (r *OpenPayment) Append(data []byte, request *logformat.Request) []byte {
+	baseTime := max(r.EvaluatedAt, r.DecidedAt)
+	data = codec.AppendUvarints(append(data, byte(r.Phase)), uint64(r.ApprovalDeadline), uint64(baseTime))
+	data = request.AppendSignedCall(r.Payment.Append(data, baseTime))
+	if r.Phase == PhaseSealed {
+		data = append(codec.AppendBytes(data, r.Seal.R), r.Seal.Masked[:]...)
+	}
+	if r.TransactionTerms != (TransactionTerms{}) || r.hasCallOrder() {
+		data = codec.AppendBool(codec.AppendUvarints(data, r.Fee, uint64(r.ValidUntil)), r.HasOwnMemo)
+	}
+	if r.hasCallOrder() {
+		data = r.appendCallOrder(data)
+	}
+	return data
+}
+
+func (r *OpenPayment) Read(d *codec.Decoder) {
+	r.Phase, r.ApprovalDeadline = Phase(d.ReadUint8()), int64(d.ReadUvarint())
+	r.read(d, int64(d.ReadUvarint()))
+	r.Request = logformat.ReadSignedCall(d)
+	if r.Phase == PhaseSealed {
+		r.Seal.R = d.ReadBytes()
+		d.ReadFixed(r.Seal.Masked[:])
+	}
+	if d.Len() > 0 {
+		r.Fee, r.ValidUntil, r.HasOwnMemo = d.ReadUvarint(), int64(d.ReadUvarint()), d.ReadBool()
+	}
+	if d.Len() > 0 {
+		r.readCallOrder(d)
+	}
+}
+
+// Phase is the stage of a payment. The values are part of the stored formats.
+type Phase uint8
+
+// The stages of a payment. Its amount is reserved in the first three, and charged from PhaseSealed on.
+const (
+	PhasePendingApproval Phase = iota + 1
+	PhaseApproved
+	PhaseSigning
+	PhaseSealed
+	PhaseFinal
+)
+
+// IsAwaiting reports whether the payment waits for its approvers or its agent.
+func (p Phase) IsAwaiting() bool { return p == PhasePendingApproval || p == PhaseApproved }
+
+// IsReserved reports whether the payment's amount is reserved and not yet charged.
+func (p Phase) IsReserved() bool { return p.IsAwaiting() || p == PhaseSigning }
+
+// TransactionTerms holds what the ledger keeps of a chain.Accepted. It is zero after an evaluation under entry version 1.
+type TransactionTerms struct {
+	Fee        uint64
+	ValidUntil int64
+	// HasOwnMemo says that the memo is the request ID, so that the payment has no payload key.
+	HasOwnMemo bool
+}
+
+// ConvertTime returns a log time in UTC.
+func ConvertTime(logTime int64) time.Time { return time.UnixMilli(logTime).UTC() }

@@ -1,0 +1,193 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// Business is a business in memory.
+type Business struct {
+	ID     string
+	Number uint32
+	Policy *policy.Business
+	AdminState
+
+	EventCount uint64
+	EventHead  api.Hash
+	// LastChange and LastUnsigned are the heads of linked lists of events (see EventLinks).
+	LastChange, LastUnsigned uint64
+	Signed                   policy.DayTotal[api.Amount]
+	// Fields is stored with the counters above, at the Flush after the business is marked dirty.
+	Fields codec.Fields
+
+	// The fields below are not stored. Open computes the sum and the counts again from the open payments.
+	Reserved                 api.Amount
+	OpenCount, AwaitingCount int
+	DecisionSize             int
+	IsDirty                  bool
+	// UnflushedEvents are the last events, as slices of store.EventArena.
+	UnflushedEvents [][]byte
+}
+
+// AdminState is the part of a business that only admin requests change.
+type AdminState struct {
+	// senders are the keys that sent the current business policy.
+	Senders []api.Key
+	// ProvenAdmins are the admins whose signature the log has seen. It is empty under entry version 1.
+	ProvenAdmins []api.Key
+	// LastChangeByKind holds the head of the linked list of each kind of change, in the order of ChangeKinds.
+	LastChangeByKind [len(record.ChangeKinds)]uint64
+	// WalletsByApproverCount and WalletsByList count the wallets that need that many approvers, or
+	// that payee list, so that a business edit is checked without loading any wallet.
+	WalletsByApproverCount map[int]int
+	WalletsByList          map[string]int
+	Proposals              []record.Proposal // oldest first
+}
+
+// NewBusiness returns a business without a policy.
+func NewBusiness(id string, number uint32) *Business {
+	return &Business{ID: id, Number: number, AdminState: AdminState{
+		WalletsByApproverCount: make(map[int]int), WalletsByList: make(map[string]int),
+	}}
+}
+
+func (b *Business) getCacheKey() string { return b.ID }
+
+func (b *Business) isPinned() bool { return b.IsDirty || b.OpenCount > 0 }
+
+// LoadBusiness returns nil if the business does not exist.
+func (s *Store) LoadBusiness(id string) *Business {
+	if b, found := s.Businesses.Get(id); found {
+		return b
+	}
+	b := NewBusiness(id, 0)
+	var policySize int
+	readPolicy := func(d *codec.Decoder) { policySize, b.Policy = d.Len(), policy.NewBusiness(policy.ReadBusiness(d)) }
+	if !s.Decode(s.MakeBusinessIDKey(id), b.readCounters) ||
+		!s.DecodeRequired(s.MakeBusinessKey(PrefixBusinessPolicy, b.Number), readPolicy) ||
+		!s.DecodeRequired(s.MakeBusinessKey(prefixAdminState, b.Number), b.readAdminState) {
+		return nil
+	}
+	s.Businesses.Put(b, policySize)
+	return b
+}
+
+// LoadBusinessByNumber returns nil only after an error.
+func (s *Store) LoadBusinessByNumber(number uint32) *Business {
+	var id string
+	s.DecodeRequired(s.MakeBusinessKey(PrefixBusinessID, number), func(d *codec.Decoder) { id = d.ReadString() })
+	b := s.LoadBusiness(id)
+	if b == nil {
+		s.Fail(ErrMissingKey)
+	}
+	return b
+}
+
+// AppendCounters appends the value under PrefixBusinessCounters.
+func (b *Business) AppendCounters(data []byte) []byte {
+	data = codec.AppendUvarints(data, uint64(b.Number), b.EventCount, b.LastChange, b.LastUnsigned)
+	return append(b.Signed.Append(append(data, b.EventHead[:]...)), b.Fields...)
+}
+
+func (b *Business) readCounters(d *codec.Decoder) {
+	b.Number, b.EventCount = uint32(d.ReadUvarint()), d.ReadUvarint()
+	b.LastChange, b.LastUnsigned = d.ReadUvarint(), d.ReadUvarint()
+	d.ReadFixed(b.EventHead[:])
+	b.Signed.Read(d)
+	b.Fields = d.ReadFields(record.TagLimit)
+}
+
+// SaveAdminState buffers a write of b's AdminState.
+func (s *Store) SaveAdminState(b *Business) {
+	data := codec.AppendUvarints(codec.AppendKeys(nil, b.Senders), b.LastChangeByKind[:record.Version1KindCount]...)
+	data = codec.AppendUvarints(data, uint64(len(b.WalletsByApproverCount)))
+	for _, approverCount := range slices.Sorted(maps.Keys(b.WalletsByApproverCount)) {
+		data = codec.AppendUvarints(data, uint64(approverCount), uint64(b.WalletsByApproverCount[approverCount]))
+	}
+	data = codec.AppendUvarints(data, uint64(len(b.WalletsByList)))
+	for _, name := range slices.Sorted(maps.Keys(b.WalletsByList)) {
+		data = codec.AppendUvarints(codec.AppendBytes(data, name), uint64(b.WalletsByList[name]))
+	}
+	data = codec.AppendUvarints(data, uint64(len(b.Proposals)))
+	var frozenIndexes []uint64
+	for i := range b.Proposals {
+		if data = b.Proposals[i].Append(data); b.Proposals[i].IsFrozenPolicy {
+			frozenIndexes = append(frozenIndexes, uint64(i))
+		}
+	}
+	if laterKinds := b.LastChangeByKind[record.Version1KindCount:]; slices.Max(laterKinds) > 0 || len(frozenIndexes) > 0 {
+		data = codec.AppendUvarints(codec.AppendKeys(data, b.ProvenAdmins), laterKinds...)
+	} else if len(b.ProvenAdmins) > 0 {
+		data = codec.AppendKeys(data, b.ProvenAdmins)
+	}
+	if len(frozenIndexes) > 0 {
+		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
+	}
+	s.Set(s.MakeBusinessKey(prefixAdminState, b.Number), data)
+}
+
+func (a *AdminState) readAdminState(d *codec.Decoder) {
+	a.Senders = d.ReadKeys()
+	for i := range record.Version1KindCount {
+		a.LastChangeByKind[i] = d.ReadUvarint()
+	}
+	for range d.ReadCount(2) {
+		approverCount := int(d.ReadUvarint())
+		a.WalletsByApproverCount[approverCount] = int(d.ReadUvarint())
+	}
+	for range d.ReadCount(2) {
+		name := d.ReadString()
+		a.WalletsByList[name] = int(d.ReadUvarint())
+	}
+	a.Proposals = make([]record.Proposal, d.ReadCount(len(api.Hash{})))
+	for i := range a.Proposals {
+		a.Proposals[i].Read(d)
+	}
+	if d.Len() > 0 {
+		a.ProvenAdmins = d.ReadKeys()
+	}
+	for i := record.Version1KindCount; i < len(record.ChangeKinds) && d.Len() > 0; i++ {
+		a.LastChangeByKind[i] = d.ReadUvarint()
+	}
+	if d.Len() == 0 {
+		return
+	}
+	for range d.ReadCount(1) {
+		if index := d.ReadUvarint(); index < uint64(len(a.Proposals)) {
+			a.Proposals[index].IsFrozenPolicy = true
+		} else {
+			d.Fail("index of a frozen proposal is out of range")
+		}
+	}
+}
+
+// GetLastChange returns the sequence of the latest change of a kind, or zero.
+func (a *AdminState) GetLastChange(kind api.ChangeKind) uint64 {
+	return a.LastChangeByKind[slices.Index(record.ChangeKinds[:], kind)]
+}
+
+// GetAuditHead returns the head of b's event chain.
+func (b *Business) GetAuditHead() api.AuditHead {
+	return api.AuditHead{Count: b.EventCount, Hash: b.EventHead}
+}
+
+// FindProposal returns the index in b.proposals of the change with the given ID, or -1 if it is not pending at now.
+func (b *Business) FindProposal(id api.Hash, now int64) int {
+	return slices.IndexFunc(b.Proposals, func(p record.Proposal) bool { return p.ID == id && !p.IsExpired(now) })
+}
+
+// LoadProposal returns a pending change under the current policy. It drops the votes of keys that are no
+// longer admins, and requires the current quorum.
+func (s *Store) LoadProposal(b *Business, id api.Hash) *record.Change {
+	c := new(record.Change)
+	s.DecodeRequired(s.MakeProposalKey(b.Number, id), c.Read)
+	c.Calls = slices.DeleteFunc(c.Calls, func(call logformat.SignedCall) bool { return !b.Policy.IsAdmin(call.Key) })
+	c.Required = b.Policy.GetQuorum()
+	return c
+}

@@ -1,0 +1,40 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// A policy change does not visit the payments that await approvers or their agents. The next decision or PUT
+// counts their approvals again, and until then, reads do.
+
+// WithCurrentApprovals returns a copy of an awaiting payment's record, with the approvals and the status that it has
+// under the current policies. Only a decision makes a payment approved, so a pending one requires at least one.
+func WithCurrentApprovals(r *record.Payment, b *Business, w *Wallet) *record.Payment {
+	p := &Payment{Record: *r, Business: b}
+	current := &p.Record
+	current.Approvals = slices.Clone(r.Approvals)
+	if !p.RecountApprovals(w.Policy.CountRequiredApprovals(r.Intent.Amount)) {
+		current.Status = api.StatusPendingApproval
+	}
+	if current.Status == api.StatusPendingApproval {
+		current.ApprovalsRequired = max(current.ApprovalsRequired, 1)
+	}
+	return current
+}
+
+// RecountApprovals drops the votes of keys that are no longer approvers, and reports whether the
+// rest meet required.
+func (p *Payment) RecountApprovals(required int) bool {
+	r := &p.Record
+	r.Approvals = slices.DeleteFunc(r.Approvals, func(call logformat.SignedCall) bool {
+		//guard:reject I1 ledger.TestApprovals
+		return !p.Business.Policy.IsApprover(call.Key)
+	})
+	r.ApprovalsRequired = required
+	//guard:require I1 ledger.TestApprovals
+	return len(r.Approvals) >= required
+}

@@ -1,0 +1,58 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+)
+
+// MaxArenaEventSize is the size above which an event has its own memory, which is never reused.
+const MaxArenaEventSize = 16 << 10
+
+// CopyToArena returns a copy of event that is valid until the next Flush, which reuses the memory.
+func (s *Store) CopyToArena(event []byte) []byte {
+	const minChunkSize, maxChunkSize = 128 << 10, 512 << 10
+	if len(event) > MaxArenaEventSize {
+		return bytes.Clone(event)
+	}
+	if len(event) > cap(s.EventArena)-len(s.EventArena) {
+		s.EventArena = make([]byte, 0, min(cap(s.EventArena)+minChunkSize, maxChunkSize))
+	}
+	s.EventArena = append(s.EventArena, event...)
+	return s.EventArena[len(s.EventArena)-len(event):]
+}
+
+// GetFlushedEventCount returns the number of b's events that the disk has.
+func (b *Business) GetFlushedEventCount() uint64 {
+	return b.EventCount - uint64(len(b.UnflushedEvents))
+}
+
+// LoadEvent returns an event that must exist and its stored size. It returns nil only after an error.
+func (s *Store) LoadEvent(b *Business, sequence uint64) (event *record.Event, size int) {
+	event = new(record.Event)
+	read := func(d *codec.Decoder) {
+		size = d.Len()
+		event.Read(d)
+	}
+	key := s.MakeSerialKey(PrefixEvent, b.Number, sequence)
+	if flushedCount := b.GetFlushedEventCount(); sequence > flushedCount && sequence <= b.EventCount {
+		s.DecodeValue(key, bytes.Clone(b.UnflushedEvents[sequence-flushedCount-1]), read)
+	} else {
+		s.DecodeRequired(key, read)
+	}
+	if s.Err != nil {
+		return nil, 0
+	}
+	return event, size
+}
+
+// DescribeChange is record.Change.Describe, and keeps its error in s.Err.
+func (s *Store) DescribeChange(c *record.Change, logTime int64) *api.Change {
+	change, err := c.Describe(logTime)
+	if err != nil {
+		s.Fail(err)
+	}
+	return change
+}

@@ -1,0 +1,226 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// Evaluation is the result of checking a payment against its policies at one point of the log. It
+// is immutable; a payment that is evaluated again gets a new one.
+type Evaluation struct {
+	Index  uint64
+	Time   int64
+	Digest [32]byte
+	// Request is the agent's request, whose signature the ledger has not verified.
+	Request *logformat.Request
+	Intent  api.Intent
+	Chain   api.Chain
+	Address api.Address
+	// Payload is what the wallet's key signs.
+	Payload []byte
+	Key     KeyRef
+}
+
+// Payment is a payment in memory. It changes as the Ledger applies entries, so only the Ledger's
+// goroutine may use it, except for DescribeSigned.
+type Payment struct {
+	ID    logformat.PaymentID
+	Phase record.Phase
+	// Evaluation is the last one that allowed the payment.
+	Evaluation *Evaluation
+	// Seal is set from PhaseSealed on, and is immutable.
+	Seal *logformat.Seal
+	// SealIndex is set with Seal. It is the index of the seal's entry, or a later applied index if the seal was
+	// loaded from the state, which does not store it. So it may differ between replicas.
+	SealIndex uint64
+
+	Record      record.Payment
+	Transaction []byte
+	Business    *Business
+	Wallet      *Wallet
+	record.TransactionTerms
+	record.CallOrder
+	// deadline is the result of Ledger.computeDeadline while the payment is reserved.
+	Deadline int64
+	// ApprovalDeadline is set when the payment first needs approval, and never extended.
+	ApprovalDeadline       int64
+	RequestKey, PayloadKey IndexKey
+	HeapIndex              int
+	// DecisionSize is the payment's part of the sums of that name in its business and its ledger.
+	DecisionSize int
+	// DirtyPosition is the index in Ledger.dirtyPayments plus one, or zero.
+	DirtyPosition       int
+	IsStored, IsIndexed bool
+
+	// The fields below make a payment one allocation. They back the first Evaluation, Seal and the results
+	// of CopyBytes. Each is written only once, so other goroutines may read what points to it.
+	usedSize        uint8
+	firstEvaluation Evaluation
+	InlineSeal      logformat.Seal
+	data            [paymentDataSize]byte
+}
+
+// paymentDataSize fits a standard compact transaction, a seal's R and a signature of Solana.
+const paymentDataSize = 33 + 32 + 64
+
+// CopyBytes returns the concatenation of first and second, inside p if it has room.
+func (p *Payment) CopyBytes(first, second []byte) []byte {
+	free := p.data[p.usedSize:]
+	if len(first)+len(second) > len(free) {
+		return slices.Concat(first, second)
+	}
+	p.usedSize += uint8(len(first) + len(second))
+	return slices.Clip(append(append(free[:0], first...), second...))
+}
+
+// Describe returns the payment as the API shows it. In PhaseSealed the result lacks only the final
+// status and the signature.
+func (p *Payment) Describe() *api.Payment {
+	r := &p.Record
+	description := p.describeWithStatus(r.Status, r.Signature)
+	if r.Refusal != nil {
+		transfer := p.Wallet.MakeTransfer(&r.Intent)
+		if r.Withdrawal != nil {
+			transfer = chain.NewWithdrawalTransfer(p.Wallet.Address, r.Withdrawal)
+		}
+		description.Reason = r.Refusal.Describe(p.Wallet.Chain, p.Transaction, transfer)
+	}
+	if p.Phase.IsAwaiting() {
+		current := WithCurrentApprovals(r, p.Business, p.Wallet)
+		description.Status, description.ApprovalsRequired, description.ApprovedBy = current.Status, current.ApprovalsRequired, record.ListCallers(current.Approvals)
+	}
+	if p.Phase == record.PhaseApproved && description.Status == api.StatusApproved {
+		description.LatestTimestamp = p.GetLatestTimestamp()
+	}
+	return description
+}
+
+// GetLatestTimestamp returns the timestamp that a PUT must exceed to complete p, which must be open.
+func (p *Payment) GetLatestTimestamp() int64 {
+	return max(p.Evaluation.Request.Timestamp, p.ConflictTimestamp)
+}
+
+// DescribeSigned returns what Describe will return once the log has recorded signature. p must have reached
+// PhaseSealed. Any goroutine may call it, because it reads only fields that never change after the seal.
+func (p *Payment) DescribeSigned(signature []byte) *api.Payment {
+	return p.describeWithStatus(api.StatusSigned, signature)
+}
+
+func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.Payment {
+	r := &p.Record
+	description := &api.Payment{
+		RequestID: r.RequestID, Wallet: r.Wallet, Status: status, Intent: r.Intent, Transaction: p.Transaction,
+		Agent: r.Agent, PolicyVersion: r.PolicyVersion, Signature: signature,
+		ApprovalsRequired: r.ApprovalsRequired, ApprovedBy: record.ListCallers(r.Approvals),
+		CreatedAt: record.ConvertTime(r.CreatedAt), Withdrawal: r.Withdrawal,
+	}
+	if r.ExpiresAt != 0 {
+		description.ExpiresAt = record.ConvertTime(r.ExpiresAt)
+	} else {
+		description.DecidedAt = record.ConvertTime(r.DecidedAt)
+	}
+	if r.Signers != 0 || status == api.StatusFailed {
+		description.Day = policy.FormatDay(r.DecidedAt)
+	}
+	if r.Signers != 0 {
+		description.ApprovalDigest, description.Signers = p.Evaluation.Digest, r.Signers.ListNumbers()
+	}
+	return description
+}
+
+// SetEvaluation derives p.Evaluation from p's record.
+func (s *Store) SetEvaluation(p *Payment, request *logformat.Request, payload []byte) {
+	r, w := &p.Record, p.Wallet
+	approval := logformat.SigningStatement{
+		ClusterID: s.ClusterID, Shard: s.Shard, Business: p.Business.ID, Wallet: r.Wallet, RequestID: r.RequestID,
+		Intent: r.Intent, Transaction: p.Transaction, PolicyVersion: r.PolicyVersion,
+		Index: r.EvaluationIndex, Time: r.EvaluatedAt,
+	}
+	if p.Evaluation == nil {
+		p.Evaluation = &p.firstEvaluation
+	} else {
+		p.Evaluation = new(Evaluation)
+	}
+	*p.Evaluation = Evaluation{
+		Index: r.EvaluationIndex, Time: r.EvaluatedAt, Digest: approval.ComputeDigest(), Request: request,
+		Intent: r.Intent, Chain: w.ChainID, Address: w.Address, Payload: payload, Key: w.Key,
+	}
+}
+
+// RestorePayment rebuilds a final payment from its stored record, with enough fields for Describe and for
+// comparing it with a retry. It does not read the policy or the counters of w, which may therefore be
+// unset.
+func (s *Store) RestorePayment(b *Business, w *Wallet, decoded *record.Payment) *Payment {
+	p := &Payment{Phase: record.PhaseFinal, Record: *decoded, Business: b, Wallet: w}
+	transaction, err := w.Chain.Expand(decoded.CompactTransaction, w.MakeTransfer(&decoded.Intent), decoded.RequestID)
+	if err != nil {
+		s.Fail(fmt.Errorf("expand the transaction of payment %q: %w", decoded.RequestID, err))
+	}
+	if p.Transaction = transaction; decoded.Signers != 0 {
+		s.SetEvaluation(p, nil, nil)
+	}
+	return p
+}
+
+// LoadFinalSequence returns the sequence of the event that a flushed key leads to, or zero.
+func (s *Store) LoadFinalSequence(key IndexKey) (sequence uint64) {
+	stored := s.CopyIndexKey(key)
+	value, found := s.GetFlushed(stored)
+	if !found || !s.DecodeValue(stored, value, func(d *codec.Decoder) { sequence = d.ReadUvarint() }) {
+		return 0
+	}
+	return sequence
+}
+
+// LoadFinalPayment returns the payment in the event that key leads to. It returns nil only after an error.
+func (s *Store) LoadFinalPayment(b *Business, w *Wallet, key IndexKey, sequence uint64) *Payment {
+	event, _ := s.LoadEvent(b, sequence)
+	// This read precedes FindSupersedingEvent, because a StoredRetry has no snapshot and a step may be flushed between them.
+	isPending := s.IsPendingRefusal(b, sequence, event)
+	//guard:reject I3 ledger.TestUncommittedRefusalsEndWithAnUnknownOutcome
+	if successor := s.FindSupersedingEvent(b, sequence, event); successor != 0 {
+		event, _ = s.LoadEvent(b, successor)
+	}
+	if event == nil || event.Payment == nil {
+		s.Fail(fmt.Errorf("key %x does not lead to a payment", key))
+		return nil
+	}
+	//guard:reject I3 ledger.TestRefusalsAreSupersededInBoundedSteps
+	if isPending {
+		event.Payment.Status, event.Payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
+	}
+	return s.RestorePayment(b, w, event.Payment)
+}
+
+// IsOwnedBy reports whether key is p's agent or its submitter.
+func (p *Payment) IsOwnedBy(key api.Key) bool {
+	return key == p.Record.Agent || key == p.Record.Submitter
+}
+
+// GetObjector returns the operator whose signed objection refused p, or zero.
+func (p *Payment) GetObjector() cluster.Operator {
+	if refusal := p.Record.Refusal; refusal != nil && refusal.Code == api.ReasonSignerDisagreement {
+		return cluster.Operator(refusal.Limit)
+	}
+	return 0
+}
+
+// Topic is what a long poll waits for: a change of one payment, or, if only Business is set, any event of
+// that business. With Key, it is that key's removal from the wallet's policy, or without Wallet from the business's.
+type Topic struct {
+	Business, Wallet, RequestID string
+	Key                         api.Key
+}
+
+// GetTopic returns the topic of p's changes.
+func (p *Payment) GetTopic() Topic {
+	return Topic{Business: p.Business.ID, Wallet: p.Record.Wallet, RequestID: p.Record.RequestID}
+}

@@ -1,0 +1,199 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// KeyRef locates a wallet's key in a key batch.
+type KeyRef struct {
+	Batch logformat.KeyBatchID
+	Index int
+}
+
+// WalletRecord is the part of a wallet that payments do not change.
+type WalletRecord struct {
+	ChainID api.Chain
+	Chain   chain.Chain
+	Key     KeyRef
+	// address is zero until three operators have confirmed the key batch.
+	Address         api.Address
+	FirstPolicyHash api.Hash
+	LastChange      uint64
+	IsClosed        bool
+	// HasNoPayloadKeys holds from a creation under entry version 2 until a payment needs a payload key.
+	HasNoPayloadKeys bool
+	// AddressMayHaveChanged says that the wallet had no address at a recovery.
+	AddressMayHaveChanged bool
+	Fields                codec.Fields
+}
+
+// Wallet is a wallet in memory.
+type Wallet struct {
+	WalletKey
+	WalletRecord
+	Policy   *policy.Wallet
+	Accounts accountCache
+
+	Spending policy.Spending
+	// fees sums the fees and rent of the payments sealed under entry version 2 or later.
+	Fees         policy.DayTotal[uint64]
+	RefusalCount policy.DayTotal[uint64]
+	// LastPayment and LastUnsigned are the heads of linked lists of events (see EventLinks).
+	LastPayment, LastUnsigned uint64
+	// CounterFields is stored with the counters above, at the Flush after the wallet is marked dirty.
+	CounterFields codec.Fields
+
+	// The fields below are not stored. Open computes them again from the open payments.
+	Reservations             policy.Reservations
+	OpenCount, AwaitingCount int
+	IsDirty                  bool
+}
+
+func (w *Wallet) getCacheKey() WalletKey { return w.WalletKey }
+
+func (w *Wallet) isPinned() bool { return w.IsDirty || w.OpenCount > 0 }
+
+// IsReady reports whether the wallet has its address.
+func (r *WalletRecord) IsReady() bool { return r.Address.Chain != 0 }
+
+// GetPolicyVersion returns the versions of the policies that apply to w.
+func GetPolicyVersion(b *Business, w *Wallet) api.PolicyVersion {
+	return api.PolicyVersion{Business: b.Policy.Version, Wallet: w.Policy.Version}
+}
+
+// LoadWallet returns nil if b is nil or has no such wallet.
+func (s *Store) LoadWallet(b *Business, id string) *Wallet {
+	if b == nil {
+		return nil
+	}
+	if w, found := s.Wallets.Get(WalletKey{b.Number, id}); found {
+		return w
+	}
+	key := WalletKey{b.Number, strings.Clone(id)} // id may be part of a longer string
+	record, found := s.LoadWalletRecord(key)
+	if !found {
+		return nil
+	}
+	w := &Wallet{WalletKey: key, WalletRecord: record}
+	var policySize int
+	readPolicy := func(d *codec.Decoder) { policySize, w.Policy = d.Len(), policy.NewWallet(policy.ReadWallet(d)) }
+	s.Decode(s.MakeWalletKey(PrefixWalletCounters, key), w.readCounters)
+	if !s.DecodeRequired(s.MakeWalletKey(PrefixWalletPolicy, key), readPolicy) {
+		return nil
+	}
+	s.Wallets.Put(w, policySize)
+	return w
+}
+
+// LoadWalletRecord loads a wallet's record without its policy, which may be large.
+func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
+	if w, isCached := s.Wallets.Get(key); isCached {
+		return w.WalletRecord, true
+	}
+	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), func(d *codec.Decoder) {
+		r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
+		r.Key, r.LastChange = KeyRef{logformat.KeyBatchID(d.ReadUvarint()), int(d.ReadUvarint())}, d.ReadUvarint()
+		d.ReadFixed(r.FirstPolicyHash[:])
+		r.IsClosed = d.Len() > 0 && d.ReadBool()
+		r.HasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
+		r.AddressMayHaveChanged = d.Len() > 0 && d.ReadBool()
+		r.Fields = d.ReadFields(record.TagLimit)
+	})
+	if r.Chain = s.Chains[r.ChainID]; found && r.Chain == nil {
+		s.Fail(fmt.Errorf("wallet %q is on chain %s, which is not configured", key.ID, r.ChainID))
+		return r, false
+	}
+	return r, found
+}
+
+// SaveWalletRecord also updates the cached wallet, if there is one.
+func (s *Store) SaveWalletRecord(key WalletKey, r WalletRecord) {
+	if w, found := s.Wallets.Get(key); found {
+		w.WalletRecord = r
+	}
+	var buffer [128]byte
+	data := codec.AppendAddress(append(buffer[:0], byte(r.ChainID)), r.Address)
+	data = codec.AppendUvarints(data, uint64(r.Key.Batch), uint64(r.Key.Index), r.LastChange)
+	if data = append(data, r.FirstPolicyHash[:]...); r.IsClosed || r.HasNoPayloadKeys || r.AddressMayHaveChanged || r.Fields != "" {
+		data = codec.AppendBool(codec.AppendBool(data, r.IsClosed), r.HasNoPayloadKeys)
+	}
+	if r.AddressMayHaveChanged || r.Fields != "" {
+		data = append(codec.AppendBool(data, r.AddressMayHaveChanged), r.Fields...)
+	}
+	s.Set(s.MakeWalletKey(PrefixWallet, key), data)
+}
+
+// AppendCounters appends the value under PrefixWalletCounters.
+func (w *Wallet) AppendCounters(data []byte) []byte {
+	data = w.Spending.Append(w.RefusalCount.Append(codec.AppendUvarints(data, w.LastPayment, w.LastUnsigned)))
+	if w.Fees != (policy.DayTotal[uint64]{}) || w.CounterFields != "" {
+		data = append(w.Fees.Append(data), w.CounterFields...)
+	}
+	return data
+}
+
+func (w *Wallet) readCounters(d *codec.Decoder) {
+	w.LastPayment, w.LastUnsigned = d.ReadUvarint(), d.ReadUvarint()
+	w.RefusalCount.Read(d)
+	w.Spending.Read(d)
+	if d.Len() > 0 {
+		w.Fees.Read(d)
+		w.CounterFields = d.ReadFields(record.TagLimit)
+	}
+}
+
+// GetUsage leaves policy.Usage.PayeeTotal to the caller.
+func (w *Wallet) GetUsage(b *Business, now int64) policy.Usage {
+	businessTotal := min(b.Signed.Get(now), math.MaxUint64-b.Reserved) + b.Reserved
+	return policy.Usage{Spending: &w.Spending, Reservations: &w.Reservations, BusinessTotal: businessTotal}
+}
+
+// ComputeFeeBudget returns the use of w's daily fee cap at now.
+func (w *Wallet) ComputeFeeBudget(b *Business, now int64) api.FeeBudget {
+	return policy.ComputeFeeBudget(b.Policy, w.Policy, w.ChainID, w.Fees.Get(now), w.Reservations.Fees)
+}
+
+// LoadPayeeTotal returns the total that the ledger keeps for a payee that policy.Spending has no room for.
+func (s *Store) LoadPayeeTotal(w *Wallet, payee api.Address) (total policy.DayTotal[api.Amount], key IndexKey) {
+	key = MakeWalletIndexKey(prefixPayeeTotal, w.WalletKey, payee.Bytes[:])
+	s.Decode(s.CopyIndexKey(key), total.Read)
+	return total, key
+}
+
+// DescribeWallet returns w as the API shows it at now.
+func (s *Store) DescribeWallet(b *Business, w *Wallet, now int64) api.Wallet {
+	tightestCap, remaining := policy.FindTightestCap(b.Policy, w.Policy, w.GetUsage(b, now), now)
+	description := s.DescribeWalletRecord(w.ID, &w.WalletRecord)
+	description.Policy = w.Policy.WalletPolicy
+	description.Budget = api.Budget{
+		Day: policy.FormatDay(now), DailyCap: &w.Policy.DailyCap,
+		Signed: w.Spending.GetDayTotal(now), Reserved: w.Reservations.Total, IsBusinessFrozen: b.Policy.Frozen,
+		Remaining: &remaining, LimitedBy: tightestCap, Fees: new(w.ComputeFeeBudget(b, now)),
+	}
+	return description
+}
+
+// DescribeWalletRecord returns a wallet without its policy and budget. One that is not ready has no address
+// and no proof.
+func (s *Store) DescribeWalletRecord(id string, record *WalletRecord) api.Wallet {
+	description := api.Wallet{
+		ID: id, Chain: record.ChainID, Address: record.Address, Closed: record.IsClosed, AddressMayHaveChanged: record.AddressMayHaveChanged,
+	}
+	if !record.IsReady() {
+		return description
+	}
+	if batch := s.LoadKeyBatch(record.Key.Batch); batch != nil {
+		description.Proof = batch.MakeProof(record.Key.Index)
+		description.UnconfirmedOperators = batch.Confirmed.ListMissingNumbers()
+	}
+	return description
+}
