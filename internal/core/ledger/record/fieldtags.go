@@ -8,6 +8,10 @@ import (
 // only a rule of entry version 4 or later sets. Its positional fields, optional ones included, precede any tagged one.
 const (
 	_ codec.FieldTag = iota
+	// TagDecisionIDs holds, in an open payment, each approver's key and the ID of its latest decision.
+	TagDecisionIDs
+	// TagDecisionCount holds, in an open payment, the number of decisions that have set an ID.
+	TagDecisionCount
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -104,4 +104,10 @@ const (
 	Version4Requests Rule = 4
 	// Stored records may have codec.Fields, and the metadata always has them.
 	TaggedFields Rule = 4
+	// A decision names the one that it replaces, and timestamps order none. A payment takes a bounded number of them.
+	DecisionIDs Rule = 4
+	// An edit may name the freeze that it lifts, and must name a repeated one. Timestamps order no freeze.
+	FreezeIDs Rule = 4
+	// The hash of each executed decision, cancellation and withdrawal transaction is stored.
+	ExecutedCommands Rule = 4
 )
