@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 func (f *fixture) runRecoveryStep(expectedCode int, expectedText, step string, index int, arguments ...string) {
@@ -24,7 +25,7 @@ func (f *fixture) approveRecovery(expectedText string, survivors ...int) (approv
 	var reports []string
 	for _, index := range survivors {
 		reports = append(reports, f.getPath(fmt.Sprintf("report-%d.json", index)))
-		f.runRecoveryStep(0, "with 4 logs", "inspect", index, "--output", reports[len(reports)-1])
+		f.runRecoveryStep(0, fmt.Sprintf("with %d logs", must(config.LoadManifest(f.Description().ManifestFile)).ShardCount), "inspect", index, "--output", reports[len(reports)-1])
 	}
 	for index := 1; index <= 3; index++ {
 		approvals = append(approvals, f.getPath(fmt.Sprintf("approval-%d.json", index)))

@@ -3,10 +3,14 @@ package e2e
 import (
 	"archive/zip"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"flag"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +20,6 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 var storeClusterPath = flag.String("store-cluster", "", "write a stored cluster to this new zip `file`; see testdata/README.md")
@@ -25,6 +28,9 @@ const (
 	storedShardCount = 2
 	frozenBusinessID = "public-test-frozen"
 )
+
+// storedRequestIDs are the payments of populateWallet.
+var storedRequestIDs = []string{"signed", "refused", "approved", "open", "open-approved", "prebuilt", "usdc", "native"}
 
 // TestGenerateStoredCluster writes the input of TestStoredClusters.
 func TestGenerateStoredCluster(t *testing.T) {
@@ -42,22 +48,16 @@ func TestGenerateStoredCluster(t *testing.T) {
 		makePathsRelative(settings)
 	}})
 	f.loadKeys()
-	var wallets []storedWallet
+	wallets := f.populateRecoveredBusinesses()
 	for shard := range cluster.Shard(storedShardCount) {
-		business := f.findBusinessID("public-test-", shard)
-		f.businesses[shard] = business
-		must(f.platform.PutBusiness(f.Context(), business,
-			api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}))
-		for _, payee := range []api.Address{payee, must(api.ParseAddress("0x000000000000000000000000000000000000dEaD"))} {
-			wallets = append(wallets, f.populateWallet(business, payee))
-		}
-		f.populateClosedWallet(business)
+		wallets = append(wallets, f.populateBusiness(f.findBusinessID("public-test-", shard))...)
 	}
 	f.populateFrozenBusiness()
-	var businesses []storedBusiness
-	for _, business := range []string{f.businesses[0], f.businesses[1], frozenBusinessID} {
-		businesses = append(businesses, f.readBusiness(business))
+	businesses := []storedBusiness{f.readBusiness(frozenBusinessID)}
+	for pair := range slices.Chunk(wallets, 2) {
+		businesses = append(businesses, f.readBusiness(pair[0].Business))
 	}
+	f.businesses[0] = wallets[0].Business
 	f.check(os.WriteFile(f.getPath(answersName), must(api.Encode(wallets)), 0o600))
 	f.check(os.WriteFile(f.getPath(businessesName), must(api.Encode(businesses)), 0o600))
 	f.check(os.Rename(f.exportHistory(0), f.getPath(exportName)))
@@ -91,6 +91,16 @@ func makePathsRelative(settings *config.Node) {
 	}
 }
 
+// populateBusiness creates a business, and returns its two wallets, one on each chain. A third is closed.
+func (f *fixture) populateBusiness(business string) []storedWallet {
+	must(f.platform.PutBusiness(f.Context(), business,
+		api.BusinessPolicy{Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()}}))
+	f.populateClosedWallet(business)
+	return []storedWallet{
+		f.populateWallet(business, payee), f.populateWallet(business, must(api.ParseAddress("0x000000000000000000000000000000000000dEaD"))),
+	}
+}
+
 // populateWallet creates a wallet on payee's chain, with a policy edit and a payment in each lasting state.
 func (f *fixture) populateWallet(business string, payee api.Address) storedWallet {
 	ctx, id, document := f.Context(), payee.Chain.String(), f.newWalletPolicy(1)
@@ -114,6 +124,8 @@ func (f *fixture) populateWallet(business string, payee api.Address) storedWalle
 	must(wallet.Pay(ctx, "approved", makeIntent(600), builder))
 	must(wallet.StartPayment(ctx, "open", makeIntent(101), builder))
 	f.sendDecisions(business, id, "open", makeIntent(101), api.DecisionApprove, api.DecisionRetract)
+	must(wallet.StartPayment(ctx, "open-approved", makeIntent(102), builder))
+	f.sendDecisions(business, id, "open-approved", makeIntent(102), api.DecisionApprove)
 
 	// These bytes cost the wallet a fee on both chains, and do not hold their request ID.
 	transfer, nativeAsset := builder, api.AssetSOL
@@ -130,10 +142,13 @@ func (f *fixture) populateWallet(business string, payee api.Address) storedWalle
 	if _, err := f.agent.FreezeWallet(ctx, business, id); err == nil {
 		f.Fatal("the agent froze the wallet: expected a rejection, which the shard remembers")
 	}
+	return f.readWallet(business, id, storedRequestIDs)
+}
 
-	stored := storedWallet{Business: business, Wallet: must(f.admin.GetWallet(ctx, business, id))}
-	for _, requestID := range []string{"signed", "refused", "approved", "open", "prebuilt", "usdc", "native"} {
-		stored.Payments = append(stored.Payments, must(wallet.GetPayment(ctx, requestID, 0)))
+func (f *fixture) readWallet(business, id string, requestIDs []string) storedWallet {
+	stored := storedWallet{Business: business, Wallet: must(f.admin.GetWallet(f.Context(), business, id))}
+	for _, requestID := range requestIDs {
+		stored.Payments = append(stored.Payments, must(f.agent.GetPayment(f.Context(), business, id, requestID, 0)))
 	}
 	return stored
 }
@@ -169,9 +184,10 @@ func (f *fixture) stopForStorage() {
 	// Nodes 4 and 5 crash, so that their logs may be ahead of their states. They keep no anchor.
 	f.check(errors.Join(f.Kill(4), f.Kill(5), f.Close()))
 	for i, node := range f.nodes {
-		f.check(os.Remove(node.AnchorFile))
-		if i < 3 { // An anchor that is written for existing data names no boot ID.
-			f.check(must(storage.Open(storage.Options{DataDir: node.DataDir, AnchorFile: node.AnchorFile})).Close())
+		if i < 3 {
+			f.check(os.WriteFile(node.AnchorFile, clearBootID(must(os.ReadFile(node.AnchorFile))), 0o600))
+		} else {
+			f.check(os.Remove(node.AnchorFile))
 		}
 	}
 	for _, pattern := range []string{".lock", "layout.json", "ca.pem", "cli", "*.log", "operator-*/*.log", "operator-*/*-api.*"} {
@@ -180,4 +196,11 @@ func (f *fixture) stopForStorage() {
 		}
 	}
 	f.check(os.WriteFile(f.getPath("README.md"), must(os.ReadFile("testdata/README.md")), 0o600))
+}
+
+// clearBootID returns an anchor as a node reads it after a reboot. An anchor ends with a hash of the boot ID and a checksum.
+func clearBootID(anchor []byte) []byte {
+	content := anchor[:len(anchor)-crc32.Size]
+	clear(content[len(content)-sha256.Size:])
+	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)))
 }

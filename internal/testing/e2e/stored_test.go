@@ -38,6 +38,8 @@ type storedWallet struct {
 	Business string         `json:"business"`
 	Wallet   *api.Wallet    `json:"wallet"`
 	Payments []*api.Payment `json:"payments"`
+	// RecoveryStage is empty unless the business is older than a recovery.
+	RecoveryStage recoveryStage `json:"recovery_stage,omitempty"`
 }
 
 // storedBusiness holds the lists of one business. The first release's stored cluster has none.
@@ -79,6 +81,8 @@ func checkStoredCluster(t *testing.T, path string) {
 			}
 		}
 	}
+
+	f.liftStoredFreezes(wallets)
 
 	// With two nodes down, each of the others must vote and sign from its own files.
 	for round, stopped := range [][]int{{4, 5}, {1, 2}} {
@@ -172,8 +176,7 @@ func (f *fixture) checkStoredWallet(stored storedWallet, newRequestID string) {
 		f.Fatalf("the wallet is %+v, expected %+v", actual, expected)
 	}
 	wallet := must(f.agent.OpenWallet(ctx, stored.Business, expected.ID))
-	intent := api.Intent{Asset: api.AssetUSDC, Payee: expected.Policy.Payees[0], Amount: api.Dollar}
-	must(wallet.Pay(ctx, newRequestID, intent, f.selectBuilder(expected.Chain)))
+	f.check(f.payFromStoredWallet(stored, newRequestID))
 
 	for _, payment := range stored.Payments {
 		var retried *api.Payment
@@ -195,6 +198,8 @@ func (f *fixture) checkStoredWallet(stored storedWallet, newRequestID string) {
 			}
 		case api.StatusRefused:
 			f.expectRefusal(err, payment.Reason.Code)
+		case api.StatusFailed:
+			f.expectUnknownOutcome(0, err)
 		default: // It was open, and its deadline has passed.
 			f.expectRefusal(err, api.ReasonExpired)
 			continue
