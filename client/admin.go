@@ -160,14 +160,18 @@ func (c *Client) RotateAgent(ctx context.Context, business string, rotation api.
 // valid signatures, so that a node cannot hide a missing confirmation.
 func (c *Client) confirmAddresses(business string, wallets ...api.Wallet) error {
 	signers := make(map[api.Hash]cluster.OperatorSet) // Wallets that were created together share a root.
+	manifests := c.manifests.chain.Load()
 	for i := range wallets {
 		wallet := &wallets[i]
+		if err := manifests.CheckNewestEpoch(wallet.Proof.Epoch); err != nil {
+			return fmt.Errorf("address_proof of wallet %q: %w", wallet.ID, err)
+		}
 		if wallet.Chain != wallet.Address.Chain {
 			return fmt.Errorf("address %s of wallet %q is not on chain %s", wallet.Address, wallet.ID, wallet.Chain)
 		}
 		root := wallet.Proof.ComputeRoot(api.HashWalletLeaf(business, wallet.ID, wallet.Address))
 		if signers[root] == 0 {
-			signers[root] = c.manifest.FindSigners(api.AppendWalletsStatement(nil, c.clusterID, root), wallet.Proof.Signatures)
+			signers[root] = manifests.GetNewest().FindSigners(api.AppendWalletsStatement(nil, c.clusterID, root), wallet.Proof.Signatures)
 		}
 		if count := signers[root].Len(); count < cluster.Threshold {
 			return fmt.Errorf("address %s of wallet %q has valid signatures of %d operators, expected %d",

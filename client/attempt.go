@@ -29,6 +29,7 @@ const (
 type response struct {
 	status     int
 	body       []byte
+	nodeURL    string
 	leaderURL  string
 	retryAfter time.Duration
 	// receipt is the value of api.HeaderReceipt. requestHeader is what the attempt sent.
@@ -100,7 +101,7 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *
 	if err != nil {
 		return nil, fmt.Errorf("read the response of %s: %w", nodeURL, err)
 	}
-	result := &response{status: httpResponse.StatusCode, body: body, leaderURL: httpResponse.Header.Get(api.HeaderLeader)}
+	result := &response{status: httpResponse.StatusCode, body: body, nodeURL: nodeURL, leaderURL: httpResponse.Header.Get(api.HeaderLeader)}
 	result.receipt, result.requestHeader = httpResponse.Header.Get(api.HeaderReceipt), header
 	if seconds, err := strconv.ParseUint(httpResponse.Header.Get("Retry-After"), 10, 32); err == nil {
 		result.retryAfter = time.Duration(seconds) * time.Second

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
@@ -39,7 +38,7 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 	if request.target += fmt.Sprintf("?count=%d&hash=%s", head.Count, head.Hash); request.err != nil {
 		return nil, request.err
 	}
-	if _, err := c.GetCluster(ctx); err != nil {
+	if err := c.refreshCluster(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -98,8 +97,7 @@ func (c *Client) requestAttestation(ctx context.Context, nodeURL string, request
 			return signed, newAbandonedError(cause, err)
 		}
 	}
-	if err == nil && (signed.Operator < 1 || signed.Operator > cluster.OperatorCount || len(signed.Signature) != ed25519.SignatureSize ||
-		!c.manifest.VerifyStatement(cluster.Operator(signed.Operator), statement, [ed25519.SignatureSize]byte(signed.Signature))) {
+	if err == nil && c.manifests.chain.Load().GetNewest().FindSigners(statement, []api.OperatorSignature{signed}) == 0 {
 		err = fmt.Errorf("the signature is not one by operator %d", signed.Operator)
 	}
 	return signed, err

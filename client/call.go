@@ -139,10 +139,12 @@ func fetch[T any](ctx context.Context, c *Client, request *call, verify func(*T)
 		if payment, isPayment := any(result).(*api.Payment); isPayment && request.method == http.MethodPut {
 			payment.Transaction = bytes.Clone(request.transaction)
 		}
-		if err := c.verifyReceipt(request, answer, result); err != nil || verify == nil {
-			return err
+		err := c.verifyReceipt(request, answer, result)
+		if err == nil && verify != nil {
+			err = verify(result)
 		}
-		return verify(result)
+		c.followEpoch(answer.nodeURL, err)
+		return err
 	})
 	switch {
 	case err != nil:

@@ -43,8 +43,11 @@ const (
 type Config struct {
 	// URLs lists at least one node, as https://host:port. The client learns the others from it.
 	URLs []string
-	// ClusterID pins the cluster. It is the hash of the manifest, which holds the operators' keys.
+	// ClusterID pins the cluster. It is the hash of the first manifest, whose operators certify the next one.
 	ClusterID api.Hash
+	// ManifestHash is an earlier result of [Client.GetManifestHash], or zero. The client accepts only that manifest
+	// and its successors, so operators' keys from before it are useless to an attacker.
+	ManifestHash api.Hash
 	// RootCAs verifies the nodes' TLS certificates; nil selects the system's roots.
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
@@ -67,7 +70,9 @@ type Client struct {
 // session is the state that clients with different keys share.
 type session struct {
 	clusterID              api.Hash
-	manifest               *cluster.Manifest
+	manifest               *cluster.Manifest // the first one, for the settings that no epoch changes
+	manifests              manifestTracker
+	configuredNodeCount    int
 	transport              *transport
 	router                 *router
 	hedgeDelay, timeout    time.Duration
@@ -81,11 +86,8 @@ type session struct {
 	refreshedAt    atomic.Pointer[time.Time]
 }
 
-// ErrClusterMismatch matches the error for a node whose manifest does not have Config.ClusterID.
-var ErrClusterMismatch = errors.New("cluster ID mismatch")
-
-// Connect fetches the manifest from the first node that answers, and checks it against
-// config.ClusterID.
+// Connect fetches the chain of manifests from several nodes, and verifies it against config.ClusterID and
+// config.ManifestHash. One valid answer suffices if the other nodes are down.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.ClusterID == (api.Hash{}) {
 		return nil, errors.New("config.ClusterID is zero: get the cluster's ID from its operators")
@@ -97,10 +99,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, c.manifest, err = c.fetchCluster(ctx); err != nil {
+	if err = c.refreshCluster(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
+	c.manifest = c.manifests.chain.Load().GetFirst()
 	go c.discoverOperators(c.background)
 	return c, nil
 }
@@ -118,6 +121,7 @@ func newClient(config Config) (*Client, error) {
 		timeout:           min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
 		blockhashLifetime: defaultBlockhashLifetime,
 	}}
+	c.manifests.pinnedHash, c.configuredNodeCount = config.ManifestHash, nodes.countNodes()
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))
 	return c.WithKey(config.Key), nil
@@ -145,29 +149,19 @@ func (c *Client) Close() {
 	c.transport.closeIdle()
 }
 
-// GetCluster returns the cluster's nodes and leaders, and routes later calls by them.
+// GetCluster returns the cluster's nodes and leaders, and routes later calls by them. The result has the
+// longest chain of manifests that c has verified, even if the node that answered has a shorter one.
 func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
-	description, _, err := c.fetchCluster(ctx)
-	return description, err
-}
-
-func (c *Client) fetchCluster(ctx context.Context) (description *api.Cluster, manifest *cluster.Manifest, err error) {
-	request := &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}
-	description, err = fetch(ctx, c, request, func(description *api.Cluster) (err error) {
-		if manifest, err = cluster.ParseManifest(description.Manifest); err != nil {
-			return err
+	return fetch(ctx, c, newClusterCall(), func(description *api.Cluster) error {
+		err := c.adoptChain(description)
+		if err == nil || errors.Is(err, ErrManifestMissing) { // A node that lags still leads to the others.
+			c.router.update(description)
 		}
-		if actual := api.Hash(manifest.ComputeClusterID()); actual != c.clusterID {
-			return fmt.Errorf("%w: the node's manifest has cluster ID %s, expected %s", ErrClusterMismatch, actual, c.clusterID)
+		if err == nil {
+			description.Successors = c.manifests.chain.Load().Encode().Successors
 		}
-		return nil
+		return err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	c.router.update(description)
-	c.clusterClock.recordTime(description.ClusterTime)
-	return description, manifest, nil
 }
 
 // GetStatus returns the health report of the node at nodeURL. It makes one attempt.

@@ -22,9 +22,20 @@ func (c *Client) discoverOperators(ctx context.Context) {
 	}
 }
 
-// refreshNodes reads the list of nodes in the background if it is old, because operators add and move nodes.
+// refreshCluster reads the list of nodes, and then several nodes' chains of manifests.
+func (c *Client) refreshCluster(ctx context.Context) error {
+	startedAt := time.Now()
+	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	elapsed := time.Since(startedAt)
+	return c.compareChains(ctx, description.Nodes, min(elapsed+c.hedgeDelay, c.timeout-elapsed))
+}
+
+// refreshNodes periodically calls refreshCluster in the background, because operators add and move nodes, and change keys.
 func (c *Client) refreshNodes() {
 	if last := c.refreshedAt.Load(); time.Since(*last) > maxDiscoveryInterval && c.refreshedAt.CompareAndSwap(last, new(time.Now())) {
-		go func() { _, _ = c.GetCluster(c.background) }()
+		go func() { _ = c.refreshCluster(c.background) }()
 	}
 }

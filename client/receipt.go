@@ -8,8 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/receipt"
 )
 
 // errInvalidReceipt marks a verdict that rests on one node's word.
@@ -54,5 +52,5 @@ func (c *Client) verifyLeaf(request *call, answer *response, leaf api.Hash) erro
 	if err := json.Unmarshal([]byte(answer.receipt), &decoded); err != nil {
 		return err
 	}
-	return receipt.Verify(c.manifest, cluster.ID(c.clusterID), request.shard, leaf, &decoded)
+	return c.manifests.chain.Load().VerifyReceipt(request.shard, leaf, &decoded)
 }

@@ -98,7 +98,7 @@ func (f *statusFlags) loadClientConfig() (settings client.Config, err error) {
 	if err != nil {
 		return settings, err
 	}
-	settings = client.Config{URLs: selected.URLs, ClusterID: selected.ClusterID, Timeout: statusTimeout}
+	settings = client.Config{URLs: selected.URLs, ClusterID: selected.ClusterID, ManifestHash: selected.ManifestHash, Timeout: statusTimeout}
 	if selected.CAFile != "" {
 		settings.RootCAs, err = client.LoadRootCAs(selected.CAFile)
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"sync"
 	"time"
@@ -146,7 +145,10 @@ func (b backend) CheckReady() error { return b.node.checkReady() }
 
 func (b backend) GetStatus() *api.NodeStatus { return b.node.getStatus() }
 
+func (b backend) ListSuccessors() [][]byte { return b.node.manifests.Encode().Successors }
+
 func (b backend) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {
 	statement := api.AppendAuditStatement(nil, api.Hash(b.node.clusterID), business, head)
-	return api.OperatorSignature{Operator: int(b.node.id.Operator()), Signature: ed25519.Sign(b.node.keys.Identity, statement)}
+	signature := b.node.manifest.SignStatement(b.node.keys.Identity, statement)
+	return api.OperatorSignature{Operator: int(b.node.id.Operator()), Signature: signature[:]}
 }

@@ -59,6 +59,7 @@ type Node struct {
 	id          cluster.NodeID
 	settings    *config.Node
 	manifest    *cluster.Manifest
+	manifests   *cluster.ManifestChain
 	clusterID   cluster.ID
 	keys        *keyfile.Keys
 	logger      *slog.Logger
@@ -119,6 +120,9 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 	if n.manifest, n.keys, err = settings.LoadCredentials(); err != nil {
 		return err
 	}
+	if n.manifests, err = settings.LoadManifestChain(n.manifest); err != nil {
+		return err
+	}
 	if len(n.keys.Seeds) == 0 {
 		return fmt.Errorf("key_file = %q has no mask seeds: for a new cluster, run `cuvane operator init` first; "+
 			"if the cluster exists, restore a copy of the key file from after that command", settings.KeyFile)
@@ -129,6 +133,9 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("log_level = %q: %w", settings.LogLevel, err)
 	}
 	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.id.String())
+	if epoch := n.manifests.GetNewest().Epoch; epoch > 0 {
+		n.logger.Warn("chain.json has a later key epoch than the one in which this node signs: clients will reject its receipts and address proofs", "epoch", epoch)
+	}
 
 	if n.descriptors, err = connlimit.ReadBudget(); err != nil {
 		return err

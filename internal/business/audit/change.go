@@ -102,7 +102,7 @@ func (v *verifier) checkChange(decoded *record.Change, logTime int64) (*api.Chan
 
 func (v *verifier) checkRecoveryFreeze(freeze *logformat.FreezeAll, change *api.Change) error {
 	statement := freeze.AppendStatement(nil, cluster.ID(v.header.ClusterID), v.manifest.LocateShard(v.header.Business))
-	if !v.manifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
+	if !v.eventManifest.VerifyStatement(freeze.Operator, statement, freeze.Signature) {
 		return fmt.Errorf("the freeze by operator %d has an invalid signature", freeze.Operator)
 	}
 	if record.ComputeChangeID(v.header.Business, v.policies.deriveFreeze("")) != change.ID {
@@ -126,7 +126,7 @@ func (v *verifier) checkSenders(calls []logformat.SignedCall, change *api.Change
 			return fmt.Errorf("key %s signed another change than %s", request.Key, change.ID)
 		}
 		allowsPlatform := business == nil || request.Kind == logformat.FreezeBusiness
-		if allowsPlatform && slices.Contains(v.manifest.PlatformKeys, [32]byte(request.Key)) || business != nil && business.IsAdmin(request.Key) {
+		if allowsPlatform && slices.Contains(v.eventManifest.PlatformKeys, [32]byte(request.Key)) || business != nil && business.IsAdmin(request.Key) {
 			senders[request.Key] = true
 		}
 		if business != nil && request.Kind != logformat.FreezeBusiness && request.Kind != logformat.FreezeWallet {

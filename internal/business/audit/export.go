@@ -10,16 +10,20 @@ import (
 	"bufio"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 const (
 	exportFormat = "cuvane-audit-v2"
+	// exportFormatWithChain adds the chain of manifests. Only a cluster past its first key epoch uses it.
+	exportFormatWithChain = "cuvane-audit-v3"
 	// exportFormatV1 has no checksums.
 	exportFormatV1 = "cuvane-audit-v1"
 )
@@ -31,6 +35,8 @@ type Header struct {
 	Business     string                  `json:"business"`
 	Head         api.AuditHead           `json:"head"`
 	Attestations []api.OperatorSignature `json:"attestations"`
+	// Chain ends with the manifest of Attestations and of all address proofs. It is nil in the first key epoch.
+	Chain *cluster.EncodedChain `json:"chain,omitzero"`
 }
 
 // line is any later line: either a wallet, or a sequence and its record.
@@ -59,16 +65,8 @@ func writeLine(output *bufio.Writer, value any) error {
 // Export writes the business's history up to now, in constant memory and while payments continue.
 // c must have an admin's key. It calls reportProgress after each page.
 func Export(ctx context.Context, c *client.Client, business string, destination io.Writer, reportProgress func(done, total uint64)) (*Header, error) {
-	description, err := c.GetCluster(ctx)
+	header, epoch, err := fetchHeader(ctx, c, business)
 	if err != nil {
-		return nil, err
-	}
-	first, err := c.GetAuditRecords(ctx, business, 0, 1)
-	if err != nil {
-		return nil, err
-	}
-	header := &Header{Format: exportFormat, ClusterID: description.ClusterID, Business: business, Head: first.Head}
-	if header.Attestations, err = c.AttestHistory(ctx, business, header.Head); err != nil {
 		return nil, err
 	}
 	output := bufio.NewWriter(destination)
@@ -77,6 +75,9 @@ func Export(ctx context.Context, c *client.Client, business string, destination 
 	}
 	// A wallet has an address before its first payment, so this list covers every payment up to the head.
 	for wallet, err := range c.ListWallets(business, "").All(ctx) {
+		if err == nil && wallet.Proof.Epoch != epoch {
+			err = errEpochChanged
+		}
 		if err == nil {
 			err = writeLine(output, line{Wallet: &walletLine{wallet.ID, wallet.Address, wallet.Proof}})
 		}
@@ -88,6 +89,37 @@ func Export(ctx context.Context, c *client.Client, business string, destination 
 		return nil, err
 	}
 	return header, output.Flush()
+}
+
+var errEpochChanged = errors.New("the operators' keys changed during the export: repeat it")
+
+// fetchHeader also returns the epoch of the header's attestations.
+func fetchHeader(ctx context.Context, c *client.Client, business string) (*Header, api.KeyEpoch, error) {
+	first, err := c.GetAuditRecords(ctx, business, 0, 1)
+	if err != nil {
+		return nil, 0, err
+	}
+	attestations, err := c.AttestHistory(ctx, business, first.Head)
+	if err != nil {
+		return nil, 0, err
+	}
+	description, err := c.GetCluster(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	manifests, err := cluster.VerifyDescription(description)
+	if err != nil {
+		return nil, 0, err
+	}
+	header := &Header{Format: exportFormat, ClusterID: description.ClusterID, Business: business, Head: first.Head, Attestations: attestations}
+	newest := manifests.GetNewest()
+	if newest.Epoch > 0 {
+		header.Format, header.Chain = exportFormatWithChain, new(manifests.Encode())
+	}
+	if _, err := header.checkAttestations(newest); err != nil {
+		return nil, 0, errEpochChanged
+	}
+	return header, newest.Epoch, nil
 }
 
 func exportRecords(ctx context.Context, c *client.Client, header *Header, output *bufio.Writer, reportProgress func(done, total uint64)) error {

@@ -48,6 +48,9 @@ type ReplayResult struct {
 // derives every verdict again from the signed requests. It also verifies the agent's signature on each
 // sealed payment, which an export does not hold.
 func (r Replay) Run(ctx context.Context) (_ *ReplayResult, err error) {
+	if r.Manifest.Epoch > 0 {
+		return nil, fmt.Errorf("the manifest is of key epoch %d: a replay starts with the cluster's first manifest", r.Manifest.Epoch)
+	}
 	directory, err := os.MkdirTemp("", "cuvane-replay-")
 	if err != nil {
 		return nil, err

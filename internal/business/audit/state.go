@@ -16,9 +16,14 @@ import (
 // VerifyState checks the policies, wallet addresses, pending votes and authorized withdrawals in a replica's state
 // against the signatures that it holds. It cannot tell that the latest changes are missing, and checks no payment or total.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Reader) error {
+	manifests, err := cluster.NewManifestChain(manifest)
+	if err != nil {
+		return err
+	}
 	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
 	return inspect.VisitState(manifest, shard, chains, state, func(businessID string) inspect.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
+		v.manifests, v.eventManifest = manifests, manifest
 		v.header = Header{ClusterID: clusterID, Business: businessID}
 		return stateVerifier{v}
 	})

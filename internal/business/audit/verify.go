@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -30,6 +31,9 @@ type Summary struct {
 	Business  string        `json:"business"`
 	Head      api.AuditHead `json:"head"`
 	Operators []int         `json:"operators"`
+	// Epoch and ManifestHash identify the manifest under which Operators attested the export.
+	Epoch        api.KeyEpoch `json:"epoch,omitzero"`
+	ManifestHash api.Hash     `json:"manifest_hash"`
 	// LastTime is that of the last event. The export proves nothing about later times.
 	LastTime time.Time `json:"last_time"`
 
@@ -52,14 +56,18 @@ type Visitor func(event *api.Event, head api.AuditHead) error
 
 // verifier replays one export.
 type verifier struct {
-	manifest *cluster.Manifest
-	chains   map[api.Chain]chain.Chain
-	header   Header
-	head     api.AuditHead
-	summary  Summary
-	visit    Visitor
-	records  *inspect.RecordReader
-	policies policyHistory
+	// manifest is the one that the caller trusts, and manifests the chain that contains it.
+	manifest  *cluster.Manifest
+	manifests *cluster.ManifestChain
+	// eventManifest is that of the latest event's epoch.
+	eventManifest *cluster.Manifest
+	chains        map[api.Chain]chain.Chain
+	header        Header
+	head          api.AuditHead
+	summary       Summary
+	visit         Visitor
+	records       *inspect.RecordReader
+	policies      policyHistory
 	// derived holds the wallet policies that must come next, because the last change implies them.
 	derived []*api.Change
 	// addresses holds the wallets whose proofs are valid, and roots the Merkle roots that three operators signed.
@@ -139,30 +147,60 @@ func (v *verifier) readLines(export io.Reader) error {
 	return nil
 }
 
-func (v *verifier) readHeader(data []byte) error {
+func (v *verifier) readHeader(data []byte) (err error) {
 	header, clusterID := &v.header, api.Hash(v.manifest.ComputeClusterID())
 	if err := json.Unmarshal(data, header, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	if header.Format != exportFormat && header.Format != exportFormatV1 || header.ClusterID != clusterID {
-		return fmt.Errorf("format is %.80q and cluster_id is %s: expected %q and the manifest's %s", header.Format, header.ClusterID, exportFormat, clusterID)
+	if !slices.Contains([]string{exportFormatV1, exportFormat, exportFormatWithChain}, header.Format) || header.ClusterID != clusterID {
+		return fmt.Errorf("format is %.80q and cluster_id is %s: expected at most %q and the manifest's %s", header.Format, header.ClusterID, exportFormatWithChain, clusterID)
 	}
-	operators, err := v.checkQuorum(api.AppendAuditStatement(nil, clusterID, header.Business, header.Head), header.Attestations)
+	if v.manifests, err = header.verifyManifests(v.manifest); err != nil {
+		return err
+	}
+	attesting := v.manifests.GetNewest()
+	operators, err := header.checkAttestations(attesting)
 	if err != nil {
 		return fmt.Errorf("attestations: %w", err)
 	}
-	v.summary = Summary{ClusterID: clusterID, Business: header.Business, Head: header.Head, Operators: operators}
+	v.summary = Summary{
+		ClusterID: clusterID, Epoch: attesting.Epoch, ManifestHash: v.manifests.GetNewestHash(), Business: header.Business, Head: header.Head, Operators: operators,
+	}
 	v.head, v.records = startChain(header), inspect.NewRecordReader(v.manifest, v.chains, header.Business)
+	v.eventManifest = v.manifests.GetFirst()
 	return nil
 }
 
+// verifyManifests returns the export's chain if that contains pinned. So no key from before pinned can attest an export.
+func (h *Header) verifyManifests(pinned *cluster.Manifest) (manifests *cluster.ManifestChain, err error) {
+	if h.Chain == nil && pinned.Epoch == 0 {
+		return cluster.NewManifestChain(pinned)
+	}
+	hash, epoch := h.ClusterID, api.KeyEpoch(0)
+	if h.Chain != nil {
+		if manifests, err = h.Chain.Verify(pinned.ComputeClusterID()); err != nil {
+			return nil, fmt.Errorf("chain: %w", err)
+		}
+		hash, epoch = manifests.GetNewestHash(), manifests.GetNewest().Epoch
+	}
+	//guard:reject K3 TestVerifyRequiresPinnedManifest
+	if manifests == nil || !manifests.ContainsManifest(pinned.ComputeHash()) {
+		return nil, fmt.Errorf("the export is attested under manifest %s of epoch %d: expected the given manifest of epoch %d or a successor of it", hash, epoch, pinned.Epoch)
+	}
+	return manifests, nil
+}
+
+func (h *Header) checkAttestations(manifest *cluster.Manifest) (operators []int, err error) {
+	return checkQuorum(manifest, api.AppendAuditStatement(nil, h.ClusterID, h.Business, h.Head), h.Attestations)
+}
+
 // checkQuorum requires that all signatures are valid, and that they are those of at least three operators.
-func (v *verifier) checkQuorum(statement []byte, signatures []api.OperatorSignature) (operators []int, err error) {
+func checkQuorum(manifest *cluster.Manifest, statement []byte, signatures []api.OperatorSignature) (operators []int, err error) {
 	var signers cluster.OperatorSet
 	for _, signed := range signatures {
 		operator := cluster.Operator(signed.Operator)
 		if signed.Operator < 1 || signed.Operator > cluster.OperatorCount || len(signed.Signature) != ed25519.SignatureSize ||
-			!v.manifest.VerifyStatement(operator, statement, [ed25519.SignatureSize]byte(signed.Signature)) {
+			!manifest.VerifyStatement(operator, statement, [ed25519.SignatureSize]byte(signed.Signature)) {
 			return nil, fmt.Errorf("the signature of operator %d is invalid", signed.Operator)
 		}
 		signers = signers.With(operator)
@@ -196,10 +234,13 @@ func (v *verifier) readLine(data []byte) error {
 
 func (v *verifier) readWallet(wallet *walletLine) error {
 	root := wallet.Proof.ComputeRoot(api.HashWalletLeaf(v.header.Business, wallet.ID, wallet.Address))
-	if !v.roots[root] {
-		if _, err := v.checkQuorum(api.AppendWalletsStatement(nil, v.header.ClusterID, root), wallet.Proof.Signatures); err != nil {
-			return fmt.Errorf("address_proof of wallet %.160q: %w", wallet.ID, err)
-		}
+	// The attested head does not cover the addresses, so a proof of an earlier epoch could be forged with leaked keys.
+	err := v.manifests.CheckNewestEpoch(wallet.Proof.Epoch)
+	if err == nil && !v.roots[root] {
+		_, err = checkQuorum(v.manifests.GetNewest(), api.AppendWalletsStatement(nil, v.header.ClusterID, root), wallet.Proof.Signatures)
+	}
+	if err != nil {
+		return fmt.Errorf("address_proof of wallet %.160q: %w", wallet.ID, err)
 	}
 	v.roots[root], v.addresses[wallet.ID] = true, wallet.Address
 	return nil

@@ -79,6 +79,10 @@ func newAuditVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if summary.Epoch > manifest.Epoch {
+			s.printMessage("The export is attested under manifest %s of key epoch %d, which follows from --manifest, of epoch %d. "+
+				"Confirm that hash with the operators, because keys of earlier epochs may have leaked.", summary.ManifestHash, summary.Epoch, manifest.Epoch)
+		}
 		if summary.InvalidSignatureCount > 0 {
 			s.printMessage("%d payments count as failed because their recorded signatures are invalid. An operator may hold valid ones.", summary.InvalidSignatureCount)
 		}

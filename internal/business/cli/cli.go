@@ -55,9 +55,10 @@ type session struct {
 	ctx   context.Context
 	store *profile.Store
 	// These are set only for a command that calls the cluster.
-	profile  *profile.Profile
-	client   *client.Client
-	business string
+	profileName string
+	profile     *profile.Profile
+	client      *client.Client
+	business    string
 }
 
 type runFunc func(s *session, arguments []string) error
@@ -72,7 +73,9 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 		}
 		p := &printer{input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), messages: command.ErrOrStderr(), isJSON: *isJSON}
 		s := &session{printer: p, ctx: client.WithEditStart(command.Context(), time.Now()), store: store}
-		err = run(s, arguments)
+		if err = run(s, arguments); s.client != nil {
+			s.storeManifestHash()
+		}
 		if err = newExitError(cmp.Or(err, p.output.Flush())); s.client != nil && s.client.MayHaveChangedState() {
 			return adjustExitAfterEffect(err)
 		}
@@ -113,7 +116,8 @@ func requireFlags(command *cobra.Command, names ...string) {
 }
 
 func (s *session) loadProfile(command *cobra.Command) (err error) {
-	s.profile, err = s.store.Load(cmp.Or(getFlag(command, "profile"), os.Getenv("CUVANE_PROFILE")))
+	s.profileName = cmp.Or(getFlag(command, "profile"), os.Getenv("CUVANE_PROFILE"), s.store.GetDefault())
+	s.profile, err = s.store.Load(s.profileName)
 	return err
 }
 
@@ -146,7 +150,16 @@ func (s *session) connectWithKey(command *cobra.Command, keyReference string) er
 	} else if err != nil {
 		return &exitError{exitUnavailable, fmt.Errorf("connect to the cluster: %w", err)}
 	}
+	s.storeManifestHash()
 	return nil
+}
+
+// storeManifestHash only warns of a failure, because an agent's configuration directory may be read-only.
+func (s *session) storeManifestHash() {
+	hash := s.client.GetManifestHash()
+	if err := s.store.AdvanceManifestHash(s.profileName, s.profile, hash); err != nil {
+		s.printMessage("Warning: the operators' keys have changed, and profile %s could not store --manifest-hash %s: %v", s.profileName, hash, err)
+	}
 }
 
 // getOptionalArgument returns the first argument, or "" if there is none.

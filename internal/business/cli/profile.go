@@ -42,6 +42,7 @@ func newProfileSetCommand() *cobra.Command {
 	flags.String("dev", "", "take the cluster, the platform key and the verifier from this dev.json `file`")
 	flags.StringSlice("url", nil, "a node's `URL`; repeat it for more nodes")
 	flags.String("cluster-id", "", "the cluster's ID in `hex`, as its operators publish it")
+	flags.String("manifest-hash", "", "accept only the manifest with this hash in `hex` and its successors; commands keep it current")
 	flags.String("ca-file", "", "the PEM `file` that verifies the nodes, instead of the system's roots")
 	flags.StringP("key", "k", "", "the name or file of the default `key`")
 	flags.String("platform-key", "", "the name or file of the `key` that creates businesses")
@@ -77,7 +78,7 @@ func newProfileSetCommand() *cobra.Command {
 }
 
 func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Profile) (err error) {
-	flags := command.Flags()
+	flags, previousID := command.Flags(), settings.ClusterID
 	isOtherCluster := flags.Changed("cluster-id") && !strings.EqualFold(getFlag(command, "cluster-id"), settings.ClusterID.String())
 	if isOtherCluster && settings.VerifierURL != "" {
 		// The development verifier would supply blockhashes that no chain accepts, and report payments as executed.
@@ -94,6 +95,8 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			settings.URLs, flagError = flags.GetStringSlice(flag.Name)
 		case "cluster-id":
 			flagError = settings.ClusterID.UnmarshalText([]byte(value))
+		case "manifest-hash":
+			flagError = settings.ManifestHash.UnmarshalText([]byte(value))
 		case "ca-file":
 			settings.CAFile, flagError = resolveCAFile(value)
 		case "key":
@@ -109,6 +112,9 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			err = fmt.Errorf("--%s: %w", flag.Name, flagError)
 		}
 	})
+	if settings.ClusterID != previousID && !flags.Changed("manifest-hash") {
+		settings.ManifestHash = api.Hash{}
+	}
 	return err
 }
 

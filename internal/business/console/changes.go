@@ -46,7 +46,7 @@ func (s *Server) listChanges(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := s.fetchManifest(ctx)
+	manifests, err := s.fetchManifestChain(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -58,25 +58,25 @@ func (s *Server) listChanges(request *http.Request) (any, error) {
 	for i, change := range page.Items {
 		summaries[i] = changeSummary{
 			change.ID, review.Summarize(&change), change.SentBy, change.Required, change.Time,
-			isFromPlatform(&change, manifest), change.IsObsolete, statuses[i],
+			isFromPlatform(&change, manifests), change.IsObsolete, statuses[i],
 		}
 	}
 	return api.Page[changeSummary]{Items: summaries, NextCursor: page.NextCursor}, nil
 }
 
-func (s *Server) fetchManifest(ctx context.Context) (*cluster.Manifest, error) {
+func (s *Server) fetchManifestChain(ctx context.Context) (*cluster.ManifestChain, error) {
 	description, err := s.Client.GetCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return cluster.ParseManifest(description.Manifest)
+	return cluster.VerifyDescription(description)
 }
 
 // isFromPlatform reports whether change is a business's creation, or a freeze by a platform key that is no admin.
-func isFromPlatform(change *api.Change, manifest *cluster.Manifest) bool {
+func isFromPlatform(change *api.Change, manifests *cluster.ManifestChain) bool {
 	policy := change.BusinessPolicy
 	return policy != nil && (policy.Version == 1 || slices.ContainsFunc(change.SentBy, func(key api.Key) bool {
-		return policy.Frozen && slices.Contains(manifest.PlatformKeys, [32]byte(key)) && !slices.Contains(policy.Admins, key)
+		return policy.Frozen && manifests.ContainsPlatformKey(key) && !slices.Contains(policy.Admins, key)
 	}))
 }
 

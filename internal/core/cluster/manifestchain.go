@@ -134,3 +134,8 @@ func (e EncodedChain) Verify(clusterID ID) (*ManifestChain, error) {
 	}
 	return chain, err
 }
+
+// VerifyDescription returns the chain in description, whose ClusterID the caller must trust.
+func VerifyDescription(description *api.Cluster) (*ManifestChain, error) {
+	return EncodedChain{description.Manifest, description.Successors}.Verify(ID(description.ClusterID))
+}

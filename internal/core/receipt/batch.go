@@ -27,7 +27,7 @@ func finishWaiters(waiters []*waiter, signed *api.Receipt) {
 		case signed == nil:
 			w.done(nil, ErrUnavailable)
 		default:
-			w.done(&api.Receipt{Level: signed.Level, Path: w.path, Signatures: signed.Signatures}, nil)
+			w.done(&api.Receipt{Epoch: signed.Epoch, Level: signed.Level, Path: w.path, Signatures: signed.Signatures}, nil)
 		}
 	}
 }

@@ -160,12 +160,12 @@ func (c *Collector) verifyQuorum(b *batch, level api.ReceiptLevel) {
 		return
 	}
 	job := &verification{
-		statement: makeStatement(c.service.clusterID, c.shard, b.root, level), operators: signers &^ t.valid, signatures: t.signatures,
+		statement: c.service.makeStatement(c.shard, b.root, level), operators: signers &^ t.valid, signatures: t.signatures,
 	}
 	waiters := b.waiters
 	job.finish = func(invalid cluster.OperatorSet) {
 		if invalid == 0 {
-			signed := &api.Receipt{Level: level, Signatures: job.signatures.selectSignatures(signers)}
+			signed := &api.Receipt{Epoch: c.service.config.Manifest.Epoch, Level: level, Signatures: job.signatures.selectSignatures(signers)}
 			finishWaiters(waiters, signed)
 			c.host.Post(func() { c.endBatch(b, signed) })
 			return

@@ -4,14 +4,12 @@
 // The node that answers a client gives the verdict to its shard's [Collector], which sends the
 // verdicts' keys to all replicas, in batches. Each replica's [Witness] looks them up in its own ledger
 // and has their Merkle root signed. The node's one [Service] signs and verifies for all shards, outside
-// their event loops. A client checks the result with [Verify]. No receipt is stored: a retry gets a new one.
+// their event loops. A client checks the result with [cluster.ManifestChain.VerifyReceipt]. No receipt is
+// stored: a retry gets a new one.
 package receipt
 
 import (
-	"fmt"
-
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -43,23 +41,4 @@ func NewSealLeaf(business string, payment *api.Payment) VerdictLeaf {
 func NewAcknowledgementLeaf(key api.Key, signature [64]byte) VerdictLeaf {
 	leaf := api.HashAcknowledgementLeaf(key, signature)
 	return VerdictLeaf{Key: peerproto.VerdictKey{Acknowledgement: leaf}, Leaf: leaf}
-}
-
-// Verify returns an error unless receipt proves the verdict with the given leaf. clusterID is manifest.ComputeClusterID().
-func Verify(manifest *cluster.Manifest, clusterID cluster.ID, shard cluster.Shard, leaf api.Hash, receipt *api.Receipt) error {
-	quorum := receipt.Level.GetQuorum()
-	//guard:reject I1 TestVerifyRejectsAlteredReceipts
-	if quorum == 0 {
-		return fmt.Errorf("level is %.40q, expected %q or %q", receipt.Level, api.LevelApplied, api.LevelCleared)
-	}
-	statement := makeStatement(clusterID, shard, api.ComputeMerkleRoot(leaf, receipt.Path), receipt.Level)
-	//guard:reject I1 TestVerifyRejectsAlteredReceipts
-	if count := manifest.FindSigners(statement, receipt.Signatures).Len(); count < quorum {
-		return fmt.Errorf("%d operators signed the verdict at level %q, expected %d", count, receipt.Level, quorum)
-	}
-	return nil
-}
-
-func makeStatement(clusterID cluster.ID, shard cluster.Shard, root api.Hash, level api.ReceiptLevel) []byte {
-	return api.AppendReceiptStatement(make([]byte, 0, 96), api.Hash(clusterID), uint16(shard), root, level)
 }

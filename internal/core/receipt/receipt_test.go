@@ -1,8 +1,6 @@
 package receipt
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
@@ -10,6 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
@@ -29,23 +28,20 @@ type testNode struct {
 
 // fixture is five nodes, of which the first collects.
 type fixture struct {
-	manifest  *cluster.Manifest
+	manifests *cluster.ManifestChain
 	nodes     []*testNode
 	collector *Collector
 	now       time.Duration
 	events    []func()
 }
 
-func newFixture() *fixture {
-	f := &fixture{manifest: new(cluster.Manifest)}
-	var identities []ed25519.PrivateKey
-	for i := range cluster.OperatorCount {
-		identities = append(identities, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize)))
-		f.manifest.Operators[i].IdentityKey = [32]byte(identities[i].Public().(ed25519.PublicKey))
-	}
+func newFixture() *fixture { return newFixtureInEpoch(clustertest.NewFirstEpoch()) }
+
+func newFixtureInEpoch(epoch *clustertest.Epoch) *fixture {
+	f := &fixture{manifests: epoch.BuildChain()}
 	for operator := range cluster.AllOperators.All() {
 		n := &testNode{fixture: f, id: cluster.NewNodeID(operator, 1)}
-		n.service = NewService(ServiceConfig{Self: n.id, Manifest: f.manifest, Identity: identities[operator-1], Network: n, Notify: func() {}})
+		n.service = NewService(ServiceConfig{Self: n.id, Manifest: epoch.Manifest, Identity: epoch.Identities[operator-1], Network: n, Notify: func() {}})
 		n.witness, f.nodes = n.service.NewWitness(testShard, n), append(f.nodes, n)
 	}
 	f.collector = f.nodes[0].service.NewCollector(testShard, f.nodes[0])
@@ -122,7 +118,7 @@ func (f *fixture) expectReceipt(t *testing.T, r *result, level api.ReceiptLevel)
 	if r.callCount != 1 || r.err != nil || r.receipt.Level != level {
 		t.Fatalf("done had %d calls, with receipt %+v and error %v, expected one with level %q", r.callCount, r.receipt, r.err, level)
 	}
-	if err := Verify(f.manifest, f.manifest.ComputeClusterID(), testShard, r.Leaf, r.receipt); err != nil {
+	if err := f.manifests.VerifyReceipt(testShard, r.Leaf, r.receipt); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -217,19 +213,28 @@ func TestOneOperatorCannotFillWitness(t *testing.T) {
 	}
 }
 
+func TestReceiptOfLaterEpochIsValid(t *testing.T) {
+	f := newFixtureInEpoch(clustertest.NewFirstEpoch().DraftSuccessor("rrrcn"))
+	verdict := f.addVerdict(1)
+	f.runFor(minRetryTimeout)
+	f.expectReceipt(t, verdict, api.LevelApplied)
+}
+
 func TestVerifyRejectsAlteredReceipts(t *testing.T) {
 	f := newFixture()
 	authentic, other := f.addVerdict(1), f.addVerdict(2)
 	f.runFor(minRetryTimeout)
 	f.expectReceipt(t, authentic, api.LevelApplied)
+	otherCluster := clustertest.NewFirstEpoch()
+	otherCluster.Manifest.ShardCount++
 	type arguments struct {
 		api.Receipt
-		clusterID cluster.ID
+		manifests *cluster.ManifestChain
 		shard     cluster.Shard
 		leaf      api.Hash
 	}
 	for name, alter := range map[string]func(*arguments){
-		"other cluster":     func(a *arguments) { a.clusterID[0]++ },
+		"other cluster":     func(a *arguments) { a.manifests = otherCluster.BuildChain() },
 		"other shard":       func(a *arguments) { a.shard++ },
 		"other leaf":        func(a *arguments) { a.leaf = other.Leaf },
 		"no path":           func(a *arguments) { a.Path = nil },
@@ -240,9 +245,9 @@ func TestVerifyRejectsAlteredReceipts(t *testing.T) {
 		"operator overflow": func(a *arguments) { a.Signatures[0].Operator += 256 },
 		"short signature":   func(a *arguments) { a.Signatures[0].Signature = nil },
 	} {
-		a := arguments{*authentic.receipt, f.manifest.ComputeClusterID(), testShard, authentic.Leaf}
+		a := arguments{*authentic.receipt, f.manifests, testShard, authentic.Leaf}
 		a.Signatures = slices.Clone(a.Signatures)
-		if alter(&a); Verify(f.manifest, a.clusterID, a.shard, a.leaf, &a.Receipt) == nil {
+		if alter(&a); a.manifests.VerifyReceipt(a.shard, a.leaf, &a.Receipt) == nil {
 			t.Errorf("%s: Verify accepted the receipt", name)
 		}
 	}

@@ -45,6 +45,10 @@ func NewService(config ServiceConfig) *Service {
 	return s
 }
 
+func (s *Service) makeStatement(shard cluster.Shard, root api.Hash, level api.ReceiptLevel) []byte {
+	return s.config.Manifest.BindStatement(api.AppendReceiptStatement(make([]byte, 0, 96), api.Hash(s.clusterID), uint16(shard), root, level))
+}
+
 // signing is a reply that lacks only its signature.
 type signing struct {
 	to    cluster.NodeID
@@ -55,7 +59,7 @@ type signing struct {
 func (s *Service) signRoots(jobs []signing) {
 	statements := make([][]byte, len(jobs))
 	for i, job := range jobs {
-		statements[i] = makeStatement(s.clusterID, job.shard, job.reply.Root, job.reply.Level)
+		statements[i] = s.makeStatement(job.shard, job.reply.Root, job.reply.Level)
 	}
 	for i, signature := range eddsa.SignBatch(s.config.Identity, statements) {
 		job := &jobs[i]

@@ -33,11 +33,12 @@ func (s *Server) serveStatus() response {
 func (s *Server) serveCluster() response {
 	manifest := s.config.Manifest
 	description := api.Cluster{
-		ClusterID: s.clusterID,
-		Operator:  int(s.config.Self.Operator()),
-		Threshold: cluster.Threshold,
-		Manifest:  manifest.Encode(),
-		Leaders:   make([]int, manifest.ShardCount),
+		ClusterID:  s.clusterID,
+		Operator:   int(s.config.Self.Operator()),
+		Threshold:  cluster.Threshold,
+		Manifest:   manifest.Encode(),
+		Successors: s.config.Backend.ListSuccessors(),
+		Leaders:    make([]int, manifest.ShardCount),
 	}
 	if now, hasClockQuorum := s.config.Backend.GetClusterTime(); hasClockQuorum {
 		description.ClusterTime = now

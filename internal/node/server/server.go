@@ -62,6 +62,8 @@ type Backend interface {
 	// ReadReplica is Read on this node's own replica, without a barrier. It returns an *api.Problem
 	// unless that replica is caught up.
 	ReadReplica(ctx context.Context, shard cluster.Shard, read func(*ledger.Ledger)) error
+	// ListSuccessors returns api.Cluster.Successors.
+	ListSuccessors() [][]byte
 	// SignAuditHead signs api.AppendAuditStatement with the operator's identity key.
 	SignAuditHead(business string, head api.AuditHead) api.OperatorSignature
 	// Watch returns a channel that is closed at the topic's next change or at a loss of

@@ -32,7 +32,7 @@ var layers = []layer{
 	{"core/cluster", []string{"api", "crypto/zip215"}},
 	{"crypto", []string{"api", "lib", "core/cluster"}},
 	{"core", []string{"api", "lib", "crypto"}},
-	{"client", []string{"api", "lib/httppool", "crypto/zip215", "core/cluster", "core/chain", "core/policy", "core/receipt"}},
+	{"client", []string{"api", "lib/httppool", "crypto/zip215", "core/cluster", "core/chain", "core/policy"}},
 	{"examples", []string{"api", "client"}},
 	{"node", []string{"api", "lib", "crypto", "core"}},
 	{"operator", []string{"api", "crypto", "core", "client", "node"}},

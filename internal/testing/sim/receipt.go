@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/receipt"
@@ -29,11 +30,15 @@ func (w *world) submitWithReceipt(set *shard.Set, request *logformat.Request, do
 				done(ledger.Outcome{Problem: api.NewProblem(api.ProblemUnavailable, "%v", err)}, nil)
 				return
 			}
-			if err := receipt.Verify(c.manifest, c.clusterID, id, verdict.Leaf, collected); err != nil {
+			if err := c.verifyReceipt(id, verdict.Leaf, collected); err != nil {
 				w.fail("the receipt of %+v is invalid: %v", verdict.Key, err)
 			}
 			w.coverage["receipt "+string(collected.Level)]++
 			done(outcome, nil)
 		})
 	})
+}
+
+func (c *credentials) verifyReceipt(id cluster.Shard, leaf api.Hash, collected *api.Receipt) error {
+	return must(cluster.NewManifestChain(c.manifest)).VerifyReceipt(id, leaf, collected)
 }

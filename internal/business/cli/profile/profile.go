@@ -18,6 +18,8 @@ import (
 type Profile struct {
 	ClusterID api.Hash `json:"cluster_id"`
 	URLs      []string `json:"urls"`
+	// ManifestHash is that of the newest manifest that a command has verified, or zero in the first key epoch.
+	ManifestHash api.Hash `json:"manifest_hash,omitzero"`
 	// CAFile is empty for the system's roots.
 	CAFile string `json:"ca_file,omitzero"`
 	// Key and PlatformKey are arguments of [Store.LoadKey].
@@ -64,7 +66,7 @@ var ErrInvalidSettings = errors.New("check the profile's --url, --ca-file and --
 
 // Connect returns a client whose calls key signs. A zero timeout selects the client's default.
 func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration) (_ *client.Client, err error) {
-	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, Key: key, Timeout: timeout}
+	config := client.Config{URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, Key: key, Timeout: timeout}
 	if err = p.Validate(); err == nil && p.CAFile != "" {
 		config.RootCAs, err = client.LoadRootCAs(p.CAFile)
 	}
@@ -74,6 +76,9 @@ func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout ti
 	connected, err := client.Connect(ctx, config)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, client.ErrClusterMismatch) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidSettings, err)
+	}
+	if errors.Is(err, client.ErrManifestConflict) || errors.Is(err, client.ErrManifestMissing) {
+		return nil, fmt.Errorf("%w; confirm the current manifest's hash with the operators, and store it with `cuvane profile set NAME --manifest-hash HEX`", err)
 	}
 	return connected, err
 }

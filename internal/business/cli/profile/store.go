@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -83,6 +84,20 @@ func (s *Store) Save(name string, profile *Profile) error {
 		return err
 	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+// AdvanceManifestHash stores hash in the named profile and in loaded, an earlier result of Load. It keeps a
+// cluster ID or hash that another command has stored since.
+func (s *Store) AdvanceManifestHash(name string, loaded *Profile, hash api.Hash) error {
+	if hash == cmp.Or(loaded.ManifestHash, loaded.ClusterID) {
+		return nil
+	}
+	current, err := s.Load(name)
+	if err != nil || current.ClusterID != loaded.ClusterID || current.ManifestHash != loaded.ManifestHash {
+		return err
+	}
+	current.ManifestHash, loaded.ManifestHash = hash, hash
+	return s.Save(name, current)
 }
 
 // Remove deletes a profile, and none of its keys.

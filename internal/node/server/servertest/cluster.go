@@ -22,6 +22,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
@@ -60,6 +61,8 @@ type Cluster struct {
 
 // Node is one server. It is that server's Backend and Peers.
 type Node struct {
+	// Epoch gives the node's chain, and signs its receipts and attestations. Address proofs stay in the first epoch.
+	Epoch atomic.Pointer[clustertest.Epoch]
 	// QueuedBytes is what the node reports as queued on each of its links.
 	QueuedBytes atomic.Int64
 	// OwnReplica, if set, replaces the shared ledger in ReadReplica.
@@ -104,6 +107,7 @@ func StartWithConnectionLimit(t testing.TB, maxConnections int) *Cluster {
 		})
 		c.Nodes[i] = node
 	}
+	c.SetEpoch(c.GetFirstEpoch())
 	c.SetLeader(c.Nodes[0])
 	var servers sync.WaitGroup
 	for i, node := range c.Nodes {
@@ -270,9 +274,7 @@ func (n *Node) ReadReplica(_ context.Context, _ cluster.Shard, read func(*ledger
 
 // SignAuditHead implements server.Backend.
 func (n *Node) SignAuditHead(business string, head api.AuditHead) api.OperatorSignature {
-	operator := n.ID.Operator()
-	signature := ed25519.Sign(n.cluster.shard.keys[operator-1].Identity, api.AppendAuditStatement(nil, n.cluster.ID, business, head))
-	return api.OperatorSignature{Operator: int(operator), Signature: signature}
+	return n.Epoch.Load().SignStatement(api.AppendAuditStatement(nil, n.cluster.ID, business, head), int(n.ID.Operator()))[0]
 }
 
 // Watch implements server.Backend.

@@ -2,7 +2,6 @@ package servertest
 
 import (
 	"context"
-	"crypto/ed25519"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -21,11 +20,6 @@ func (n *Node) CollectReceipt(_ context.Context, id cluster.Shard, verdict recei
 	if mustSucceed(err); !found || leaf != verdict.Leaf || s.withholdsReceipts.Load() {
 		return nil, receipt.ErrUnavailable
 	}
-	signed := &api.Receipt{Level: api.LevelCleared}
-	statement := api.AppendReceiptStatement(nil, n.cluster.ID, uint16(id), leaf, signed.Level)
-	for operator := range signers.All() {
-		signature := ed25519.Sign(s.keys[operator-1].Identity, statement)
-		signed.Signatures = append(signed.Signatures, api.OperatorSignature{Operator: int(operator), Signature: signature})
-	}
-	return signed, nil
+	epoch, statement := n.Epoch.Load(), api.AppendReceiptStatement(nil, n.cluster.ID, uint16(id), leaf, api.LevelCleared)
+	return &api.Receipt{Epoch: epoch.Manifest.Epoch, Level: api.LevelCleared, Signatures: epoch.SignStatement(statement, signers.ListNumbers()...)}, nil
 }

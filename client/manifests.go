@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+var (
+	// ErrClusterMismatch matches the error for a node whose first manifest does not have Config.ClusterID.
+	ErrClusterMismatch = cluster.ErrClusterMismatch
+	// ErrManifestMissing matches the error for a node whose chain of manifests lacks Config.ManifestHash.
+	ErrManifestMissing = errors.New("the node's chain lacks the pinned manifest")
+	// ErrManifestConflict matches the error for two valid chains of which neither extends the other. Set
+	// Config.ManifestHash to the hash that the operators confirm.
+	ErrManifestConflict = cluster.ErrManifestConflict
+)
+
+// manifestTracker holds the longest chain that a session has seen. It is only ever extended.
+type manifestTracker struct {
+	pinnedHash api.Hash
+	chain      atomic.Pointer[cluster.ManifestChain]
+	// mutex serializes the updates of chain.
+	mutex sync.Mutex
+	// pendingReads has the URL of each node whose chain followEpoch is reading.
+	pendingReads sync.Map
+}
+
+func (t *manifestTracker) mergeChain(offered *cluster.ManifestChain) (err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	merged, lacksPin := offered, t.pinnedHash != api.Hash{} && !offered.ContainsManifest(t.pinnedHash)
+	known := t.chain.Load()
+	if known != nil {
+		//guard:effect K2 TestClientKeepsItsNewestManifest
+		merged, err = known.Merge(offered)
+	}
+	// The pin decides a conflict. A prefix of the known chain only shows that its node lags.
+	if lacksPin && (known == nil || err != nil) {
+		//guard:effect K2 TestConnectRequiresPinnedManifest
+		err = fmt.Errorf("%w %s: it ends with manifest %s of epoch %d", ErrManifestMissing, t.pinnedHash, offered.GetNewestHash(), offered.GetNewest().Epoch)
+	}
+	if err == nil {
+		t.chain.Store(merged)
+	}
+	return err
+}
+
+// GetManifestHash returns the hash of the newest manifest that c has verified. Store it, and pass it to the
+// next [Connect] as Config.ManifestHash. It equals the cluster ID until the operators change their keys.
+func (c *Client) GetManifestHash() api.Hash { return c.manifests.chain.Load().GetNewestHash() }
+
+// adoptChain verifies the chain in a node's description, and extends the session's with it.
+func (c *Client) adoptChain(description *api.Cluster) error {
+	description.ClusterID = c.clusterID
+	offered, err := cluster.VerifyDescription(description)
+	if err != nil {
+		return err
+	}
+	return c.manifests.mergeChain(offered)
+}
+
+func newClusterCall() *call {
+	return &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}
+}
+
+// readChain makes one attempt to adopt the chain of one node.
+func (c *Client) readChain(nodeURL string) error {
+	answer, err := c.send(c.background, nodeURL, newClusterCall(), nil)
+	if err != nil {
+		return err
+	}
+	var description api.Cluster
+	if err := answer.decode(&description); err != nil {
+		return err
+	}
+	return c.adoptChain(&description)
+}
+
+// compareChains reads the chains of several nodes, so that two operators cannot hide an epoch. It returns once
+// three are valid, all reads have ended, or timeout has passed. Later answers still extend the session's chain.
+// The error is a conflict or that of ctx.
+func (c *Client) compareChains(ctx context.Context, described []api.Node, timeout time.Duration) error {
+	urls := c.selectComparedURLs(described)
+	results, deadline := make(chan error, len(urls)), time.After(timeout)
+	for _, nodeURL := range urls {
+		go func() { results <- c.readChain(nodeURL) }()
+	}
+	for endedCount, validCount := 0, 0; endedCount < len(urls) && validCount < cluster.Threshold; endedCount++ {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-deadline:
+			return nil
+		case err := <-results:
+			//guard:reject K2 TestConnectRejectsCompetingSuccessors
+			if errors.Is(err, ErrManifestConflict) {
+				return err
+			}
+			if err == nil {
+				validCount++
+			}
+		}
+	}
+	return nil
+}
+
+// selectComparedURLs adds a described node of each operator only to fewer than three configured ones. The
+// description is one node's word, and could list that node's own aliases, which would answer first.
+func (c *Client) selectComparedURLs(described []api.Node) (urls []string) {
+	for _, configured := range c.router.listNodes()[:c.configuredNodeCount] {
+		urls = append(urls, configured.url)
+	}
+	if len(urls) >= cluster.Threshold {
+		return urls
+	}
+	for operator := range cluster.AllOperators.All() {
+		index := slices.IndexFunc(described, func(node api.Node) bool { return node.Operator == int(operator) })
+		if index >= 0 && !slices.Contains(urls, described[index].URL) {
+			urls = append(urls, described[index].URL)
+		}
+	}
+	return urls
+}
+
+// followEpoch reads a node's chain in the background if err says that its answer named a later epoch. The call
+// goes on to other nodes meanwhile, so an invented epoch cannot stall it.
+func (c *Client) followEpoch(nodeURL string, err error) {
+	if !errors.Is(err, cluster.ErrUnknownEpoch) {
+		return
+	}
+	if _, isPending := c.manifests.pendingReads.LoadOrStore(nodeURL, nil); !isPending {
+		go func() {
+			defer c.manifests.pendingReads.Delete(nodeURL)
+			_ = c.readChain(nodeURL) // The node's next answer repeats a failed read.
+		}()
+	}
+}

@@ -1,0 +1,22 @@
+package servertest
+
+import "github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+
+// GetFirstEpoch returns the cluster's manifest with its private keys.
+func (c *Cluster) GetFirstEpoch() *clustertest.Epoch {
+	first := &clustertest.Epoch{Manifest: c.shard.manifest, PlatformKey: c.PlatformKey}
+	for i, keys := range c.shard.keys {
+		first.Identities[i] = keys.Identity
+	}
+	return first
+}
+
+// SetEpoch stores epoch in every node's Epoch.
+func (c *Cluster) SetEpoch(epoch *clustertest.Epoch) {
+	for _, node := range c.Nodes {
+		node.Epoch.Store(epoch)
+	}
+}
+
+// ListSuccessors implements server.Backend.
+func (n *Node) ListSuccessors() [][]byte { return n.Epoch.Load().EncodeChain().Successors }
