@@ -158,6 +158,7 @@ func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
 			c.router.update(description)
 		}
 		if err == nil {
+			c.clusterClock.recordTime(description.ClusterTime)
 			description.Successors = c.manifests.chain.Load().Encode().Successors
 		}
 		return err

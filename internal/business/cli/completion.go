@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -43,7 +45,8 @@ func completeRemote(list func(s *session, arguments []string, prefix string) []s
 		ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 		defer cancel()
 		store, err := profile.OpenStore()
-		if s := (&session{ctx: ctx, store: store}); err == nil && s.connect(command) == nil {
+		silent := &printer{output: bufio.NewWriter(io.Discard), messages: io.Discard}
+		if s := (&session{printer: silent, ctx: ctx, store: store}); err == nil && s.connect(command) == nil {
 			defer s.client.Close()
 			for _, id := range list(s, arguments, prefix) {
 				// A node supplies the IDs, and a shell reads them.

@@ -226,18 +226,26 @@ func (v *vectors) addMerges(first *clustertest.Epoch) {
 }
 
 func (v *vectors) addReceipts(first *clustertest.Epoch) {
-	second, competitor, leaf := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcv"), api.Hash{7}
-	statement := api.AppendReceiptStatement(nil, v.ClusterID, 0, leaf, api.LevelCleared)
-	add := func(name, expectedError string, known *clustertest.Epoch, epoch api.KeyEpoch, signatures ...[]api.OperatorSignature) {
-		receipt := api.Receipt{Epoch: epoch, Level: api.LevelCleared, Signatures: slices.Concat(signatures...)}
-		v.Receipts = append(v.Receipts, receiptVector{expectation{name, expectedError}, v.indexChain(known), leaf, string(must(api.Encode(receipt)))})
+	second, competitor := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcv")
+	// Operator i signs in signingEpochs[i-1], unless that is nil.
+	add := func(name, expectedError string, known *clustertest.Epoch, namedEpoch api.KeyEpoch, signingEpochs ...*clustertest.Epoch) {
+		receipt := api.Receipt{Epoch: namedEpoch, Level: api.LevelCleared}
+		wallet := api.Wallet{ID: "travel", Chain: api.ChainSolana, Address: api.Address{Chain: api.ChainSolana, Bytes: v.ClusterID}, Proof: api.AddressProof{Epoch: namedEpoch}}
+		leaf := api.HashWalletLeaf("acme", wallet.ID, wallet.Address)
+		for i, e := range signingEpochs {
+			if e != nil {
+				receipt.Signatures = append(receipt.Signatures, e.SignStatement(api.AppendReceiptStatement(nil, v.ClusterID, 0, leaf, receipt.Level), i+1)...)
+				wallet.Proof.Signatures = append(wallet.Proof.Signatures, e.SignStatement(api.AppendWalletsStatement(nil, v.ClusterID, leaf), i+1)...)
+			}
+		}
+		v.Receipts = append(v.Receipts, receiptVector{expectation{name, expectedError}, v.indexChain(known), leaf, string(must(api.Encode(receipt))), must(api.Encode(wallet))})
 	}
-	add("first epoch", "", first, 0, first.SignStatement(statement, 1, 2, 5))
-	add("newest epoch", "", second, 1, second.SignStatement(statement, 1, 4, 5))
-	add("later epoch", "unknown key epoch 1", first, 1, first.SignStatement(statement, 1, 2, 3))
-	add("earlier epoch", "stale key epoch", second, 0, first.SignStatement(statement, 1, 2, 3))
-	add("stale keys under the newest epoch", "0 operators signed", second, 1, first.SignStatement(statement, 1, 2, 3, 4, 5))
-	add("quorum with a departed key", "2 operators signed", second, 1, second.SignStatement(statement, 1, 2), first.SignStatement(statement, 5))
-	add("quorum with a carried key's earlier signature", "2 operators signed", second, 1, second.SignStatement(statement, 1, 2), first.SignStatement(statement, 4))
-	add("same keys under a competing manifest", "0 operators signed", second, 1, competitor.SignStatement(statement, 1, 2, 3))
+	add("first epoch", "", first, 0, first, first, nil, nil, first)
+	add("newest epoch", "", second, 1, second, nil, nil, second, second)
+	add("later epoch", "unknown key epoch 1", first, 1, first, first, first)
+	add("earlier epoch", "stale key epoch", second, 0, first, first, first)
+	add("stale keys under the newest epoch", "0 operators", second, 1, first, first, first, first, first)
+	add("quorum with a departed key", "2 operators", second, 1, second, second, nil, nil, first)
+	add("quorum with a carried key's earlier signature", "2 operators", second, 1, second, second, nil, first)
+	add("same keys under a competing manifest", "0 operators", second, 1, competitor, competitor, competitor)
 }

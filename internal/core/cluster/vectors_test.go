@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -47,12 +48,13 @@ type mergeVector struct {
 	NewestHash api.Hash `json:"newest_hash,omitzero"`
 }
 
-// receiptVector is about a verdict of shard 0.
+// receiptVector has a receipt of shard 0, and a wallet of business "acme" whose address proof has the same signers.
 type receiptVector struct {
 	expectation
-	Successors []int    `json:"successors"`
-	Leaf       api.Hash `json:"leaf"`
-	Header     string   `json:"header"`
+	Successors []int          `json:"successors"`
+	Leaf       api.Hash       `json:"leaf"`
+	Header     string         `json:"header"`
+	Wallet     jsontext.Value `json:"wallet"`
 }
 
 func must[T any](value T, err error) T {

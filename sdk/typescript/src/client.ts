@@ -51,7 +51,7 @@ export interface PaymentFilter {
   until?: Date;
 }
 
-/** Fetches the manifest from the first node that answers, and checks it against `config.clusterId`. */
+/** Fetches the chain of manifests from several nodes, and verifies it against `clusterId` and `manifestHash`. */
 export async function connect(config: Config, options: CallOptions = {}): Promise<Client> {
   return new Client(await Connection.open(config, options));
 }
@@ -71,6 +71,11 @@ export class Client {
   /** The key that identifies the caller in policies. */
   get publicKey(): PublicKey {
     return this.#connection.publicKey;
+  }
+
+  /** The hash of the newest verified manifest. Store it for the next {@link connect}, as `manifestHash`. */
+  get manifestHash(): string {
+    return this.#connection.manifest.chain.newest.hash;
   }
 
   /** Returns a client that signs with `key` and shares this one's connections. */

@@ -36,8 +36,10 @@ export const POLL_WAIT_MS = 10_000;
 export interface Config {
   /** At least one node, as https://host:port. The client learns the others from it. */
   urls: readonly string[];
-  /** Pins the cluster. It is the hash of the manifest, which holds the operators' keys. */
+  /** Pins the cluster. It is the hash of the first manifest, whose operators certify the next one. */
   clusterId: string;
+  /** An earlier value of `client.manifestHash`. The client accepts only that manifest and its successors. */
+  manifestHash?: string;
   /** The Ed25519 private key that signs requests. */
   key: KeyObject;
   /** PEM certificates that verify the nodes; Node's default roots if absent. */
@@ -104,11 +106,8 @@ export class Connection {
   }
 
   static async open(config: Config, { signal }: CallOptions): Promise<Connection> {
-    if (!/^[0-9a-f]{64}$/i.test(config.clusterId)) {
-      throw new TypeError(
-        `clusterId ${formatValue(config.clusterId)} must be 64 hex digits: get it from the cluster's operators`,
-      );
-    }
+    const clusterId = normalizeHash("clusterId", config.clusterId);
+    const pinnedHash = normalizeHash("manifestHash", config.manifestHash ?? clusterId);
     const session: Session = {
       router: new Router(config.urls),
       hedgeDelayMs: checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS),
@@ -116,8 +115,8 @@ export class Connection {
       transport: new Transport(config.ca),
       clock: new ClusterClock(),
     };
-    const discovery = new NodeDiscovery(session, config.clusterId.toLowerCase());
-    const connection = new Connection(session, discovery, await discovery.fetchCluster(signal), config.key);
+    const discovery = new NodeDiscovery(session, config.urls, clusterId, pinnedHash);
+    const connection = new Connection(session, discovery, await discovery.refreshCluster(signal), config.key);
     void discovery.discoverOperators();
     return connection;
   }
@@ -235,7 +234,7 @@ export class Connection {
       observeProblem: options.observeProblem,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request, options) },
-      accept: (response, { "Cuvane-Signature": signature = "" }) => {
+      accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {
         const answer = decodeResponse(response);
         if (response.status === 202 && !isPayment) {
           return new PendingChangeError(answer as Change);
@@ -254,7 +253,7 @@ export class Connection {
         }
         options.verify?.(answer as T);
         return answer as T;
-      },
+      }),
     });
     if (result instanceof PendingChangeError) {
       throw result;
@@ -281,6 +280,13 @@ export class Connection {
       ...(needsSealReceipt && { "Cuvane-Require-Receipt": "true" }),
     };
   }
+}
+
+function normalizeHash(name: string, hash: string): string {
+  if (!/^[0-9a-f]{64}$/i.test(hash)) {
+    throw new TypeError(`${name} ${formatValue(hash)} must be 64 hex digits: get it from the cluster's operators`);
+  }
+  return hash.toLowerCase();
 }
 
 /** Goes by the length of `resource`, so an undefined ID is an error and never selects the parent. */

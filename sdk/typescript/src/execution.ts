@@ -59,7 +59,7 @@ export interface Call<T> extends HttpRequest {
   /** Gets each rejection as it arrives. */
   observeProblem?: (problem: ProblemError) => void;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
-  accept: (response: HttpResponse, requestHeaders: Record<string, string>) => T;
+  accept: (response: HttpResponse, requestHeaders: Record<string, string>, nodeUrl: string) => T;
 }
 
 interface Attempt {
@@ -277,7 +277,7 @@ class Execution<T> {
         this.#retryAt = performance.now() + response.retryAfterMs;
         this.#budget?.withdrawRequest(this.#startExtraAttempt);
       }
-      const result = this.call.accept(response, headers);
+      const result = this.call.accept(response, headers, node.url);
       router.recordAnswer(node);
       if (this.call.route !== undefined) {
         router.recordLeader(this.call.route.shard, response.leaderUrl ?? node.url);

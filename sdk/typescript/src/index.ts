@@ -23,6 +23,7 @@ export {
 } from "./errors.js";
 export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js";
 export type { List, PageOptions } from "./list.js";
+export { ManifestConflictError } from "./manifestchain.js";
 export type { Purchase, Transfer } from "./purchase.js";
 export { verifySignature } from "./signature.js";
 export type * from "./types.js";

@@ -4,43 +4,23 @@ import { base64, hex } from "@scure/base";
 import { parseAddress, parseBaseAddress } from "./address.js";
 import type { TokenDomain } from "./authorization.js";
 import { formatValue } from "./errors.js";
-import { verifyEd25519 } from "./key.js";
+import { OPERATORS, THRESHOLD } from "./lineage.js";
+import type { ManifestChain } from "./manifestchain.js";
 import type { AddressProof, WalletDetails } from "./types.js";
-
-const MANIFEST_VERSION = 1;
-const THRESHOLD = 3;
+import { verifyZip215 } from "./zip215.js";
 
 export type SolanaNetwork = "mainnet" | "devnet";
 
-interface ManifestDocument {
-  version: number;
-  shard_count: number;
-  operators: { operator: number; identity_key: string }[];
-  base: { chain_id: number; token: string; token_name: string; token_version: string };
-  solana_network?: "devnet";
-}
-
-/** The description of a cluster that its ID pins. It is the root of all that the SDK verifies. */
+/** The newest manifest of a pinned cluster. It is the root of all that the SDK verifies. */
 export class Manifest {
   readonly baseToken: TokenDomain;
   readonly solanaNetwork: SolanaNetwork;
-  readonly #document: ManifestDocument;
+  readonly clusterId: string;
 
-  /** Throws unless `encoding` is the manifest that `clusterId` names. */
-  constructor(
-    readonly clusterId: string,
-    encoding: Uint8Array,
-  ) {
-    const actualId = hex.encode(sha256(encoding));
-    if (actualId !== clusterId) {
-      throw new Error(`the node's manifest has cluster ID ${actualId}, expected ${clusterId}`);
-    }
-    this.#document = JSON.parse(Buffer.from(encoding).toString()) as ManifestDocument;
-    const { version, base } = this.#document;
-    if (version !== MANIFEST_VERSION) {
-      throw new Error(`the manifest has version ${version}, expected ${MANIFEST_VERSION}`);
-    }
-    this.solanaNetwork = this.#document.solana_network ?? "mainnet";
+  constructor(readonly chain: ManifestChain) {
+    const { cluster_id, base, solana_network } = chain.newest;
+    this.clusterId = cluster_id;
+    this.solanaNetwork = solana_network ?? "mainnet";
     this.baseToken = {
       name: base.token_name,
       version: base.token_version,
@@ -50,7 +30,7 @@ export class Manifest {
   }
 
   locateShard(business: string): number {
-    return Number(Buffer.from(sha256(business)).readBigUInt64BE() % BigInt(this.#document.shard_count));
+    return Number(Buffer.from(sha256(business)).readBigUInt64BE() % BigInt(this.chain.newest.shard_count));
   }
 
   /**
@@ -65,10 +45,11 @@ export class Manifest {
       if (parseAddress(wallet.address).chain !== wallet.chain) {
         throw new Error(`${subject} is not on chain ${formatValue(wallet.chain)}`);
       }
+      this.chain.checkNewestEpoch(wallet.address_proof.epoch);
       const root = computeRoot(business, wallet);
       const unconfirmed =
         unconfirmedByRoot.get(hex.encode(root)) ?? this.#listUnconfirmedOperators(root, wallet.address_proof);
-      const operatorCount = this.#document.operators.length - unconfirmed.length;
+      const operatorCount = OPERATORS.length - unconfirmed.length;
       if (operatorCount < THRESHOLD) {
         throw new Error(`${subject} has valid signatures of ${operatorCount} operators, expected ${THRESHOLD}`);
       }
@@ -88,14 +69,18 @@ export class Manifest {
 
   /** Returns the number of distinct operators that have a valid signature on `statement`. */
   countSigners(statement: Uint8Array, signatures: AddressProof["signatures"]): number {
-    return this.#document.operators.length - this.#listMissingSigners(statement, signatures).length;
+    return OPERATORS.length - this.#listMissingSigners(statement, signatures).length;
   }
 
   #listMissingSigners(statement: Uint8Array, signatures: AddressProof["signatures"]): number[] {
-    return this.#document.operators.flatMap(({ operator, identity_key }) => {
+    const { epoch, hash, operators } = this.chain.newest;
+    // Without the prefix, the signature of a carried key would count in two epochs.
+    const prefix = epoch === 0 ? [] : [Buffer.from("cuvane-epoch-v1\n"), hex.decode(hash)];
+    const message = Buffer.concat([...prefix, statement]);
+    return operators.flatMap(({ operator, identity_key }) => {
       const signed = signatures.find((candidate) => candidate.operator === operator);
       const isValid =
-        signed !== undefined && verifyEd25519(hex.decode(identity_key), statement, base64.decode(signed.signature));
+        signed !== undefined && verifyZip215(hex.decode(identity_key), message, base64.decode(signed.signature));
       return isValid ? [] : [operator];
     });
   }

@@ -12,7 +12,7 @@ const QUORUMS = new Map([
 ]);
 
 /** The value of the header Cuvane-Receipt. */
-interface Receipt extends Pick<AddressProof, "path" | "signatures"> {
+interface Receipt extends AddressProof {
   level: string;
 }
 
@@ -36,7 +36,8 @@ export function verifyReceipt(
     if (header === undefined) {
       throw new Error("header Cuvane-Receipt is missing; the nodes may run an earlier release than this client");
     }
-    const { level, path, signatures } = JSON.parse(header) as Receipt;
+    const { epoch, level, path, signatures } = JSON.parse(header) as Receipt;
+    manifest.chain.checkNewestEpoch(epoch);
     const quorum = QUORUMS.get(level);
     if (quorum === undefined) {
       throw new Error(`level is ${formatValue(level)}, expected "applied" or "cleared"`);

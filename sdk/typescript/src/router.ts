@@ -23,6 +23,12 @@ export interface ClusterNode {
   probeLatencyMs?: number;
 }
 
+/** Returns the origin of `text`, if it has the form https://host:port. */
+export function parseNodeUrl(text: string): string | undefined {
+  const parsed = URL.parse(text);
+  return parsed?.protocol === "https:" && parsed.href === `${parsed.origin}/` ? parsed.origin : undefined;
+}
+
 /** Chooses the node for each attempt. Its knowledge is only a hint, since every node forwards. */
 export class Router {
   /** That of the latest answered probe. It is the estimate for a node that has answered none. */
@@ -108,11 +114,10 @@ export class Router {
   }
 
   #addNode(text: string): ClusterNode | undefined {
-    const parsed = URL.parse(text);
-    if (parsed?.protocol !== "https:" || parsed.href !== `${parsed.origin}/`) {
+    const url = parseNodeUrl(text);
+    if (url === undefined) {
       return undefined;
     }
-    const url = parsed.origin;
     if (!this.#nodes.has(url) && this.#nodes.size < MAX_NODE_COUNT) {
       this.#nodes.set(url, { url, chosenAt: 0, answeredAt: 0, avoidUntil: 0, probedAt: -Infinity, aliveAt: 0 });
     }

@@ -190,6 +190,8 @@ export interface Budget {
 }
 
 export interface AddressProof {
+  /** The key epoch of all the signatures. It is absent in the first, which is 0. */
+  epoch?: number;
   path: string[];
   signatures: { operator: number; signature: string }[];
 }
@@ -258,8 +260,10 @@ export interface ClusterDescription {
   operator: number;
   threshold: number;
   nodes: { operator: number; number: number; url: string }[];
-  /** The manifest in base64. Its SHA-256 hash is the cluster ID. */
+  /** The first manifest in base64. Its SHA-256 hash is the cluster ID. */
   manifest: string;
+  /** The certificate of each later manifest in base64, from epoch 1. */
+  successors?: string[];
   /** For each shard, the index in `nodes` of its last known leader, or -1. */
   leaders: number[];
   /** Unix milliseconds. It is absent unless the node hears three clocks that agree. */

@@ -36,7 +36,7 @@ test("a list of nodes is read again once it is a minute old", (context) => {
   let now = 0;
   context.mock.method(performance, "now", () => now);
   const targets: string[] = [];
-  const discovery = new NodeDiscovery(createHungSession(targets), "");
+  const discovery = new NodeDiscovery(createHungSession(targets), [], "", "");
   for (now of [59_000, 61_000, 62_000]) {
     discovery.refreshNodes();
     assert.deepEqual(targets, now < 60_000 ? [] : ["/v1/cluster"]);

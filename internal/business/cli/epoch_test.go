@@ -1,0 +1,62 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+func TestProfilePinsNewestManifest(t *testing.T) {
+	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
+	options := devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}
+	cluster := must(devcluster.Start(t.Context(), options))
+	defer func() { cluster.Close() }()
+	description := cluster.Description()
+	first := &clustertest.Epoch{PlatformKey: []byte(must(client.LoadKey(description.PlatformKeyFile)))}
+	var chainFiles []string
+	for i, node := range description.Nodes {
+		settings := must(config.Load(node.ConfigFile))
+		manifest, keys, err := settings.LoadCredentials()
+		first.Manifest, first.Identities[i] = manifest, must(keys, err).Identity
+		chainFiles = append(chainFiles, filepath.Join(filepath.Dir(settings.KeyFile), "chain.json"))
+	}
+	restartWithChain := func(epoch *clustertest.Epoch) {
+		cluster.Close()
+		for _, path := range chainFiles {
+			must(0, os.WriteFile(path, must(api.Encode(epoch.EncodeChain())), 0o600))
+		}
+		cluster = must(devcluster.Start(t.Context(), options))
+	}
+	runCommand := newCommandRunner(t, binary)
+	expectNoPin := func() {
+		t.Helper()
+		if output := runCommand(0, "profile list --json"); strings.Contains(output, "manifest_hash") {
+			t.Errorf("the profile is %s, expected no manifest_hash", output)
+		}
+	}
+	runCommand(0, "key generate admin")
+	runCommand(0, "profile set dev --key admin --business acme --dev", filepath.Join(directory, "dev.json"))
+	runCommand(0, "business create acme --admin admin")
+	expectNoPin()
+
+	second, competitor := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcc")
+	restartWithChain(second)
+	runCommand(0, "wallet list")
+	expectMatch(t, runCommand(0, "profile list --json"), fmt.Sprintf(`"manifest_hash":"%s"`, second.Manifest.ComputeHash()))
+
+	restartWithChain(competitor)
+	expectMatch(t, runCommand(9, "wallet list"), "lacks the pinned manifest.*--manifest-hash")
+	runCommand(0, "profile set dev --manifest-hash", competitor.Manifest.ComputeHash().String())
+	runCommand(0, "wallet list")
+	runCommand(0, "profile set dev --cluster-id", api.Hash{1}.String())
+	expectNoPin()
+}
