@@ -39,7 +39,7 @@ paths:
     get:
       operationId: getCluster
       tags: [cluster]
-      summary: Get the manifest, the nodes and the shards' leaders
+      summary: Get the manifests, the nodes and the shards' leaders
       security: []
       responses:
         "200":
@@ -744,7 +744,8 @@ components:
         operator: {type: integer, description: The operator of the node that answers.}
         threshold: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
-        manifest: {type: string, format: byte, description: "The canonical manifest, whose SHA-256 hash is `cluster_id`."}
+        manifest: {type: string, format: byte, description: "The canonical first manifest, whose SHA-256 hash is `cluster_id`."}
+        successors: {type: array, items: {type: string, format: byte}, description: "The certificate of each later manifest, from key epoch 1. docs/key-epochs.md says how to check them."}
         leaders: {type: array, items: {type: integer}, description: "For each shard, the index of its leader in `nodes`, or -1."}
         cluster_time: {type: integer, format: int64, description: Unix milliseconds. Absent unless the node hears three clocks that agree.}
     Node:
@@ -1044,6 +1045,7 @@ components:
       required: [path, signatures]
       description: Operators' signatures over the root of a Merkle tree of addresses. docs/api.md says how to check it.
       properties:
+        epoch: {type: integer, minimum: 1, description: The key epoch of the signatures. Absent in epoch 0.}
         path: {type: array, items: {$ref: "#/components/schemas/Hash"}}
         signatures: {type: array, minItems: 3, items: {$ref: "#/components/schemas/OperatorSignature"}}
     Receipt:
@@ -1051,6 +1053,7 @@ components:
       additionalProperties: false
       required: [level, path, signatures]
       properties:
+        epoch: {type: integer, minimum: 1, description: The key epoch of the signatures. Absent in epoch 0.}
         level: {type: string, enum: [applied, cleared], description: "`applied` needs four operators, and `cleared` three."}
         path: {type: array, items: {$ref: "#/components/schemas/Hash"}}
         signatures: {type: array, items: {$ref: "#/components/schemas/OperatorSignature"}}

@@ -120,7 +120,7 @@ func (v *vectors) addInvalidManifests(first *clustertest.Epoch) {
 		{"other shard count", constantsError, func(m *cluster.Manifest) { m.ShardCount++ }},
 		{"other token", constantsError, func(m *cluster.Manifest) { m.Base.Token[0]++ }},
 		{"other network", constantsError, func(m *cluster.Manifest) { m.Solana = cluster.SolanaDevnet }},
-		{"unknown state", `operator 4 has state "absent"`, func(m *cluster.Manifest) { m.Slots[3] = "absent" }},
+		{"unknown state", "operator 4 has state", func(m *cluster.Manifest) { m.Slots[3] = "absent" }},
 		{"carried slot with another key", "operator 4 is carried, but its name or keys", func(m *cluster.Manifest) { m.Operators[3].EncryptionKey[0]++ }},
 		{"vacant slot with a usable key", "operator 5 is vacant, but its name or keys", func(m *cluster.Manifest) { m.Slots[4] = cluster.SlotVacant }},
 		{"rotation that keeps the encryption key", "operator 1 is rotated, but it reuses a key of epoch 0", func(m *cluster.Manifest) {

@@ -129,7 +129,7 @@ test("connect requires the pinned manifest, and finds it behind a node that lags
   const nodes = [stale, stale, stale, stale, stale];
   const config = { ...(await startNodes(context, nodes)), manifestHash: currentHash.toUpperCase() };
   await assert.rejects(connect(config), /lacks the pinned manifest/);
-  await assert.rejects(connect({ ...config, manifestHash: "" }), /manifestHash "" must be 64 hex digits/);
+  await assert.rejects(connect({ ...config, manifestHash: "" }), /manifestHash '' must be 64 hex digits/);
   nodes[4] = current;
   const client = await connect(config);
   assert.equal(client.manifestHash, currentHash);
