@@ -87,7 +87,6 @@ paths:
         A platform key sends version 1, and admins send each later one. The version must be the
         current one plus one; sending the current policy again is a 200.
       parameters:
-        - $ref: "#/components/parameters/freeze_id"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BusinessPolicy"}}}
@@ -328,7 +327,6 @@ paths:
       summary: Replace a wallet's policy (admins)
       description: After the 200, no later request is signed under an older version.
       parameters:
-        - $ref: "#/components/parameters/freeze_id"
         - name: policy_schema
           in: query
           description: The set of policy keys that the client knows. 2 adds the daily fee caps. Removing a key of a later set is a 400.
@@ -601,11 +599,6 @@ components:
         A command that reaches its leader after the optional header `Cuvane-Deadline`, the cluster's time in Unix milliseconds, gets 408.
 
   parameters:
-    freeze_id:
-      name: freeze_id
-      in: query
-      description: The `freeze_id` of a 409, or of the 429 that replaces it. For 5 minutes after a repeated freeze, an edit that lifts it needs this. With 64 zeros, an edit that lifts any freeze gets that 409.
-      schema: {$ref: "#/components/schemas/Hash"}
     business: {name: business, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     wallet: {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     requestID: {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
@@ -718,9 +711,6 @@ components:
           type: string
           enum: [invalid_request, transaction_rejected, unauthenticated, forbidden, not_found, request_id_conflict, version_conflict, reconciliation_required, too_large, incomplete_request, headers_too_large, overloaded, quota_exceeded, unavailable]
         detail: {type: string, description: Names the field and the value.}
-        latest_timestamp: {type: integer, format: int64, description: For the `version_conflict` of a decision. A new decision's timestamp must exceed it.}
-        freeze_id: {$ref: "#/components/schemas/Hash"}
-        freeze_age_ms: {type: integer, format: int64, description: For the `version_conflict` of an unfreeze and the `quota_exceeded` that replaces it. The time since the freeze that `freeze_id` names.}
         cluster_time: {type: integer, format: int64, description: For `incomplete_request` after the time in the request header `Cuvane-Deadline`. Both are Unix milliseconds. Also for `transaction_rejected` and for `unauthenticated` after a timestamp has expired.}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         reason: {$ref: "#/components/schemas/Reason"}
@@ -840,6 +830,11 @@ components:
         message: {type: string, description: Describes the latest occurrence.}
         count: {type: integer, format: int64}
 
+    FreezeID:
+      allOf: [{$ref: "#/components/schemas/Hash"}]
+      description: >-
+        No part of the policy. A read of a frozen policy has it, and each later freeze changes it. An edit with it lifts
+        only that freeze, and one without lifts no repeated freeze. Otherwise the edit gets 409 `version_conflict`.
     BusinessPolicy:
       type: object
       additionalProperties: false
@@ -855,6 +850,7 @@ components:
           description: Named lists that wallet policies can refer to.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Address"}}
         frozen: {type: boolean, default: false}
+        freeze_id: {$ref: "#/components/schemas/FreezeID"}
     WalletPolicy:
       type: object
       additionalProperties: false
@@ -867,6 +863,7 @@ components:
         daily_cap: {$ref: "#/components/schemas/Amount"}
         approvals: {type: array, items: {$ref: "#/components/schemas/ApprovalTier"}}
         frozen: {type: boolean, default: false}
+        freeze_id: {$ref: "#/components/schemas/FreezeID"}
         payee_lists: {type: array, items: {$ref: "#/components/schemas/ID"}, description: Lists of the business policy whose members are also allowed.}
         payee_daily_cap: {$ref: "#/components/schemas/Amount"}
         monthly_cap: {$ref: "#/components/schemas/Amount"}

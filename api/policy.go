@@ -10,10 +10,6 @@ const (
 	PolicySchemaVersion   = 2
 )
 
-// FreezeIDParameter is the query parameter in which a policy edit names the Problem.FreezeID of the freeze
-// that it lifts. It proves that the edit was signed after that freeze. The zero Hash requests that ID and the freeze's age.
-const FreezeIDParameter = "freeze_id"
-
 // BusinessPolicy governs a business and all its wallets. A nil cap means no cap.
 type BusinessPolicy struct {
 	Version uint64 `json:"version"`
@@ -25,6 +21,9 @@ type BusinessPolicy struct {
 	// PayeeLists are named lists that wallet policies can refer to.
 	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
 	Frozen     bool                 `json:"frozen" decode:"optional"`
+	// FreezeID is no part of the policy. A read of a frozen policy sets it, and each later freeze changes it. An edit
+	// with a FreezeID lifts only that freeze, and one without lifts no repeated freeze.
+	FreezeID *Hash `json:"freeze_id,omitzero"`
 }
 
 // WalletPolicy governs one wallet. A nil cap means no cap, and any other nil field its default.
@@ -36,6 +35,8 @@ type WalletPolicy struct {
 	DailyCap        Amount         `json:"daily_cap"`
 	Approvals       []ApprovalTier `json:"approvals,omitempty"`
 	Frozen          bool           `json:"frozen" decode:"optional"`
+	// FreezeID is like [BusinessPolicy.FreezeID].
+	FreezeID *Hash `json:"freeze_id,omitzero"`
 
 	// PayeeLists names lists of the business policy whose members are allowed beside Payees.
 	PayeeLists        []string `json:"payee_lists,omitempty"`

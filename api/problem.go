@@ -55,12 +55,6 @@ type Problem struct {
 	Status int         `json:"status"`
 	Code   ProblemCode `json:"code"`
 	Detail string      `json:"detail"`
-	// LatestTimestamp accompanies the conflict of a decision with a later one. A new decision must exceed it.
-	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`
-	// FreezeID and FreezeAgeMilliseconds accompany the conflict of an unfreeze with a freeze, and the
-	// ProblemQuotaExceeded that replaces it. The age is the time since that freeze. See FreezeIDParameter.
-	FreezeID              Hash  `json:"freeze_id,omitzero"`
-	FreezeAgeMilliseconds int64 `json:"freeze_age_ms,omitzero"`
 	// ClusterTime, in Unix milliseconds, accompanies ProblemIncompleteRequest if HeaderDeadline has passed, and
 	// ProblemUnauthenticated if HeaderTimestamp has expired.
 	ClusterTime int64 `json:"cluster_time,omitzero"`

@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -19,61 +16,13 @@ const (
 	paymentPath  = walletPath + "/payments/{request_id}"
 	// keyGenerationTime is how long a healthy node may take to create wallets.
 	keyGenerationTime = 10 * time.Second
-	// maxFreezeAgeSamples bounds the copies of an edit that are sent to measure a freeze's age.
-	maxFreezeAgeSamples = 10
 )
 
 // PutBusiness creates a business, with version 1 and a platform key, or replaces its policy.
 // A nil error acknowledges the change: no later payment is signed under an older version.
 func (c *Client) PutBusiness(ctx context.Context, business string, policy api.BusinessPolicy) (*api.BusinessPolicy, error) {
 	request := c.newCall(http.MethodPut, businessPath, business).withBody(policy, api.MaxBodySize)
-	return putPolicy[api.BusinessPolicy](ctx, c, request, url.Values{})
-}
-
-type editStartKey struct{}
-
-// WithEditStart returns a context in which PutBusiness and PutWalletPolicy lift no freeze that came after
-// startedAt. The default is the start of their call, which is too late if reads or a prompt follow the admin's decision.
-func WithEditStart(ctx context.Context, startedAt time.Time) context.Context {
-	return context.WithValue(ctx, editStartKey{}, startedAt)
-}
-
-// putPolicy sends a policy edit. If that conflicts with a freeze, it sends the edit again with the freeze's ID, but
-// only if the freeze is older than the edit's start. It compares durations, so the clocks' offsets do not matter.
-// An answer's latency counts against the age, so it first resends the same signed request, whose answer needs no commit.
-func putPolicy[P any](ctx context.Context, c *Client, request *call, query url.Values) (*P, error) {
-	startedAt := time.Now()
-	request.signedAt = startedAt
-	if editStart, isSet := ctx.Value(editStartKey{}).(time.Time); isSet && !editStart.After(startedAt) {
-		startedAt = editStart
-		query.Set(api.FreezeIDParameter, api.Hash{}.String())
-	}
-	var conflict *api.Problem
-	var hasFreezeID, isUnknown bool
-	request.observeProblem = func(problem *api.Problem) {
-		if problem.FreezeID != (api.Hash{}) {
-			conflict = problem
-		}
-		if problem.FreezeAgeMilliseconds > measureElapsedTime(startedAt).Milliseconds() {
-			query.Set(api.FreezeIDParameter, problem.FreezeID.String())
-			hasFreezeID, request.signedAt = true, time.Time{}
-		}
-	}
-	for sendCount := 1; ; sendCount++ {
-		edit, isFinal := *request, hasFreezeID
-		if len(query) > 0 {
-			edit.target += "?" + query.Encode()
-		}
-		conflict = nil
-		policy, err := fetch[P](ctx, c, &edit, nil)
-		if isUnknown && getProblemCode(err) != "" {
-			err = newUnknownOutcomeError(err)
-		}
-		isUnknown = errors.Is(err, ErrOutcomeUnknown)
-		if isFinal || conflict == nil || !isUnknown && getProblemCode(err) == "" || !hasFreezeID && sendCount == maxFreezeAgeSamples {
-			return policy, err
-		}
-	}
+	return fetch[api.BusinessPolicy](ctx, c, request, nil)
 }
 
 // GetBusiness returns a business's policy.
@@ -82,7 +31,7 @@ func (c *Client) GetBusiness(ctx context.Context, business string) (*api.Busines
 }
 
 // FreezeBusiness stops all of a business's payments. One admin or a platform key suffices; lifting
-// the freeze is a PutBusiness by the admin quorum.
+// the freeze is a PutBusiness by the admin quorum, with the FreezeID of the policy that they read.
 func (c *Client) FreezeBusiness(ctx context.Context, business string) (*api.BusinessPolicy, error) {
 	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodPost, businessPath+"/freeze", business), nil)
 }
@@ -132,11 +81,12 @@ func (c *Client) GetWallet(ctx context.Context, business, wallet string) (*api.W
 // A nil error acknowledges the change: no later payment is signed under an older version.
 func (c *Client) PutWalletPolicy(ctx context.Context, business, wallet string, policy api.WalletPolicy) (*api.WalletPolicy, error) {
 	request := c.newCall(http.MethodPut, walletPath+"/policy", business, wallet).withBody(policy, api.MaxBodySize)
-	return putPolicy[api.WalletPolicy](ctx, c, request, url.Values{api.PolicySchemaParameter: {strconv.Itoa(api.PolicySchemaVersion)}})
+	request.target += fmt.Sprintf("?%s=%d", api.PolicySchemaParameter, api.PolicySchemaVersion)
+	return fetch[api.WalletPolicy](ctx, c, request, nil)
 }
 
 // FreezeWallet stops a wallet's payments. One admin suffices; lifting the freeze is a
-// PutWalletPolicy by the admin quorum.
+// PutWalletPolicy by the admin quorum, with the FreezeID of the policy that they read.
 func (c *Client) FreezeWallet(ctx context.Context, business, wallet string) (*api.WalletPolicy, error) {
 	return fetch[api.WalletPolicy](ctx, c, c.newCall(http.MethodPost, walletPath+"/freeze", business, wallet), nil)
 }

@@ -50,10 +50,6 @@ type call struct {
 	retry *call
 	// latestTimestamp is that of an earlier request, perhaps from another clock, which this one must follow.
 	latestTimestamp int64
-	// signedAt, unless zero, replaces the time of signing, so that several executions send one signature.
-	signedAt time.Time
-	// observeProblem, unless nil, gets each rejection as it arrives, on the caller's goroutine.
-	observeProblem func(*api.Problem)
 	// err is the first invalid argument. Such a call is never sent.
 	err error
 }
@@ -101,9 +97,6 @@ func (request *call) getAllowance() time.Duration {
 func (request *call) mayHaveLargeResponse() bool { return !request.isPublic && len(request.ids) < 3 }
 
 func (c *Client) signCall(request *call, now time.Time) http.Header {
-	if !request.signedAt.IsZero() {
-		now = request.signedAt
-	}
 	// No two accepted clocks differ by more than twice api.MaxClockSkew, whatever a node says.
 	timestamp := max(now.UnixMilli(), min(request.latestTimestamp, now.Add(2*api.MaxClockSkew).UnixMilli())+1)
 	text := api.AppendSigningText(nil, c.clusterID, request.method, request.target, timestamp, request.body)

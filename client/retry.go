@@ -300,9 +300,7 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 		if e.rejection == nil {
 			e.timer.Reset(rejectionTimeout)
 		}
-		if e.rejection = problem; e.request.observeProblem != nil {
-			e.request.observeProblem(problem)
-		}
+		e.rejection = problem
 		e.mayHaveApplied = e.mayHaveApplied || problem.IsExecuted || hasExpiredTimestamp(problem) // A proxy may have sent an earlier copy.
 		e.stopWaitingForBudget()
 		e.addCredit(finished)
@@ -322,11 +320,6 @@ func (e *execution) finishAttempt(finished *attempt) bool {
 func (a *attempt) isStaleRead() bool {
 	timestamp, err := strconv.ParseInt(a.header.Get(api.HeaderTimestamp), 10, 64)
 	return err == nil && !a.request.isMutation && time.Since(time.UnixMilli(timestamp)) > resignInterval
-}
-
-// measureElapsedTime also reads the wall clock, because the monotonic clock stops while the machine is suspended.
-func measureElapsedTime(startedAt time.Time) time.Duration {
-	return max(time.Since(startedAt), time.Since(startedAt.Round(0)))
 }
 
 // isNodeFailure reports whether status says only that a node could not read or serve the request.

@@ -70,8 +70,9 @@ func newFixture(t testing.TB) *fixture {
 	must(f.wallet.Pay(ctx, "small", newIntent(1), builder))
 	_, _ = f.wallet.Pay(ctx, "over-limit", newIntent(501), builder)
 	must(f.wallet.StartPayment(ctx, "rejected", newIntent(200), builder))
+	var previous api.Hash
 	for _, decision := range []api.Decision{api.DecisionApprove, api.DecisionRetract, api.DecisionReject} {
-		must(approver.DecidePayment(ctx, business, walletID, "rejected", decision, newIntent(200)))
+		previous = must(approver.ReplaceDecision(ctx, business, walletID, "rejected", decision, newIntent(200), previous)).DecisionIDs[approver.PublicKey()]
 	}
 	must(f.wallet.StartPayment(ctx, "canceled", newIntent(200), builder))
 	must(agent.CancelPayment(ctx, business, walletID, "canceled"))

@@ -30,11 +30,11 @@ func newChangeCommand() *cobra.Command {
 		}
 		return s.printResult(change, text)
 	})
-	var isConfirmed bool
+	var options unfreezeOptions
 	sign := defineRemote(&cobra.Command{
 		Use: "sign ID", Short: "Review a pending change and add your signature", Args: requireArguments(1), ValidArgsFunction: completeChange,
-	}, func(s *session, arguments []string) error { return s.signChange(arguments[0], isConfirmed) })
-	addYesFlag(sign, &isConfirmed)
+	}, func(s *session, arguments []string) error { return s.signChange(arguments[0], &options) })
+	options.addFlags(sign)
 	return newParentCommand("change", "Review and co-sign changes that need several admins", list, show, sign)
 }
 
@@ -79,7 +79,7 @@ func (s *session) formatChange(change *api.Change) (string, error) {
 	return formatFields(fields...) + "\n" + diff, err
 }
 
-func (s *session) signChange(id string, isConfirmed bool) error {
+func (s *session) signChange(id string, options *unfreezeOptions) error {
 	change, isPending, err := s.findChange(id)
 	if err != nil {
 		return err
@@ -98,19 +98,7 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 		if err := s.warnOfRecovery(); err != nil {
 			return err
 		}
-		var isUnfreeze bool
-		if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
-			if isUnfreeze, err = s.selectPolicy(change.Wallet).isFrozen(); err != nil {
-				return err
-			}
-		}
-		if err := s.confirm(isConfirmed, "Sign this change?"); err != nil {
-			return err
-		}
-		err = review.Send(s.ctx, s.client, s.business, change)
-		if isUnfreeze {
-			err = adjustExitOfUnfreeze(err)
-		}
+		err = s.confirmAndSendChange(change, options)
 	} else {
 		err = s.checkNotReplaced(change)
 	}
@@ -122,6 +110,22 @@ func (s *session) signChange(id string, isConfirmed bool) error {
 		defer s.printMessage("%s", advice)
 	}
 	return s.printOutcome(err, map[string]api.Hash{"id": change.ID}, "Change %s took effect.", abbreviateID(change.ID))
+}
+
+func (s *session) confirmAndSendChange(change *api.Change, options *unfreezeOptions) error {
+	const question = "Sign this change?"
+	send := func(freezeID *api.Hash) error { return review.Send(s.ctx, s.client, s.business, change, freezeID) }
+	if change.BusinessPolicy != nil && !change.BusinessPolicy.Frozen || change.WalletPolicy != nil && !change.WalletPolicy.Frozen {
+		if currentID, err := s.selectPolicy(change.Wallet).fetchFreezeID(); err != nil {
+			return err
+		} else if currentID != nil {
+			return s.liftFreeze(*currentID, options, question, send)
+		}
+	}
+	if err := s.confirm(options.isConfirmed, question); err != nil {
+		return err
+	}
+	return send(nil)
 }
 
 // describeNextWithdrawalStep returns the verdict as an error if the withdrawal's payment is refused or failed.

@@ -72,7 +72,7 @@ func defineLocal(command *cobra.Command, run runFunc) *cobra.Command {
 			return err
 		}
 		p := &printer{input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), messages: command.ErrOrStderr(), isJSON: *isJSON}
-		s := &session{printer: p, ctx: client.WithEditStart(command.Context(), time.Now()), store: store}
+		s := &session{printer: p, ctx: command.Context(), store: store}
 		if err = run(s, arguments); s.client != nil {
 			s.storeManifestHash()
 		}

@@ -101,9 +101,24 @@ func TestCommandDoesNotLiftAFreezeThatIsRepeatedAfterItsStart(t *testing.T) {
 		})))
 		runCommand(6, command)
 	}
+
+	sendFreeze := func() string {
+		return regexp.MustCompile(`"freeze_id":\s*"(\w+)"`).FindStringSubmatch(runCommand(0, "freeze --all --json"))[1]
+	}
+	staleID, currentID := sendFreeze(), sendFreeze()
+	if output := runCommand(0, "policy show"); strings.Contains(output, "freeze_id") {
+		t.Errorf("the policy file has the freeze's ID: %s", output)
+	}
+	if output := runCommand(6, "unfreeze --all --yes"); !strings.Contains(output, "--freeze-id") || !strings.Contains(output, currentID) {
+		t.Errorf("unfreeze printed %s, expected the flag and the ID %s", output, currentID)
+	}
+	runCommand(6, "unfreeze --all --yes --freeze-id", staleID)
+	runCommand(4, "unfreeze --all --yes --freeze-id", currentID)
+	runCommand(6, "change sign --yes --key second", changeID)
+	runCommand(0, "change sign --yes --key second --freeze-id", currentID, changeID)
 }
 
-// The answer to the first attempt is lost, and the next one gets the conflict with a later freeze.
+// A proxy loses the answer to the first copy, and the next one gets the conflict with a later freeze.
 func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 	binary, directory := devclustertest.BuildBinary(t), t.TempDir()
 	cluster := must(devcluster.Start(t.Context(), devcluster.Options{Directory: directory, Binary: binary, ShardCount: 1}))
@@ -129,7 +144,7 @@ func TestUnknownOutcomeOfAnUnfreezeWarnsAgainstARepetition(t *testing.T) {
 			response.StatusCode = problem.Status
 			return string(must(api.Encode(problem)))
 		})))
-		if output := runCommand(5, command); strings.Contains(output, "can lift that freeze") != hasWarning || strings.Contains(output, "unchanged") == hasWarning {
+		if output := runCommand(5, command); strings.Contains(output, "with --freeze-id") != hasWarning || strings.Contains(output, "unchanged") == hasWarning {
 			t.Errorf("cuvane %s printed %s, expected hasWarning to be %t", command, output, hasWarning)
 		}
 	}

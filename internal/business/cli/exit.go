@@ -79,19 +79,6 @@ func newExitError(err error) error {
 	return &exitError{exitInvalid, err}
 }
 
-// adjustExitOfUnfreeze replaces the advice for an unknown outcome, because a repetition is later than every freeze so far.
-// It also reports a conflict with a freeze that the cluster returned as quota_exceeded, because its rejection table was full.
-func adjustExitOfUnfreeze(err error) error {
-	if !errors.Is(err, client.ErrOutcomeUnknown) {
-		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemQuotaExceeded && problem.FreezeID != (api.Hash{}) {
-			return &exitError{exitConflict, fmt.Errorf("the latest freeze was %d ms ago and may be later than this command's start, so it still holds: "+
-				"ask the other admins before you lift it", problem.FreezeAgeMilliseconds)}
-		}
-		return err
-	}
-	return &exitError{exitOutcomeUnknown, fmt.Errorf("%w; first ask whether an admin has sent a freeze meanwhile, because a repetition of this command can lift that freeze", err)}
-}
-
 // adjustExitAfterEffect replaces the exit code that says that nothing changed, for a command whose earlier
 // call has taken effect or may have.
 func adjustExitAfterEffect(err error) error {

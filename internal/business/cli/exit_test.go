@@ -51,13 +51,3 @@ func TestRemovedAgentIsNotToldToRepeatTheCommand(t *testing.T) {
 		}
 	}
 }
-
-func TestUnfreezeReportsAFreezeConflictInAQuotaError(t *testing.T) {
-	for freezeID, expected := range map[api.Hash]int{{}: 13, {1}: 6} {
-		err := &client.QuotaError{Problem: &api.Problem{Code: api.ProblemQuotaExceeded, FreezeID: freezeID, FreezeAgeMilliseconds: 500}}
-		coded, _ := errors.AsType[*exitError](newExitError(adjustExitOfUnfreeze(err)))
-		if coded.GetExitCode() != expected || strings.Contains(coded.Error(), "freeze was 500 ms ago") != (expected == 6) {
-			t.Errorf("%q has exit code %d, expected %d", coded, coded.GetExitCode(), expected)
-		}
-	}
-}

@@ -124,13 +124,13 @@ func newFreezeCommand() *cobra.Command {
 }
 
 func newUnfreezeCommand() *cobra.Command {
-	var isConfirmed bool
+	var options unfreezeOptions
 	command := requireWalletOrAll(&cobra.Command{
 		Use: "unfreeze {WALLET | --all}", Short: "Lift a freeze; it needs the admin quorum",
 		Long: "Lift a freeze; it needs the admin quorum. --all lifts the business's freeze, and no wallet's own.",
 	})
-	addYesFlag(command, &isConfirmed)
+	options.addFlags(command)
 	return defineRemote(command, func(s *session, arguments []string) error {
-		return s.selectPolicy(getOptionalArgument(arguments)).unfreeze(isConfirmed)
+		return s.selectPolicy(getOptionalArgument(arguments)).unfreeze(&options)
 	})
 }

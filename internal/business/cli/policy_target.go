@@ -15,20 +15,22 @@ type policyEditor interface {
 	diff(path string, setsExitCode bool) error
 	apply(path string, baseVersion uint64) error
 	getCurrentVersion() (uint64, error)
-	isFrozen() (bool, error)
+	// fetchFreezeID returns nil unless the policy is frozen.
+	fetchFreezeID() (*api.Hash, error)
 	freeze() error
-	unfreeze(isConfirmed bool) error
+	unfreeze(options *unfreezeOptions) error
 }
 
 // policyTarget implements policyEditor for one kind of policy.
 type policyTarget[P policyfile.Policy] struct {
 	*session
-	name       string
-	get        func() (*P, error)
-	put        func(P) (*P, error)
-	sendFreeze func() (*P, error)
-	hash       func(*P) api.Hash
-	getFields  func(*P) (version *uint64, isFrozen *bool)
+	name        string
+	get         func() (*P, error)
+	put         func(P) (*P, error)
+	sendFreeze  func() (*P, error)
+	hash        func(*P) api.Hash
+	getFields   func(*P) (version *uint64, isFrozen *bool)
+	getFreezeID func(*P) **api.Hash
 }
 
 // selectPolicy returns the editor of a wallet's policy, or of the business's if wallet is empty.
@@ -40,8 +42,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 			put: func(p api.BusinessPolicy) (*api.BusinessPolicy, error) {
 				return s.client.PutBusiness(s.ctx, s.business, p)
 			},
-			sendFreeze: func() (*api.BusinessPolicy, error) { return s.client.FreezeBusiness(s.ctx, s.business) },
-			getFields:  func(p *api.BusinessPolicy) (*uint64, *bool) { return &p.Version, &p.Frozen },
+			sendFreeze:  func() (*api.BusinessPolicy, error) { return s.client.FreezeBusiness(s.ctx, s.business) },
+			getFields:   func(p *api.BusinessPolicy) (*uint64, *bool) { return &p.Version, &p.Frozen },
+			getFreezeID: func(p *api.BusinessPolicy) **api.Hash { return &p.FreezeID },
 		}
 	}
 	return &policyTarget[api.WalletPolicy]{
@@ -56,8 +59,9 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 		put: func(p api.WalletPolicy) (*api.WalletPolicy, error) {
 			return s.client.PutWalletPolicy(s.ctx, s.business, wallet, p)
 		},
-		sendFreeze: func() (*api.WalletPolicy, error) { return s.client.FreezeWallet(s.ctx, s.business, wallet) },
-		getFields:  func(p *api.WalletPolicy) (*uint64, *bool) { return &p.Version, &p.Frozen },
+		sendFreeze:  func() (*api.WalletPolicy, error) { return s.client.FreezeWallet(s.ctx, s.business, wallet) },
+		getFields:   func(p *api.WalletPolicy) (*uint64, *bool) { return &p.Version, &p.Frozen },
+		getFreezeID: func(p *api.WalletPolicy) **api.Hash { return &p.FreezeID },
 	}
 }
 
@@ -170,13 +174,12 @@ func (t *policyTarget[P]) getCurrentVersion() (uint64, error) {
 	return *version, nil
 }
 
-func (t *policyTarget[P]) isFrozen() (bool, error) {
+func (t *policyTarget[P]) fetchFreezeID() (*api.Hash, error) {
 	current, err := t.get()
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	_, isFrozen := t.getFields(current)
-	return *isFrozen, nil
+	return *t.getFreezeID(current), nil
 }
 
 func (t *policyTarget[P]) putNextVersion(edited *P) error {
@@ -191,7 +194,7 @@ func (t *policyTarget[P]) freeze() error {
 	return t.printOutcome(err, frozen, "No payment of %s is signed until `cuvane unfreeze`.", t.name)
 }
 
-func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
+func (t *policyTarget[P]) unfreeze(options *unfreezeOptions) error {
 	current, err := t.get()
 	if err != nil {
 		return err
@@ -199,6 +202,10 @@ func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
 	_, isFrozen := t.getFields(current)
 	if !*isFrozen {
 		return t.printOutcome(nil, current, "The policy of %s is not frozen.", t.name)
+	}
+	currentID := *t.getFreezeID(current)
+	if currentID == nil {
+		return fmt.Errorf("the frozen policy of %s has no freeze_id: upgrade the nodes first", t.name)
 	}
 	// The admin signs the whole policy, and one node supplied it.
 	*isFrozen = false
@@ -210,8 +217,8 @@ func (t *policyTarget[P]) unfreeze(isConfirmed bool) error {
 	if err := t.warnOfRecovery(); err != nil {
 		return err
 	}
-	if err := t.confirm(isConfirmed, "Let "+t.name+" pay again under this policy?"); err != nil {
-		return err
-	}
-	return adjustExitOfUnfreeze(t.putNextVersion(current))
+	return t.liftFreeze(*currentID, options, "Let "+t.name+" pay again under this policy?", func(freezeID *api.Hash) error {
+		*t.getFreezeID(current) = freezeID
+		return t.putNextVersion(current)
+	})
 }

@@ -205,13 +205,8 @@ func (c *Coordinator) HandleOutcome(signature *[64]byte, outcome ledger.Outcome)
 		c.gates.countUnsealed(submission.Request, -1)
 		c.endStage(StageReserve, &submission.StageStartedAt)
 	}
-	if submission.rejection != nil && outcome.Problem != nil {
-		switch outcome.Problem.Code {
-		case submission.rejection.Code:
-			outcome.Problem = submission.rejection // The log does not carry its detail.
-		case api.ProblemQuotaExceeded:
-			outcome.Problem = ledger.ReplaceRejection(submission.rejection, outcome.Problem)
-		}
+	if submission.rejection != nil && outcome.Problem != nil && outcome.Problem.Code == submission.rejection.Code {
+		outcome.Problem = submission.rejection // The log does not carry its detail.
 	}
 	if submission.earlyRound != nil {
 		submission.earlyRound.isDecided = true

@@ -120,7 +120,7 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 		if request.Kind == logformat.FreezeBusiness && !b.Policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
 			return Outcome{BusinessPolicy: &api.BusinessPolicy{Version: b.Policy.Version, Frozen: true}}
 		}
-		return Outcome{BusinessPolicy: b.Policy.BusinessPolicy}
+		return Outcome{BusinessPolicy: l.store.DescribeBusinessPolicy(b)}
 	case logformat.PutWithdrawal:
 		return Outcome{Withdrawal: request.Withdrawal}
 	case logformat.RotateAgent:
@@ -128,6 +128,6 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 	case logformat.CreateWallets:
 		return l.describeCreation(b, request)
 	default:
-		return Outcome{WalletPolicy: &l.store.LoadWallet(b, request.Wallet).Policy.WalletPolicy}
+		return Outcome{WalletPolicy: new(l.store.DescribeWalletPolicy(b, l.store.LoadWallet(b, request.Wallet)))}
 	}
 }

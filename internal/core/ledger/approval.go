@@ -27,7 +27,7 @@ func (l *Ledger) resolveDecision(request *logformat.Request) answer {
 		problem = newIntentConflict(p)
 	//guard:reject I1 TestVersion2LogsGiveTheirStates
 	case p.Phase.IsAwaiting() && !l.hasRule(rule.DecisionOrder):
-		problem = checkDecisionOrder(p, request)
+		problem = checkVoidTimestamp(p, request)
 	}
 	return answer{problem: problem, payment: p}
 }
@@ -39,30 +39,18 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	}
 	p, r := a.payment, &a.payment.Record
 	l.expireIfOverdue(p)
-	isOrdered := l.hasRule(rule.DecisionOrder) && request.Kind == logformat.DecidePayment
-	//guard:reject I3 TestApprovals only=IsAwaiting
-	if !p.Phase.IsAwaiting() {
-		if l.hasRule(rule.DecisionOrder) && p.Phase == record.PhaseSigning && l.checkNotRejected(request) == nil {
-			l.recordLateDecision(p, request)
-		}
+	//guard:reject I3 TestApprovals
+	if !p.Phase.IsReserved() {
 		return a
 	}
-	//guard:reject I1 TestRejectedRequestNeverTakesEffect
-	if problem := l.checkNotRejected(request); problem != nil {
-		return answer{problem: problem}
+	accept := l.acceptDecision
+	if !l.hasRule(rule.DecisionIDs) {
+		accept = l.acceptDecisionByTimestamp
+	}
+	if isAccepted, problem := accept(p, request); !isAccepted {
+		return answer{problem: problem, payment: p}
 	}
 	defer l.updateDecisionSize(p)
-	if isOrdered {
-		if request.Decision == api.DecisionApprove && !record.HasCaller(r.Approvals, request.Key) {
-			if problem := l.checkApprovalLimits(p, request); problem != nil {
-				return answer{problem: problem}
-			}
-		}
-		//guard:reject I1 TestOldDecisionDoesNotUndoALaterOne
-		if problem := l.orderDecision(p, request); problem != nil {
-			return answer{problem: problem}
-		}
-	}
 	if request.Decision == api.DecisionRetract {
 		l.retractApproval(p, request)
 		return a
@@ -86,7 +74,8 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 		phase, status = record.PhaseApproved, api.StatusApproved
 	}
 	if phase != p.Phase {
-		if isOrdered && phase == record.PhaseApproved {
+		l.recordExecution(request) // After a policy change, a repeated approval has this effect.
+		if l.hasRule(rule.DecisionOrder) && phase == record.PhaseApproved {
 			p.ApprovalCount++
 		}
 		l.detachPayment(p)

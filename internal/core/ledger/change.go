@@ -17,8 +17,10 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 		w = l.store.LoadWallet(b, c.Wallet)
 		defer l.handleAgentChange(w, w.Policy) // Its refusals follow the event of the change.
 	}
-	l.storeChange(b, c)
-	l.recordFrozenVersion(b, w, c)
+	wasFrozen := isTargetFrozen(b, w, c)
+	if l.storeChange(b, c); isTargetFrozen(b, w, c) {
+		l.recordFrozenVersion(b, c, wasFrozen)
+	}
 	switch c.Kind {
 	case api.ChangeCreateWallets:
 		l.createWallets(b, c.Created)

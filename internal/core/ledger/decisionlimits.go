@@ -17,6 +17,8 @@ const (
 	maxApprovalBodyBytes = 64 << 10
 	// maxApprovalCount bounds how often a payment becomes approved.
 	maxApprovalCount = 100
+	// maxDecisionCount bounds, from rule.DecisionIDs on, the decisions on one payment that store an ID and a hash.
+	maxDecisionCount = 10 * api.MaxApprovers
 	// maxRetractionBytes bounds the retractions and retracted approvals that a record keeps for auditors.
 	maxRetractionBytes = 64 << 10
 	// maxDecisionBytesPerShard bounds what an entry writes when it ends all reservations. Businesses share it by hasFairShare.

@@ -2,71 +2,128 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // signDecisionWithOffset signs a decision on payment "a" with a clock that is ahead by offset.
 func (f *fixture) signDecisionWithOffset(decision api.Decision, offset time.Duration) *logformat.Request {
-	defer func(timestamp int64) { f.timestamp = timestamp }(f.timestamp)
-	f.timestamp = f.now + offset.Milliseconds()
+	defer func(now, timestamp int64) { f.now, f.timestamp = now, timestamp }(f.now, f.timestamp)
+	f.now += offset.Milliseconds()
+	f.timestamp = f.now
 	return f.signDecision(approver1, decision)
 }
 
 func TestRetractionVoidsEveryEarlierApproval(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 300)
-	for _, offset := range []time.Duration{time.Minute, 2 * time.Minute} {
-		first, second := f.signDecisionWithOffset(api.DecisionApprove, offset), f.signDecisionWithOffset(api.DecisionApprove, offset+time.Second)
-		f.expect(f.submit(first), "approved")
-		f.expect(f.submit(second), "approved")
-		f.advance(time.Second)
-		f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
-		f.expect(f.submit(first), "version_conflict")
-		expectEqual(t, "latest timestamp", f.expect(f.submit(second), "version_conflict").Problem.LatestTimestamp, second.Timestamp)
+	var approvals []*logformat.Request
+	for _, offset := range []time.Duration{time.Minute, 2 * time.Minute, 3 * time.Minute} {
+		approvals = append(approvals, f.signDecisionWithOffset(api.DecisionApprove, offset))
+	}
+	f.expect(f.submit(approvals[0]), "approved")
+	f.expect(f.submit(approvals[1]), "approved")
+	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
+	for _, approval := range approvals {
+		f.expect(f.submit(approval), "version_conflict")
 	}
 }
 
-// The calls are delivered in a random order, with repetitions. The latest one so far must be in effect.
-func TestDecisionsOfOneClockTakeEffectInTheirOrder(t *testing.T) {
+func TestDelayedRejectionFromAFastClockUndoesNoApproval(t *testing.T) {
+	const clockError = 3 * time.Second
+	f := newFixture(t)
+	f.reserve("a", 300)
+	rejection := f.signDecisionWithOffset(api.DecisionReject, clockError)
+	f.now += 1000
+	f.expect(f.submit(f.signDecisionWithOffset(api.DecisionApprove, clockError)), "approved")
+	f.now = rejection.Timestamp
+	f.expect(f.submit(rejection), "version_conflict")
+	f.expect(f.getPayment("a"), "approved")
+}
+
+func TestDecisionOfAnotherApproverBlocksNoRejection(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("a", 300)
+	rejection := f.signDecision(approver2, api.DecisionReject)
+	f.expect(f.decide(approver1, "a", api.DecisionApprove), "approved")
+	f.expect(f.submit(rejection), "approval_rejected")
+}
+
+func TestDecisionIDOutlastsTheRemovalOfItsApprover(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("a", 300)
+	approval := f.signDecision(approver2, api.DecisionApprove)
+	f.decide(approver2, "a", api.DecisionRetract)
+	f.replaceApprovers(0, 0)
+	expectEqual(t, "ID count", len(f.getPayment("a").Payment.DecisionIDs), 0)
+	f.decide(approver1, "a", api.DecisionRetract)
+	f.editBusiness(func(p *api.BusinessPolicy) { p.Approvers = listKeys(approver2) })
+	f.expect(f.submit(approval), "version_conflict")
+}
+
+func TestDelayedStopDuringSigningHasNoEffect(t *testing.T) {
+	f := newFixture(t)
+	f.reserve("a", 300)
+	rejection := f.signDecision(approver1, api.DecisionReject)
+	f.decide(approver1, "a", api.DecisionApprove)
+	f.expect(f.reserve("a", 300), "signing")
+	f.expect(f.submit(rejection), "version_conflict")
+	f.advance(time.Minute)
+	f.expect(f.getPayment("a"), "approved")
+}
+
+// The approver reads and signs at random times and with random clocks. Its calls are delayed and repeated.
+func TestOnlyTheSuccessorOfTheLatestDecisionTakesEffect(t *testing.T) {
 	statuses := map[api.Decision]string{api.DecisionApprove: "approved", api.DecisionRetract: "pending_approval", api.DecisionReject: "approval_rejected"}
-	decisions := []api.Decision{api.DecisionApprove, api.DecisionApprove, api.DecisionRetract, api.DecisionRetract, api.DecisionReject}
+	decisions := append(slices.Repeat([]api.Decision{api.DecisionApprove, api.DecisionRetract}, 4), api.DecisionReject)
 	for seed := range uint64(60) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		f.reserve("a", 300)
-		var calls []*logformat.Request
-		for range 6 {
-			f.now += 10 + random.Int64N(2000)
-			calls = append(calls, f.signDecisionWithOffset(decisions[random.IntN(len(decisions))], time.Duration(seed%2)*time.Minute))
+		var calls, executed []*logformat.Request
+		executedCountAtRead, status := map[*logformat.Request]int{}, "pending_approval"
+		for step := 0; step < 20 && status != "approval_rejected"; step++ {
+			call := f.signDecisionWithOffset(decisions[random.IntN(len(decisions))], time.Duration(1000*random.IntN(480)-240_000+step)*time.Millisecond)
+			calls, executedCountAtRead[call] = append(calls, call), len(executed)
+			if random.IntN(3) > 0 {
+				call = calls[random.IntN(len(calls))]
+			}
+			outcome := f.submit(call)
+			if executedCountAtRead[call] == len(executed) {
+				executed, status = append(executed, call), statuses[call.Decision]
+			}
+			if f.expect(f.getPayment("a"), status); outcome.Problem == nil {
+				f.expect(outcome, statuses[call.Decision])
+			}
 		}
-		for latest, deliveryCount := 0, 0; deliveryCount < 12 && !f.getPayment("a").Payment.Status.IsFinal(); deliveryCount++ {
-			index := random.IntN(len(calls))
-			f.submit(calls[index])
-			latest = max(latest, index)
-			f.expect(f.getPayment("a"), statuses[calls[latest].Decision])
+		for _, call := range calls {
+			expectEqual(t, "HasExecuted", must(f.HasExecuted(call)), slices.Contains(executed, call))
 		}
 	}
 }
 
-func TestRetractionOfEntryVersion2StaysInForce(t *testing.T) {
-	f, upgraded := newFixture(t), newEmptyFixture(t, 1)
+func TestRetractionOfAnEarlierEntryVersionStaysInForce(t *testing.T) {
+	f := newFixture(t)
 	f.reserve("a", 300)
 	approval := f.signDecisionWithOffset(api.DecisionApprove, time.Minute)
 	f.submit(approval)
 	f.decide(approver1, "a", api.DecisionRetract)
-	for _, entry := range f.entries {
-		upgraded.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
+	for _, version := range []logformat.EntryVersion{logformat.EntryVersion2, logformat.EntryVersion3} {
+		upgraded := newEmptyFixture(t, 1)
+		for _, entry := range f.entries {
+			upgraded.applyEntry(append([]byte{byte(version)}, entry[1:]...))
+		}
+		upgraded.apply(nil)
+		upgraded.expect(upgraded.submit(approval), "version_conflict")
+		expectEqual(t, "HasExecuted", must(upgraded.HasExecuted(approval)), true)
+		upgraded.expect(upgraded.decide(approver1, "a", api.DecisionApprove), "approved")
 	}
-	upgraded.apply(nil)
-	upgraded.expect(upgraded.submit(approval), "version_conflict")
 }
 
 func (f *fixture) replaceApprovers(generation, count int) (approvers []actor) {
@@ -79,7 +136,7 @@ func (f *fixture) replaceApprovers(generation, count int) (approvers []actor) {
 
 func (f *fixture) decideWithPadding(caller actor, decision api.Decision, paddingSize int) Outcome {
 	body := must(api.Encode(api.DecisionRequest{Decision: decision, Intent: f.getPayment("a").Payment.Intent}))
-	return f.submit(f.signBody(caller, "POST", "/wallets/w/payments/a/approvals", append(body, bytes.Repeat([]byte{' '}, paddingSize)...)))
+	return f.submit(f.signBody(caller, "POST", f.getDecisionPath(caller, "a"), append(body, bytes.Repeat([]byte{' '}, paddingSize)...)))
 }
 
 func TestRetractionsDoNotGrowAPaymentsRecord(t *testing.T) {
@@ -116,23 +173,18 @@ func TestApprovalsOfAPaymentAreBounded(t *testing.T) {
 	f.expect(f.decide(approver1, "a", api.DecisionReject), "approval_rejected")
 }
 
-func TestRecentDecidersAreBounded(t *testing.T) {
+func TestDecisionsOfAPaymentAreBounded(t *testing.T) {
 	f := newFixture(t)
 	f.mirror = nil
 	f.reserve("a", 300)
-	f.decide(approver1, "a", api.DecisionApprove)
-	f.advance(2 * api.MaxClockSkew)
-	const generationSize = 50
-	for generation := range maxRecentDeciders / generationSize {
-		for _, approver := range f.replaceApprovers(generation, generationSize) {
-			f.expect(f.decide(approver, "a", api.DecisionRetract), "approved")
-		}
+	for range maxDecisionCount {
+		f.expect(f.decide(approver1, "a", api.DecisionApprove), "approved")
 	}
-	late := f.replaceApprovers(-1, 1)[0]
-	f.expect(f.decide(late, "a", api.DecisionApprove), "quota_exceeded")
+	f.expect(f.decide(approver2, "a", api.DecisionApprove), "too_large")
+	f.expect(f.decide(approver2, "a", api.DecisionRetract), "approved")
+	expectEqual(t, "decision count", f.ListOpenPayments()[0].GetDecisionCount(), maxDecisionCount)
 	f.expect(f.decide(approver1, "a", api.DecisionRetract), "pending_approval")
-	f.advance(2 * api.MaxClockSkew)
-	f.expect(f.decide(late, "a", api.DecisionApprove), "approved")
+	f.expect(f.decide(approver2, "a", api.DecisionReject), "approval_rejected")
 }
 
 func TestDecisionsOfAShardAreBounded(t *testing.T) {
@@ -152,21 +204,6 @@ func TestDecisionsOfAShardAreBounded(t *testing.T) {
 	expectEqual(t, "size after the retraction", f.decisionSize, otherSize)
 }
 
-func TestDisplacedDecisionOfEntryVersion2CountsAsExecuted(t *testing.T) {
-	f, upgraded := newFixture(t), newEmptyFixture(t, 1)
-	f.reserve("a", 300)
-	approval := f.signDecision(approver1, api.DecisionApprove)
-	f.expect(f.submit(approval), "approved")
-	for _, decision := range []api.Decision{api.DecisionRetract, api.DecisionApprove, api.DecisionRetract} {
-		f.decide(approver1, "a", decision)
-	}
-	for _, entry := range f.entries {
-		upgraded.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
-	}
-	upgraded.apply(nil)
-	expectEqual(t, "HasExecuted", must(upgraded.HasExecuted(approval)), true)
-}
-
 func TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted(t *testing.T) {
 	f := newFixture(t)
 	f.reserve("a", 300)
@@ -179,9 +216,5 @@ func TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted(t *testing.T) {
 	}
 	expectEqual(t, "HasExecuted of the open payment", must(f.HasExecuted(approval)), true)
 	f.expect(f.call(admin1, "DELETE", "/wallets/w/payments/a", nil), "canceled")
-	var violation error
-	if !must(f.HasExecuted(approval)) {
-		violation = errors.New("HasExecuted is false for an approval that took effect")
-	}
-	knownbug.ExpectFailure(t, violation)
+	expectEqual(t, "HasExecuted of the final payment", must(f.HasExecuted(approval)), true)
 }

@@ -236,7 +236,7 @@ func (f *fixture) submit(request *logformat.Request) Outcome {
 	f.t.Helper()
 	predicted, done, err := f.predictOutcome(request)
 	f.check(err)
-	predicted.IsProvisional, predicted.IsLateFreezeConflict = false, IsFreezeConflict(predicted.Problem)
+	predicted.IsProvisional = false
 	isSameTime := f.now == f.GetHead().Time
 	f.apply(f.AppendRequest(nil, request))
 	outcome := f.outcomes[request.Signature]
@@ -347,14 +347,14 @@ func (f *fixture) expectBudget(signed, reserved api.Amount) {
 // editWallet sends the next version of the policy of "w".
 func (f *fixture) editWallet(edit func(*api.WalletPolicy)) Outcome {
 	document := f.getWallet("w").Policy
-	document.Version++
+	document.Version, document.FreezeID = document.Version+1, nil // Some tests replay the edit in an earlier entry version.
 	edit(&document)
 	return f.call(admin1, "PUT", "/wallets/w/policy", document)
 }
 
 func (f *fixture) editBusiness(edit func(*api.BusinessPolicy)) Outcome {
 	document := *must(f.GetBusiness(admin1.key, "acme", f.now))
-	document.Version++
+	document.Version, document.FreezeID = document.Version+1, nil // Some tests replay the edit in an earlier entry version.
 	edit(&document)
 	return f.call(admin1, "PUT", "", document)
 }
@@ -379,7 +379,16 @@ func (f *fixture) reserve(requestID string, amount api.Amount) Outcome {
 func (f *fixture) decide(caller actor, requestID string, decision api.Decision) Outcome {
 	f.t.Helper()
 	body := api.DecisionRequest{Decision: decision, Intent: f.getPayment(requestID).Payment.Intent}
-	return f.call(caller, "POST", "/wallets/w/payments/"+requestID+"/approvals", body)
+	return f.call(caller, "POST", f.getDecisionPath(caller, requestID), body)
+}
+
+// getDecisionPath names caller's latest decision, if any.
+func (f *fixture) getDecisionPath(caller actor, requestID string) string {
+	path := "/wallets/w/payments/" + requestID + "/approvals"
+	if id, found := f.getPayment(requestID).Payment.DecisionIDs[caller.key]; found {
+		return path + "?previous=" + id.String()
+	}
+	return path
 }
 
 func newSeal(p *Payment) logformat.Seal {

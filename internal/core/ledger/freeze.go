@@ -1,8 +1,7 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -20,7 +19,7 @@ func isFreeze(request *logformat.Request) bool {
 	return request.Kind == logformat.FreezeBusiness || request.Kind == logformat.FreezeWallet
 }
 
-// IsFrozenPolicy reports whether request is an edit whose policy is frozen.
+// isFrozenPolicy reports whether request is an edit whose policy is frozen.
 func isFrozenPolicy(request *logformat.Request) bool {
 	return request.BusinessPolicy != nil && request.BusinessPolicy.Frozen || request.WalletPolicy != nil && request.WalletPolicy.Frozen
 }
@@ -52,6 +51,11 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 		w := l.store.LoadWallet(b, request.Wallet)
 		kind, version, isFrozen, policySequence = api.ChangeWalletPolicy, w.Policy.Version, w.Policy.Frozen, w.LastChange
 	}
+	if isFrozen {
+		renewal := record.FreezeRenewal{Version: version, LogTime: l.meta.Head.Time, ID: hashSignature(request)}
+		//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
+		l.store.Set(l.store.MakeFreezeRenewalKey(b, request.Wallet), renewal.Append(nil))
+	}
 	//guard:reject I5 TestFreezeOfAFrozenTargetEndsWithdrawals TestFreezeTakesOneAdminAndLiftingTheQuorum
 	if !isFrozen || b.GetLastChange(api.ChangeWithdrawal) > policySequence {
 		c := l.newFreezeChange(b, request.Wallet)
@@ -59,9 +63,6 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 		l.commitChange(b, c)
 		return
 	}
-	renewal := record.FreezeRenewal{Version: version, LogTime: l.meta.Head.Time, ID: sha256.Sum256(request.Signature[:])}
-	//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
-	l.store.Set(l.makeFreezeRenewalKey(b, request.Wallet), renewal.Append(nil))
 	proposalCount := len(b.Proposals)
 	//guard:effect I5 TestRenewedFreezeVoidsPendingVotesToLiftIt
 	l.removeProposals(b, func(p *record.Proposal) bool {
@@ -72,53 +73,53 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 	}
 }
 
-// recordFrozenVersion stores the time of c, a change that has taken effect, if it is a frozen policy. w is c's wallet or nil.
-func (l *Ledger) recordFrozenVersion(b *state.Business, w *state.Wallet, c *record.Change) {
-	isFrozen := c.Kind == api.ChangeBusinessPolicy && b.Policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.Policy.Frozen
-	if isFrozen && l.hasRule(rule.FreezeRenewal) {
+// isTargetFrozen reports whether c replaces a policy, and the one in force is frozen. w is c's wallet or nil.
+func isTargetFrozen(b *state.Business, w *state.Wallet, c *record.Change) bool {
+	return c.Kind == api.ChangeBusinessPolicy && b.Policy != nil && b.Policy.Frozen || c.Kind == api.ChangeWalletPolicy && w.Policy.Frozen
+}
+
+// recordFrozenVersion takes c, a frozen policy that has taken effect. From rule.FreezeIDs on, one that follows a frozen
+// policy keeps the freeze's ID.
+func (l *Ledger) recordFrozenVersion(b *state.Business, c *record.Change, wasFrozen bool) {
+	//guard:require I5 TestOnlyARepeatedFreezeNeedsItsID only=wasFrozen
+	if l.hasRule(rule.FreezeRenewal) && (!wasFrozen || !l.hasRule(rule.FreezeIDs)) {
 		renewal := record.FreezeRenewal{LogTime: l.meta.Head.Time, ID: c.ID, StampLag: l.stampLag}
-		//guard:effect I5 TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze
-		l.store.Set(l.makeFreezeRenewalKey(b, c.Wallet), renewal.Append(nil))
+		l.store.Set(l.store.MakeFreezeRenewalKey(b, c.Wallet), renewal.Append(nil))
 	}
 }
 
-// makeFreezeRenewalKey returns the key for a wallet's policy, or for b's if walletID is empty.
-func (l *Ledger) makeFreezeRenewalKey(b *state.Business, walletID string) []byte {
-	return l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixFreezeRenewal, state.WalletKey{BusinessNumber: b.Number, ID: walletID}, ""))
+// getFreezeID returns that of a policy edit, or nil.
+func getFreezeID(request *logformat.Request) *api.Hash {
+	switch {
+	case request.BusinessPolicy != nil:
+		return request.BusinessPolicy.FreezeID
+	case request.WalletPolicy != nil:
+		return request.WalletPolicy.FreezeID
+	}
+	return nil
 }
 
-// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that may have come after it
-// was signed. The edit is provably later if it has the freeze's ID, or a timestamp that no accepted clock showed then.
-// An edit with api.FreezeIDParameter began before it was signed, so neither its timestamp nor its version proves that.
+func hasFreezeID(request *logformat.Request) bool {
+	return getFreezeID(request) != nil || slices.ContainsFunc(request.Wallets, func(w api.NewWallet) bool { return w.Policy.FreezeID != nil })
+}
+
+// checkFreezeOrder returns a problem if an edit of currentVersion would lift a freeze that its sender may not have seen.
+// The edit's version proves that it has seen the first freeze, but a repeated one needs its ID.
 func (l *Ledger) checkFreezeOrder(b *state.Business, request *logformat.Request, currentVersion uint64, isFrozen bool) *api.Problem {
 	if !isFrozen || isFrozenPolicy(request) {
 		return nil
 	}
-	var renewal record.FreezeRenewal
-	l.store.Decode(l.makeFreezeRenewalKey(b, request.Wallet), renewal.Read)
-	maxTimestamp := renewal.LogTime + api.MaxClockSkew.Milliseconds()
-	isSignedLater := renewal.Version != currentVersion || request.Timestamp > maxTimestamp
-	age := max(l.meta.Head.Time, l.clusterTime) - renewal.LogTime
-	hasAge := age > 0
-	if stamp := renewal.LogTime - renewal.StampLag; !hasAge && l.clusterTime != 0 && l.clusterTime >= stamp {
-		age, hasAge = l.clusterTime-stamp, true // Log time stands still while it is ahead of the clocks.
+	if !l.hasRule(rule.FreezeIDs) {
+		return l.checkFreezeTime(b, request, currentVersion)
 	}
-	if renewal == (record.FreezeRenewal{}) || isSignedLater && (!hasAge || !request.HasFreezeIDParameter()) {
-		return nil
+	currentID, isRepeated := l.store.LoadFreezeID(b, request.Wallet)
+	switch sentID := getFreezeID(request); {
+	//guard:reject I5 TestOnlyARepeatedFreezeNeedsItsID
+	case sentID == nil && isRepeated:
+		return api.NewProblem(api.ProblemVersionConflict, "an admin has repeated the freeze, so the edit that lifts it needs the freeze_id of the policy in force")
+	//guard:reject I5 TestDelayedVoteDoesNotLiftARenewedFreeze
+	case sentID != nil && *sentID != currentID:
+		return api.NewProblem(api.ProblemVersionConflict, "freeze_id %s is not that of the latest freeze: ask the other admins before you lift that one", sentID)
 	}
-	//guard:require I5 TestDelayedVoteDoesNotLiftARenewedFreeze
-	if request.HasFreezeID(renewal.ID) {
-		return nil
-	}
-	problem := api.NewProblem(api.ProblemVersionConflict, "the latest freeze was %d ms ago, perhaps after this change began: to lift it, send the change again", age)
-	if !request.HasFreezeIDParameter() {
-		problem.Detail += fmt.Sprintf("; a client that does not send the query %s must first wait %d s", api.FreezeIDParameter, (maxTimestamp-request.Timestamp)/1000+1)
-	}
-	problem.FreezeID, problem.FreezeAgeMilliseconds = renewal.ID, age
-	return problem
-}
-
-// IsFreezeConflict reports whether problem, which may be nil, rejects an edit for lack of a freeze's ID.
-func IsFreezeConflict(problem *api.Problem) bool {
-	return problem != nil && problem.FreezeID != api.Hash{}
+	return nil
 }

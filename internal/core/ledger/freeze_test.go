@@ -1,36 +1,36 @@
 package ledger
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 var freezePaths = []string{"/freeze", "/wallets/w/freeze"}
 
-// signUnfreeze returns a vote to lift the freeze that freezePath makes. It has the ID of the latest renewal, if any.
+// signUnfreeze returns a vote to lift the freeze that freezePath makes, with its current ID.
 func (f *fixture) signUnfreeze(caller actor, freezePath string) *logformat.Request {
-	vote := f.signUnfreezeWithQuery(caller, freezePath, "")
-	if problem := f.checkChange(vote).Problem; problem != nil && problem.FreezeID != (api.Hash{}) {
-		return f.signUnfreezeWithQuery(caller, freezePath, "?freeze_id="+problem.FreezeID.String())
-	}
-	return vote
+	return f.signNextVersion(caller, freezePath, func(isFrozen *bool, _ **api.Hash) { *isFrozen = false })
 }
 
-func (f *fixture) signUnfreezeWithQuery(caller actor, freezePath, query string) *logformat.Request {
+func (f *fixture) signUnfreezeWithoutID(freezePath string) *logformat.Request {
+	return f.signNextVersion(admin1, freezePath, func(isFrozen *bool, freezeID **api.Hash) { *isFrozen, *freezeID = false, nil })
+}
+
+func (f *fixture) signNextVersion(caller actor, freezePath string, edit func(isFrozen *bool, freezeID **api.Hash)) *logformat.Request {
 	if freezePath == "/freeze" {
 		document := *must(f.GetBusiness(admin1.key, "acme", f.now))
-		document.Version, document.Frozen = document.Version+1, false
-		return f.sign(caller, "PUT", query, document)
+		document.Version++
+		edit(&document.Frozen, &document.FreezeID)
+		return f.sign(caller, "PUT", "", document)
 	}
 	document := f.getWallet("w").Policy
-	document.Version, document.Frozen = document.Version+1, false
-	return f.sign(caller, "PUT", "/wallets/w/policy"+query, document)
+	document.Version++
+	edit(&document.Frozen, &document.FreezeID)
+	return f.sign(caller, "PUT", "/wallets/w/policy", document)
 }
 
 func TestFreezeOfAFrozenTargetEndsWithdrawals(t *testing.T) {
@@ -115,38 +115,6 @@ func TestFreezeFromASlowClockStopsADelayedVote(t *testing.T) {
 	f.expect(f.submit(slowUnfreeze), "ok")
 }
 
-// The age must grow in an idle shard too, because the SDKs compare it with the duration of their call.
-func TestEachCopyOfAnUnfreezeGetsTheFreezeID(t *testing.T) {
-	for _, path := range freezePaths {
-		f := newFixture(t)
-		f.expect(f.call(admin2, "POST", path, nil), "ok")
-		f.expect(f.call(admin2, "POST", path, nil), "ok")
-		vote := f.signUnfreezeWithQuery(admin1, path, "")
-		for index, age := range []int64{1000, 7000} {
-			outcome, isDone, err := f.Precheck(vote, f.now+age)
-			f.check(err)
-			if !isDone || outcome.Problem.FreezeID == (api.Hash{}) || outcome.Problem.FreezeAgeMilliseconds != age || outcome.IsProvisional != (index == 0) {
-				t.Errorf("copy %d has the outcome %+v, expected a freeze ID and the age %d", index, outcome, age)
-			}
-			f.apply(logformat.AppendRejection(nil, vote, api.ProblemVersionConflict))
-		}
-	}
-}
-
-func TestUnfreezeWithoutAFreezeIDWaitsForTheClockSkew(t *testing.T) {
-	f := newFixture(t)
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	f.advance(209_500 * time.Millisecond)
-	problem := f.expect(f.submit(f.signUnfreezeWithQuery(admin1, "/freeze", "")), "version_conflict").Problem
-	if !strings.Contains(problem.Detail, "wait 91 s") {
-		t.Errorf("the detail is %q, expected a wait of 91 s", problem.Detail)
-	}
-	expectEqual(t, "age", problem.FreezeAgeMilliseconds, 209_500)
-	f.advance(91 * time.Second)
-	f.expect(f.submit(f.signUnfreezeWithQuery(admin1, "/freeze", "")), "ok")
-}
-
 func TestReplayedFreezeHasNoSecondEffect(t *testing.T) {
 	for _, path := range freezePaths {
 		f := newQuorumFixture(t)
@@ -222,99 +190,51 @@ func TestRepeatedFreezesStoreNoPolicy(t *testing.T) {
 	}
 }
 
-var zeroFreezeIDQuery = "?freeze_id=" + api.Hash{}.String()
-
-func TestUnfreezeWithAZeroFreezeIDGetsTheAgeOfTheLatestFreeze(t *testing.T) {
+func TestOnlyARepeatedFreezeNeedsItsID(t *testing.T) {
 	for _, path := range freezePaths {
-		for name, prepareTarget := range map[string]func(*fixture){
-			"renewal":          func(*fixture) {},
-			"after withdrawal": func(f *fixture) { f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok") },
-			"after unfreeze":   func(f *fixture) { f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "")), "ok") },
+		for name, test := range map[string]struct {
+			makesVersion, isEdited bool
+			clockStep              time.Duration
+		}{
+			"an hour later":               {clockStep: time.Hour},
+			"new version and a step back": {makesVersion: true, clockStep: -time.Minute},
+			"edited while frozen":         {isEdited: true},
 		} {
 			t.Run(name+path, func(t *testing.T) {
 				f := newFixture(t)
 				f.expect(f.call(admin2, "POST", path, nil), "ok")
-				prepareTarget(f)
-				f.advance(time.Minute)
+				if test.makesVersion {
+					f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok")
+				}
 				f.expect(f.call(admin2, "POST", path, nil), "ok")
-				f.advance(time.Hour)
-				problem := f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery)), "version_conflict").Problem
-				expectEqual(t, "age in seconds", problem.FreezeAgeMilliseconds/1000, 3600)
-				f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+problem.FreezeID.String())), "ok")
-				f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery)), "ok") // The target is not frozen.
+				if test.isEdited {
+					f.expect(f.submit(f.signNextVersion(admin1, path, func(*bool, **api.Hash) {})), "ok")
+				}
+				f.advance(test.clockStep)
+				f.expect(f.submit(f.signUnfreezeWithoutID(path)), "version_conflict")
+				f.expect(f.submit(f.signUnfreeze(admin1, path)), "ok")
+
+				f.expect(f.call(admin2, "POST", path, nil), "ok")
+				f.expect(f.submit(f.signUnfreezeWithoutID(path)), "ok")
+				f.expect(f.reserve("a", 1), "signing")
 			})
 		}
 	}
 }
 
-func TestFrozenVersionHasAnAgeWhileLogTimeIsAheadOfTheClocks(t *testing.T) {
+func TestFreezeOfEntryVersion3HasAnIDOnlyAfterTheSwitch(t *testing.T) {
 	for _, path := range freezePaths {
-		f := newFixture(t)
-		f.now -= time.Minute.Milliseconds()
+		f, old := newFixture(t), newEmptyFixture(t, 1)
 		f.expect(f.call(admin2, "POST", path, nil), "ok")
-		var freezeID api.Hash
-		for _, age := range []int64{0, 7000, 59_000} {
-			outcome, _, err := f.Precheck(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery), f.now+age)
-			f.check(err)
-			if !IsFreezeConflict(outcome.Problem) || outcome.Problem.FreezeAgeMilliseconds != age {
-				t.Fatalf("the problem is %+v, expected a freeze ID and the age %d", outcome.Problem, age)
-			}
-			freezeID = outcome.Problem.FreezeID
-		}
-		f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+freezeID.String())), "ok")
-	}
-}
-
-func TestFrozenVersionHasAnAgeAfterALaterStepBack(t *testing.T) {
-	f := newFixture(t)
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	outcome, _, err := f.Precheck(f.signUnfreezeWithQuery(admin1, "/freeze", zeroFreezeIDQuery), f.now-time.Minute.Milliseconds())
-	f.check(err)
-	var violation error
-	if !IsFreezeConflict(outcome.Problem) {
-		violation = errors.New("the unfreeze is admitted without a comparison of its start with the freeze's age")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestFreezeConflictInApplyIsMarkedAsLate(t *testing.T) {
-	f := newFixture(t)
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	vote := f.signUnfreezeWithQuery(admin1, "/freeze", "")
-	f.apply(f.AppendRequest(nil, vote))
-	expectEqual(t, "IsLateFreezeConflict", f.outcomes[vote.Signature].IsLateFreezeConflict, true)
-}
-
-func TestUnfreezeNeedsNoRoomInTheRejectionTable(t *testing.T) {
-	for _, path := range freezePaths {
-		f := newFixture(t)
 		f.expect(f.call(admin2, "POST", path, nil), "ok")
-		for index := 0; f.rejections.hasRoom(admin1.key, f.store.LoadBusiness("acme").Number); index++ {
-			request := f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+api.Hash{1, byte(index), byte(index >> 8)}.String())
-			f.apply(logformat.AppendRejection(nil, request, api.ProblemVersionConflict))
+		withoutID, unfreeze := f.signUnfreezeWithoutID(path), f.signUnfreeze(admin1, path)
+		f.expect(f.submit(unfreeze), "ok")
+		for _, entry := range f.entries {
+			old.applyEntry(append([]byte{byte(logformat.EntryVersion3)}, entry[1:]...))
 		}
-		outcome, isDone, err := f.Precheck(f.signUnfreezeWithQuery(admin1, path, zeroFreezeIDQuery), f.now+1000)
-		f.check(err)
-		problem := outcome.Problem
-		if !isDone || outcome.IsProvisional || !IsFreezeConflict(problem) || problem.Code != api.ProblemQuotaExceeded || problem.FreezeAgeMilliseconds < 1000 {
-			t.Fatalf("the outcome is %+v, expected quota_exceeded with the freeze's ID and age", outcome)
-		}
-		f.expect(f.submit(f.signUnfreezeWithQuery(admin1, path, "?freeze_id="+problem.FreezeID.String())), "ok")
-	}
-}
-
-func TestLateFreezeConflictNeedsNoRoomInTheRejectionTable(t *testing.T) {
-	f := newFixture(t)
-	f.expect(f.call(admin2, "POST", "/freeze", nil), "ok")
-	f.advance(time.Second)
-	var problem *api.Problem
-	for range MaxRejectionsPerKey + 1 {
-		vote := f.signUnfreezeWithQuery(admin1, "/freeze", zeroFreezeIDQuery)
-		f.apply(f.AppendRequest(nil, vote))
-		problem = f.outcomes[vote.Signature].Problem
-	}
-	if !IsFreezeConflict(problem) || problem.Code != api.ProblemQuotaExceeded || problem.FreezeAgeMilliseconds != 1000 {
-		t.Errorf("the problem is %+v, expected quota_exceeded with the freeze's ID and age", problem)
+		expectEqual(t, "outcome count of the malformed edit", len(old.outcomes), 0)
+		old.apply(nil)
+		old.expect(old.submit(withoutID), "version_conflict")
+		old.expect(old.submit(unfreeze), "ok")
 	}
 }

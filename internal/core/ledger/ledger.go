@@ -174,8 +174,11 @@ func (l *Ledger) upgradeState(previous logformat.EntryVersion) {
 	isNew := func(r rule.Rule) bool { return l.hasRule(r) && !previous.Has(r) }
 	l.updateDeadlines(nil)
 	if isNew(rule.DecisionOrder) {
-		//guard:effect I1 TestRetractionOfEntryVersion2StaysInForce
 		l.deriveDecisionTimes()
+	}
+	if isNew(rule.DecisionIDs) {
+		//guard:effect I1 TestRetractionOfAnEarlierEntryVersionStaysInForce
+		l.deriveDecisionIDs()
 	}
 	if isNew(rule.VerifiedRecords) {
 		l.markUnverifiedEvents()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type modelPayment struct {
 	approvers                   []api.Key
 	expiresAt, approvalDeadline int64
 	sealedAt                    int64
+	decisionIDs                 map[api.Key]api.Hash
 	hasLateStop                 bool
 }
 
@@ -172,7 +174,7 @@ func (m *model) applyPut(r *logformat.Request) string {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
 		return "forbidden"
 	case p == nil:
-		p = &modelPayment{request: r, agent: r.Key}
+		p = &modelPayment{request: r, agent: r.Key, decisionIDs: map[api.Key]api.Hash{}}
 		m.payments = append(m.payments, p)
 		m.evaluate(p)
 	case p.request.Intent != r.Intent || p.state != "approved" && !slices.Equal(p.request.Transaction, r.Transaction):
@@ -186,9 +188,13 @@ func (m *model) applyPut(r *logformat.Request) string {
 
 func (m *model) applyDecision(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
+	isRepeated := r.Decision == api.DecisionApprove && slices.Contains(p.approvers, r.Key) && r.ReplacesDecision(api.Hash{})
+	canApply := p.isAwaiting() || p.state == "signing" && r.Decision == api.DecisionReject && !p.hasLateStop
 	switch {
 	case r.Kind == logformat.DecidePayment && !slices.Contains(m.business.Approvers, r.Key):
 		return "forbidden"
+	case r.Kind == logformat.DecidePayment && canApply && !isRepeated && !r.ReplacesDecision(p.decisionIDs[r.Key]):
+		return "version_conflict"
 	case !p.isAwaiting():
 		p.hasLateStop = p.hasLateStop || r.Decision != api.DecisionApprove
 	case r.Kind == logformat.CancelPayment:
@@ -196,6 +202,9 @@ func (m *model) applyDecision(r *logformat.Request) string {
 	case r.Decision == api.DecisionReject:
 		p.state = "approval_rejected"
 	default:
+		if !isRepeated {
+			p.decisionIDs[r.Key] = sha256.Sum256(r.Signature[:])
+		}
 		if !slices.Contains(p.approvers, r.Key) {
 			p.approvers = append(p.approvers, r.Key)
 		}

@@ -59,9 +59,7 @@ type Outcome struct {
 	// it again later. The leader must therefore put a logformat.Rejection of it in the log, and may return Problem
 	// only after that has been applied.
 	IsProvisional bool
-	// IsLateFreezeConflict means that only Apply found the conflict in Problem, so the request's body was replicated.
-	IsLateFreezeConflict bool
-	Payment              *api.Payment
+	Payment       *api.Payment
 	// Verifier is set if the signature of Payment comes from the log.
 	Verifier *state.RecordVerifier
 	// Open is set for a PUT of a payment that is signing or sealed.

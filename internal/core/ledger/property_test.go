@@ -90,7 +90,8 @@ func (s *simulation) addFollowUp(p *modelPayment) {
 		if choice == 3 {
 			decision.Decision = api.DecisionReject
 		}
-		s.addRequest(s.sign(pick(s.random, approver1, approver2), "POST", path+"/approvals", decision), s.model.applyDecision)
+		approver := pick(s.random, approver1, approver2)
+		s.addRequest(s.sign(approver, "POST", path+"/approvals?previous="+p.decisionIDs[approver.key].String(), decision), s.model.applyDecision)
 	case p.state == "sealed":
 		s.commands = logformat.AppendRecord(s.commands, newRecord(*open.Seal))
 		s.steps = append(s.steps, func() { p.state = "signed" })

@@ -24,7 +24,8 @@ func (l *Ledger) GetBusiness(caller api.Key, businessID string, now int64) (*api
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
-	return b.Policy.BusinessPolicy, nil
+	description := l.store.DescribeBusinessPolicy(b)
+	return description, l.store.Err
 }
 
 // GetBusinessBudget returns the use of a business's daily cap to its admins.

@@ -44,7 +44,7 @@ func (l *Ledger) makeOutcome(request *logformat.Request, a answer) Outcome {
 
 func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 	if (a.needsRejection() || IsFromFuture(request, l.meta.Head.Time)) && l.hasRule(rule.RememberedRejections) {
-		a.problem = ReplaceRejection(a.problem, l.rememberRejection(request, a.problem.Code))
+		a.problem = cmp.Or(l.rememberRejection(request, a.problem.Code), a.problem)
 	}
 	if a.problem != nil {
 		l.verdicts = append(l.verdicts, verdictProblem, byte(a.problem.Status-400))
@@ -53,7 +53,6 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 		return
 	}
 	if outcome := l.makeOutcome(request, a); l.store.Err == nil {
-		outcome.IsLateFreezeConflict = IsFreezeConflict(a.problem)
 		l.observer.HandleOutcome(&request.Signature, outcome)
 	}
 }
@@ -63,8 +62,7 @@ func (l *Ledger) reportAnswer(request *logformat.Request, a answer) {
 // done is true, outcome is the answer in the state at the head. A final payment can be returned at once.
 // For any other outcome, the leader must first confirm that no later entry has been committed.
 //
-// Version conflicts are left to Apply, because earlier edits may be in flight. A conflict with a repeated freeze is
-// not: each copy of the request needs the freeze's ID, and the log does not need the body.
+// Version conflicts are left to Apply, because earlier edits may be in flight.
 //
 // clusterTime is what the leader would stamp, or zero if it has no such time. Log time cannot replace it,
 // because log time stands still in an idle shard.
@@ -95,17 +93,7 @@ func (l *Ledger) RejectFutureRequest(request *logformat.Request, clusterTime int
 
 func (l *Ledger) predictRejection(request *logformat.Request, problem *api.Problem) Outcome {
 	_, isNeeded, overload := l.planRejection(request, problem.Code)
-	return Outcome{Problem: ReplaceRejection(problem, overload), IsProvisional: isNeeded}
-}
-
-// ReplaceRejection returns rejection if overload is nil. Otherwise it adds the freeze's ID and age to overload and
-// returns that, because an unfreeze needs them even if its rejection cannot be recorded.
-func ReplaceRejection(rejection, overload *api.Problem) *api.Problem {
-	if overload == nil {
-		return rejection
-	}
-	overload.FreezeID, overload.FreezeAgeMilliseconds = rejection.FreezeID, rejection.FreezeAgeMilliseconds
-	return overload
+	return Outcome{Problem: cmp.Or(overload, problem), IsProvisional: isNeeded}
 }
 
 // predictOutcome returns the outcome that Apply would give. done is false if only Apply can decide, or if
@@ -125,7 +113,6 @@ func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, do
 		done = a != answer{}
 	default:
 		a, done = l.precheckChange(request)
-		done = done || IsFreezeConflict(a.problem) && l.checkReconciliation(request) == nil
 	}
 	if done && l.store.Err == nil {
 		outcome = l.makeOutcome(request, a)
@@ -213,6 +200,7 @@ func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 // usesLaterSyntax reports whether request has a JSON key or value that the parser of the version in force rejected.
 func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 	return !l.hasRule(rule.FeeCaps) && setsFeeCap(request) ||
+		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
 		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
 }
 
@@ -238,9 +226,13 @@ func (l *Ledger) applyRequest(request *logformat.Request) answer {
 		return l.applyDecision(request)
 	}
 	if request.Kind == logformat.SignWithdrawal {
-		return l.applyWithdrawalTransaction(request)
+		a := l.applyWithdrawalTransaction(request)
+		if a.problem == nil {
+			l.recordExecution(request)
+		}
+		return a
 	}
-	return l.applyChange(request, makeAdminRequestKey(signingText, request.Key))
+	return l.applyChange(request, makeExecutionKey(signingText, request.Key))
 }
 
 func (l *Ledger) applyCompactPayment(command *logformat.CompactPayment) {

@@ -9,30 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
-// findVoidTimestamp returns the timestamp up to which approver's calls are void, or zero if it has retracted
-// nothing. A delayed or replayed copy of such a call thus cannot undo a later decision. The retracted
-// approval counts too, because it may come from a clock that is ahead.
-func findVoidTimestamp(r *record.Payment, approver api.Key) (timestamp int64) {
-	for _, call := range slices.Concat(r.Retractions, r.RetractedApprovals) {
-		if call.Key == approver {
-			timestamp = max(timestamp, call.Timestamp)
-		}
-	}
-	return timestamp
-}
-
-// checkDecisionOrder returns a problem for a void approval or retraction that would change p, under the
-// rules of entry version 2.
-func checkDecisionOrder(p *Payment, request *logformat.Request) *api.Problem {
-	voidTimestamp := findVoidTimestamp(&p.Record, request.Key)
-	isInEffect := record.HasCaller(p.Record.Approvals, request.Key) == (request.Decision == api.DecisionApprove)
-	if request.Timestamp > voidTimestamp || request.Decision == api.DecisionReject || isInEffect {
-		return nil
-	}
-	return api.NewProblem(api.ProblemVersionConflict, "key %s retracted its approval of payment %q as of %d, and %s %d is not later: decide again",
-		request.Key, request.RequestID, voidTimestamp, api.HeaderTimestamp, request.Timestamp)
-}
-
 // retractApproval removes the caller's approval, if any, from a payment that is awaiting.
 func (l *Ledger) retractApproval(p *Payment, request *logformat.Request) {
 	r := &p.Record

@@ -10,7 +10,7 @@ import (
 
 func (f *fixture) signDecision(caller actor, decision api.Decision) *logformat.Request {
 	body := api.DecisionRequest{Decision: decision, Intent: f.getPayment("a").Payment.Intent}
-	return f.sign(caller, "POST", "/wallets/w/payments/a/approvals", body)
+	return f.sign(caller, "POST", f.getDecisionPath(caller, "a"), body)
 }
 
 func TestRetractionReturnsAPaymentToPendingApproval(t *testing.T) {

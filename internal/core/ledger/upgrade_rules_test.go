@@ -33,7 +33,7 @@ func TestPolicyRulesOfVersion2StartWithItsFirstEntry(t *testing.T) {
 	f.expect(f.submitInVersion1(rejected), "business_frozen")
 
 	business := *must(f.GetBusiness(admin1.key, "acme", f.now))
-	business.Version, business.AdminQuorum, business.Frozen = business.Version+1, 3, false
+	business.Version, business.AdminQuorum, business.Frozen, business.FreezeID = business.Version+1, 3, false, nil
 	sendByQuorum("", business)
 
 	f.expect(f.getPayment("pending"), "pending_approval")

@@ -3,7 +3,6 @@ package logformat
 import (
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -231,9 +230,9 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 	}
 }
 
-// listQueryValues returns the values of a query parameter, without unescaping them. Verdicts depend on the
+// ListQueryValues returns the values of a query parameter, without unescaping them. Verdicts depend on the
 // result, so it does not use url.ParseQuery, whose limits vary with the Go release and GODEBUG.
-func (r *Request) listQueryValues(name string) (values []string) {
+func (r *Request) ListQueryValues(name string) (values []string) {
 	_, query, _ := strings.Cut(r.target, "?")
 	for parameter := range strings.SplitSeq(query, "&") {
 		if value, found := strings.CutPrefix(parameter, name+"="); found {
@@ -245,7 +244,7 @@ func (r *Request) listQueryValues(name string) (values []string) {
 
 // GetPolicySchema returns the query parameter api.PolicySchemaParameter, or 1 unless it is a number.
 func (r *Request) GetPolicySchema() int {
-	for _, value := range r.listQueryValues(api.PolicySchemaParameter) {
+	for _, value := range r.ListQueryValues(api.PolicySchemaParameter) {
 		if schema, err := strconv.ParseUint(value, 10, 16); err == nil {
 			return int(schema)
 		}
@@ -253,14 +252,12 @@ func (r *Request) GetPolicySchema() int {
 	return 1
 }
 
-// HasFreezeIDParameter reports whether the query has api.FreezeIDParameter, with any value.
-func (r *Request) HasFreezeIDParameter() bool {
-	return len(r.listQueryValues(api.FreezeIDParameter)) > 0
-}
-
-// HasFreezeID reports whether the query parameter api.FreezeIDParameter is id.
-func (r *Request) HasFreezeID(id api.Hash) bool {
-	return slices.Contains(r.listQueryValues(api.FreezeIDParameter), id.String())
+// ReplacesDecision reports whether the query parameter api.PreviousDecisionParameter is id. Its default is zero.
+func (r *Request) ReplacesDecision(id api.Hash) bool {
+	if values := r.ListQueryValues(api.PreviousDecisionParameter); len(values) > 0 {
+		return strings.EqualFold(values[0], id.String())
+	}
+	return id == api.Hash{}
 }
 
 // IsCanonical reports whether r is a payment whose fields determine its target and body.

@@ -268,10 +268,10 @@ func (t *Ticket) Release() { t.ReleaseWithPenalty(0) }
 
 // ReleaseWithPenalty frees the window for other tenants at once, but leaves the cost in the tenant's own
 // share for penalty. That limits the rate of work that outlasts the call, such as bytes to replicate.
-func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) Penalty {
+func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) {
 	q, owner, memberBucket, cost := t.queue, t.tenant, t.memberBucket, t.cost
 	if q == nil {
-		return Penalty{}
+		return
 	}
 	if q.demand != nil {
 		q.mutex.Lock()
@@ -281,23 +281,10 @@ func (t *Ticket) ReleaseWithPenalty(penalty time.Duration) Penalty {
 	*t = Ticket{}
 	if penalty < time.Millisecond { // A timer would take longer than that.
 		q.release(owner, memberBucket, cost, cost)
-		return Penalty{}
+		return
 	}
 	q.release(owner, memberBucket, cost, 0)
-	return Penalty{time.Now().Add(penalty), time.AfterFunc(penalty, func() { q.release(owner, memberBucket, 0, cost) })}
-}
-
-// Penalty is a released ticket's cost that remains in its tenant's share. The zero value has ended.
-type Penalty struct {
-	endsAt time.Time
-	timer  *time.Timer
-}
-
-// LimitDuration ends the penalty no later than limit from now.
-func (p Penalty) LimitDuration(limit time.Duration) {
-	if time.Until(p.endsAt) > limit && p.timer.Stop() {
-		p.timer.Reset(limit)
-	}
+	time.AfterFunc(penalty, func() { q.release(owner, memberBucket, 0, cost) })
 }
 
 func (q *Queue) release(t *tenant, memberBucket, windowCost, tenantCost int) {

@@ -40,8 +40,6 @@ type call struct {
 	hold time.Duration
 	// ticket is the call's admission on the leader.
 	ticket admission.Ticket
-	// editPenalty delays the business's next large body after this one.
-	editPenalty admission.Penalty
 	// retryAfter is how long the caller should wait, if the leader has shed the call.
 	retryAfter time.Duration
 	// memoryTickets account for a large body and a large response.

@@ -33,9 +33,6 @@ const (
 	oneSecondEditSize = 512 << 10
 	// maxEditPenalty is below the time for which the SDKs retry a call.
 	maxEditPenalty = 15 * time.Second
-	// maxFreezeConflictPenalty follows an edit that lacked a freeze's ID. That edit was parsed but not replicated, and
-	// the one with the ID must start within one call.
-	maxFreezeConflictPenalty = 500 * time.Millisecond
 )
 
 func computePagePenalty(size int) time.Duration {

@@ -62,7 +62,7 @@ func (s *Server) parseCommand(c *call) (*logformat.Request, error) {
 		if !isAdmitted {
 			return nil, api.NewProblem(api.ProblemOverloaded, "business %q has sent a large change, and its next one waits for up to %v: retry later", c.business, maxEditPenalty)
 		}
-		defer func() { c.editPenalty = ticket.ReleaseWithPenalty(penalty) }()
+		defer ticket.ReleaseWithPenalty(penalty)
 	}
 	return logformat.ParseRequest(c.method, c.target, c.key, c.timestamp, c.signature, c.body)
 }
@@ -96,9 +96,6 @@ func (s *Server) submit(c *call) response {
 	outcome, err := s.submitPaced(c, request)
 	if err != nil {
 		return s.newErrorResponse(c, err)
-	}
-	if ledger.IsFreezeConflict(outcome.Problem) && !outcome.IsLateFreezeConflict {
-		c.editPenalty.LimitDuration(maxFreezeConflictPenalty)
 	}
 	describe := func() response { return s.describeOutcome(c, &outcome) }
 	// A small request, such as a freeze, can draw a large policy, for which queues.edits has not charged.

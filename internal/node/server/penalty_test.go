@@ -44,20 +44,3 @@ func TestRetryOfAFailedLargeEditDoesNotWaitForItsPenalty(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
-
-// The body of a late conflict was replicated, so it keeps its penalty of 15 s.
-func TestOnlyALateFreezeConflictKeepsItsPenalty(t *testing.T) {
-	for isLate, expectedStatus := range map[bool]int{false: http.StatusConflict, true: http.StatusTooManyRequests} {
-		f := newSerialFixture(t, 0)
-		f.WrapSubmit(func(servertest.SubmitFunc) servertest.SubmitFunc {
-			return func(context.Context, *logformat.Request) (ledger.Outcome, error) {
-				conflict := api.NewProblem(api.ProblemVersionConflict, "injected")
-				conflict.FreezeID = api.Hash{1}
-				return ledger.Outcome{Problem: conflict, IsLateFreezeConflict: isLate}, nil
-			}
-		})
-		body := string(must(api.Encode(newWalletPolicy(2)))) + strings.Repeat(" ", 2<<20)
-		f.expect(http.StatusConflict, admin, "PUT", walletPath+"/policy", body)
-		f.expect(expectedStatus, admin, "PUT", walletPath+"/policy", body)
-	}
-}

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,30 +78,25 @@ func TestResentVoteIsReportedAsExecuted(t *testing.T) {
 func TestResentDecisionIsReportedAsExecutedAfterLaterOnes(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pay(202, "order", 200*api.Dollar)
-	startedAt := time.Now().Add(-time.Minute)
-	signDecision := func(decision api.Decision, offset int) *http.Request {
-		body := string(must(api.Encode(api.DecisionRequest{Decision: decision, Intent: newIntent(200 * api.Dollar)})))
-		request := f.newRequest(nil, "POST", walletPath+"/payments/order/approvals", body)
-		f.sign(request, approver, startedAt.Add(time.Duration(offset)*time.Millisecond), body)
-		return request
+	var payment api.Payment
+	signDecision := func(decision api.Decision) *http.Request {
+		target := walletPath + "/payments/order/approvals?previous=" + payment.DecisionIDs[listPublicKeys(approver)[0]].String()
+		return f.newRequest(approver, "POST", target, api.DecisionRequest{Decision: decision, Intent: newIntent(200 * api.Dollar)})
 	}
-	var approvals []*http.Request
-	for cycle := range 10 {
-		approvals = append(approvals, signDecision(api.DecisionApprove, 2*cycle))
-		f.expectAnswer(200, f.copyRequest(approvals[cycle]))
-		f.expectAnswer(200, signDecision(api.DecisionRetract, 2*cycle+1))
-		if cycle == 2 {
-			if answer := f.expectAnswer(409, signDecision(api.DecisionApprove, 1)); strings.Contains(answer.body, executedField) {
-				t.Errorf("a delayed approval that had no effect got %s", answer.body)
-			}
-		}
+	delayed := signDecision(api.DecisionReject)
+	var decisions []*http.Request
+	for i, decision := range slices.Repeat([]api.Decision{api.DecisionApprove, api.DecisionRetract}, 10) {
+		decisions = append(decisions, signDecision(decision))
+		must(0, json.Unmarshal([]byte(f.expectAnswer(200, f.copyRequest(decisions[i])).body), &payment))
 	}
-	for _, approval := range approvals {
-		f.expectAnswer(409, f.copyRequest(approval), executedField)
+	f.expectUnexecuted(409, f.copyRequest(delayed))
+	for _, decision := range decisions[:len(decisions)-1] {
+		f.expectAnswer(409, f.copyRequest(decision), executedField)
 	}
 	f.expect(200, admin, "DELETE", walletPath+"/payments/order", nil)
 	f.expect(200, admin, "PUT", businessPath, api.BusinessPolicy{Version: 2, Admins: listPublicKeys(admin), Approvers: listPublicKeys(roleless)})
-	f.expectAnswer(403, f.copyRequest(approvals[0]), executedField)
+	f.expectAnswer(403, f.copyRequest(decisions[0]), executedField)
+	f.expectUnexecuted(403, delayed)
 }
 
 func TestLeaderChecksTheDeadlineOfAForwardedCall(t *testing.T) {
@@ -116,18 +112,4 @@ func TestExpiredTimestampIsReportedWithTheClusterTime(t *testing.T) {
 	request := f.newRequest(nil, "POST", walletPath+"/freeze", nil)
 	f.sign(request, admin, time.Now().Add(-api.MaxClockSkew-time.Second), "")
 	f.expectAnswer(401, request, "cluster_time")
-}
-
-// The full penalty of this body is 15 s, which outlasts the next call's wait.
-func TestLargeUnfreezeDoesNotWaitForThePenaltyOfItsConflict(t *testing.T) {
-	f := newSerialFixture(t, 0)
-	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
-	f.expect(200, admin, "POST", walletPath+"/freeze", nil)
-	body := string(must(api.Encode(newWalletPolicy(3)))) + strings.Repeat(" ", 2<<20)
-	var conflict api.Problem
-	if err := json.Unmarshal([]byte(f.expect(409, admin, "PUT", walletPath+"/policy", body).body), &conflict); err != nil {
-		t.Fatal(err)
-	}
-	f.expect(200, admin, "PUT", walletPath+"/policy?freeze_id="+conflict.FreezeID.String(), body)
-	f.expect(429, admin, "PUT", walletPath+"/policy", body)
 }

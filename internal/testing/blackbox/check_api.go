@@ -15,6 +15,7 @@ var extraStatusCodes = map[callKind][]int{
 	freezePolicy:  {http.StatusConflict},
 	createWallets: {http.StatusAccepted},
 	putPayment:    {http.StatusAccepted, http.StatusConflict, http.StatusUnprocessableEntity},
+	decidePayment: {http.StatusConflict},
 	getPayment:    {http.StatusNotFound},
 }
 
@@ -28,9 +29,8 @@ var putStatusCodes = map[string]int{
 // sends whole requests with short headers, so quota_exceeded, 408 and 431 are violations.
 var retryProblemCodes = map[int]string{http.StatusTooManyRequests: "overloaded", http.StatusServiceUnavailable: "unavailable"}
 
-// unexpectedFields occur only after a repeated freeze or an offline recovery. The recorder signs one freeze for each
-// frozen version, whose retries and replays must not count as repeated, and no schedule recovers a shard.
-var unexpectedFields = [][]byte{[]byte(`"freeze_id":`), []byte(`"may_have_other_signature":`)}
+// unexpectedFields occur only after an offline recovery, which no schedule has.
+var unexpectedFields = [][]byte{[]byte(`"may_have_other_signature":`)}
 
 func (h *history) checkStatus(request *call, answer *attempt) {
 	for _, field := range unexpectedFields {
@@ -58,6 +58,10 @@ func (h *history) checkStatus(request *call, answer *attempt) {
 	case answer.Status == http.StatusNotFound:
 		if views := h.getPayment(request).views; len(views) > 0 && views[0].End < answer.Start {
 			h.addViolation("P3.payment_lost", request, "got 404 after it was %s", views[0].value.Status)
+		}
+	case answer.Status == http.StatusConflict && request.Kind == decidePayment:
+		if p := h.getPayment(request); !p.hasSentRetraction(request.Key, answer.End) || request.Query != "" {
+			h.addViolation("P3.wrong_conflict", request, "its key had sent no other decision: %s", answer.Body)
 		}
 	case answer.Status == http.StatusConflict:
 		if len(h.getPayment(request).views) == 0 {

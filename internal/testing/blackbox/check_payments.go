@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // hasContent reports whether the payment is stored with the intent and the bytes of the submission.
@@ -34,6 +35,18 @@ func (h *history) isDeniedBy(p *paymentHistory, operator int) bool {
 	return p.Intent.Payee == h.Plan.Deny.Payees[p.wallet.chain] && slices.Contains(h.Plan.Deny.Operators, operator)
 }
 
+// hasSentRetraction reports whether approver had sent a retraction by time at. The recorder never approves after one.
+func (p *paymentHistory) hasSentRetraction(approver string, at time.Duration) bool {
+	return slices.ContainsFunc(p.retractions, func(c *call) bool { return c.Key == approver && c.getSendTime() <= at })
+}
+
+// isRetracted reports whether an answer to approver's retraction showed that the payment still waited.
+func (p *paymentHistory) isRetracted(approver string) bool {
+	return slices.ContainsFunc(p.views, func(seen view[payment]) bool {
+		return seen.call.Key == approver && seen.value.isWaiting() && slices.Contains(p.retractions, seen.call)
+	})
+}
+
 func (h *history) checkSignature(p *paymentHistory) {
 	if !verifyTransaction(p.wallet.chain, p.wallet.address, p.Transaction, p.Signature) {
 		h.addViolation("P1.signature", p, "signature %x does not verify for address %s", p.Signature, p.wallet.address)
@@ -50,7 +63,7 @@ func (h *history) checkSignature(p *paymentHistory) {
 	}
 	approvers := map[string]bool{}
 	for _, approval := range p.approvals {
-		if approval.getSendTime() <= p.confirmed && slices.Contains(p.businessPolicy.Approvers, approval.Key) {
+		if approval.getSendTime() <= p.confirmed && !p.isRetracted(approval.Key) && slices.Contains(p.businessPolicy.Approvers, approval.Key) {
 			approvers[approval.Key] = true
 		}
 	}
@@ -104,7 +117,9 @@ func (h *history) checkViews(p *paymentHistory) {
 			h.addViolation("P3.reopened", seen.call, "it is %s after it was %s", seen.value.Status, p.Status)
 		}
 		for _, earlier := range p.views[:index] {
-			isMissing := func(key string) bool { return !slices.Contains(seen.value.ApprovedBy, key) }
+			isMissing := func(key string) bool {
+				return !slices.Contains(seen.value.ApprovedBy, key) && !p.hasSentRetraction(key, seen.End)
+			}
 			if earlier.End < seen.Start && slices.ContainsFunc(earlier.value.ApprovedBy, isMissing) {
 				h.addViolation("P3.approval_lost", seen.call, "approved_by is %v after %v", seen.value.ApprovedBy, earlier.value.ApprovedBy)
 			}

@@ -113,6 +113,8 @@ func (h *history) checkAdminAnswer(request *call, answer *attempt) {
 	case http.StatusConflict:
 		if next := h.policies[request.Wallet].versions[request.Version+1]; next == nil || next.earliest > answer.End {
 			h.addViolation("P4.wrong_conflict", request, "no later version had been sent: %s", answer.Body)
+		} else if !bytes.Contains(answer.Body, []byte(`"executed":true`)) { // The recorder sends a version only after the previous one's 200.
+			h.addViolation("API.executed", request, "the change took effect, but a copy got %s", answer.Body)
 		}
 	case http.StatusAccepted:
 		walletID := request.Wallet

@@ -204,6 +204,7 @@ func listCorruptions() []corruption {
 		{"P1.deny_rule", "ignored", signRefused("signer_disagreement")},
 		{"P1.role", "unknown agent", editAnswer(putPayment, 403, func(a *attempt) { a.Status = 200 })},
 		{"P1.approvals", "one approver", func(f *fixture) { p := f.findApproved(); p.approvals[2].Key = p.approvals[0].Key }},
+		{"P1.approvals", "retracted", func(f *fixture) { f.findApproved().approvals[1].Body = []byte(`{"decision":"retract"}`) }},
 		{"P1.approvals", "after the signature", func(f *fixture) { delayCall(f.findApproved().approvals[2], time.Minute) }},
 
 		{"P2.rate_limit", "one more", signRefused("rate_limit_exceeded")},
@@ -231,6 +232,7 @@ func listCorruptions() []corruption {
 			editBody(getLastAnswer(f.findApproved()), func(p *payment) { p.ApprovedBy = p.ApprovedBy[1:] })
 		}},
 		{"P3.wrong_conflict", "same content", func(f *fixture) { f.findSigned(chainSolana).views[0].Status = 409 }},
+		{"P3.wrong_conflict", "first decision", func(f *fixture) { f.findApproved().approvals[0].Attempts[0].Status = 409 }},
 		{"P3.missed_conflict", "other content", editAnswer(putPayment, 409, func(a *attempt) { a.Status = 200 })},
 		{"P3.conflict_without_payment", "never shown", func(f *fixture) {
 			for _, seen := range f.findSigned(chainSolana).views {
@@ -301,8 +303,8 @@ func listCorruptions() []corruption {
 		{"API.status", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
 		{"API.status", "408 for a whole request", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
 		{"API.status", "431 for short headers", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 431 })},
-		{"API.unexpected_field", "freeze_id", editAnswer(freezePolicy, 409, func(a *attempt) {
-			editBody(a, func(body *map[string]any) { (*body)["freeze_id"] = strings.Repeat("1", 64) })
+		{"API.executed", "absent", editAnswer(freezePolicy, 409, func(a *attempt) {
+			editBody(a, func(body *map[string]any) { delete(*body, "executed") })
 		})},
 		{"API.unexpected_field", "other signature", editFinalRead(getPayment, func(body *map[string]any) { (*body)["may_have_other_signature"] = true })},
 		{"API.problem_code", "quota", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 429, encodeJSON(problem{"quota_exceeded"}) })},

@@ -62,6 +62,7 @@ type paymentHistory struct {
 	wallet      *walletHistory
 	submissions []submission
 	approvals   []*call
+	retractions []*call
 	views       []view[payment] // In the order of their end.
 	sent        time.Duration   // When the first PUT started.
 	confirmed   time.Duration   // When an answer first showed it as final, or never.
@@ -134,9 +135,11 @@ func (h *history) addRequest(request *call) {
 		}
 		p.submissions = append(p.submissions, submission{request, decodeBody[paymentRequest](h, request, request.Body)})
 	case decidePayment:
-		if decodeBody[decisionRequest](h, request, request.Body).Decision == "approve" {
-			p := h.getPayment(request)
+		switch p := h.getPayment(request); decodeBody[decisionRequest](h, request, request.Body).Decision {
+		case "approve":
 			p.approvals = append(p.approvals, request)
+		case "retract":
+			p.retractions = append(p.retractions, request)
 		}
 	}
 }

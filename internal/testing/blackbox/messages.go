@@ -140,12 +140,13 @@ type payment struct {
 		Business int `json:"business"`
 		Wallet   int `json:"wallet"`
 	} `json:"policy_version"`
-	Signature       []byte   `json:"signature"`
-	Day             string   `json:"day"`
-	Signers         []int    `json:"signers"`
-	ApprovalDigest  string   `json:"approval_digest"`
-	ApprovedBy      []string `json:"approved_by"`
-	LatestTimestamp int64    `json:"latest_timestamp"`
+	Signature       []byte            `json:"signature"`
+	Day             string            `json:"day"`
+	Signers         []int             `json:"signers"`
+	ApprovalDigest  string            `json:"approval_digest"`
+	ApprovedBy      []string          `json:"approved_by"`
+	DecisionIDs     map[string]string `json:"decision_ids,omitempty"`
+	LatestTimestamp int64             `json:"latest_timestamp"`
 }
 
 func (p *payment) isSigned() bool  { return p.Status == "signed" }

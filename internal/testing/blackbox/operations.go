@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -144,31 +145,40 @@ func (t *task) runConcurrently(count int, run func(child *task, index int)) {
 }
 
 // payWithApproval sends a payment that needs two approvers, and tries to get it signed with two approvals by one
-// of them. It then rejects the payment, cancels it, leaves it open or, most often, completes it with new bytes.
+// of them. It then rejects the payment, cancels it, leaves it open, replays a retracted approval or, most often,
+// completes it with new bytes.
 func (t *task) payWithApproval() {
 	transfer := t.drawIntent()
 	transfer.Amount = approvalAbove + 1
 	if t.payIntent(transfer).Status != http.StatusAccepted {
 		return
 	}
-	sendDecision := func(approverIndex int, decision string) {
+	sendDecision := func(approverIndex int, decision, previous string) (signed call, decided payment) {
 		request := t.wallet.newPaymentCall(decidePayment, t.id)
-		request.Body = encodeJSON(decisionRequest{decision, transfer})
-		t.sendCall(t.wallet.business.approvers[approverIndex], request)
+		if request.Body = encodeJSON(decisionRequest{decision, transfer}); previous != "" {
+			request.Query = "previous=" + previous
+		}
+		signed = t.signCall(t.wallet.business.approvers[approverIndex], request)
+		_ = json.Unmarshal(t.sendScheduled(signed).Body, &decided) // The checker reports a malformed answer.
 		t.delayNextCall(200 * time.Millisecond)
+		return signed, decided
 	}
-	sendDecision(0, "approve")
-	sendDecision(0, "approve")
+	approval, approved := sendDecision(0, "approve", "")
+	sendDecision(0, "approve", "")
 	renewed := t.buildPayment(transfer, "renewed")
 	switch t.random.IntN(8) {
 	case 0:
-		sendDecision(1, "reject")
+		sendDecision(1, "reject", "")
 	case 1:
 		t.sendCall(t.wallet.agent, t.wallet.newPaymentCall(cancelPayment, t.id))
 	case 2:
 		// The payment keeps its one approval and its reservation until the final reads.
+	case 3:
+		sendDecision(0, "retract", approved.DecisionIDs[approval.Key])
+		t.sendScheduled(approval)
+		fallthrough
 	default:
-		sendDecision(1, "approve")
+		sendDecision(1, "approve", "")
 	}
 	t.putPayment(renewed)
 }

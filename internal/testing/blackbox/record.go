@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
@@ -106,7 +107,7 @@ func (c *call) getRoute() (method, path string) {
 	case createWallets:
 		return http.MethodPost, path + "/wallets"
 	case decidePayment:
-		return http.MethodPost, path + "/approvals"
+		return http.MethodPost, strings.TrimSuffix(path+"/approvals?"+c.Query, "?")
 	case cancelPayment:
 		return http.MethodDelete, path
 	case getBudget:

@@ -154,8 +154,9 @@ func (f *fixture) readWallet(business, id string, requestIDs []string) storedWal
 }
 
 func (f *fixture) sendDecisions(business, wallet, requestID string, intent api.Intent, decisions ...api.Decision) {
+	var previous api.Hash
 	for _, decision := range decisions {
-		must(f.approver.DecidePayment(f.Context(), business, wallet, requestID, decision, intent))
+		previous = must(f.approver.ReplaceDecision(f.Context(), business, wallet, requestID, decision, intent, previous)).DecisionIDs[f.approver.PublicKey()]
 	}
 }
 

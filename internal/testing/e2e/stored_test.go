@@ -154,7 +154,7 @@ func (f *fixture) readBusiness(id string) storedBusiness {
 	stored := storedBusiness{ID: id, Wallets: []api.Wallet{}}
 	for wallet, err := range f.admin.ListWallets(id, "").All(f.Context()) {
 		f.check(err)
-		wallet.Budget = api.Budget{}
+		wallet.Budget, wallet.Policy.FreezeID = api.Budget{}, nil // Earlier releases returned no freeze_id.
 		stored.Wallets = append(stored.Wallets, wallet)
 	}
 	var err error

@@ -53,6 +53,23 @@ func signAfterApprovals(approvers ...api.Key) func(*fixture) {
 	}
 }
 
+func TestRetractionVoidsEarlierApprovals(t *testing.T) {
+	signAfterRetraction := func(approvesAgain bool) func(*fixture) {
+		return func(f *fixture) {
+			id := f.hold(Request{Amount: 101})
+			f.RecordDecision(id, approverKeys[0], api.DecisionApprove, f.tick())
+			if f.AcknowledgeRetraction(id, approverKeys[0]); approvesAgain {
+				f.RecordDecision(id, approverKeys[0], api.DecisionApprove, f.tick())
+			}
+			f.answer(id, api.StatusSigned, "")
+		}
+	}
+	runScenarios(t, []scenario{
+		{"a retracted approval", "P1", "0 of 1 required", requireTwoApprovals, signAfterRetraction(false)},
+		{"a later approval", "", "", requireTwoApprovals, signAfterRetraction(true)},
+	})
+}
+
 func TestSignaturesNeedApproval(t *testing.T) {
 	signOne := func(f *fixture) { f.sign(Request{Amount: 1}) }
 	runScenarios(t, []scenario{

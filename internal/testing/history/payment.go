@@ -147,6 +147,8 @@ type decision struct {
 	Kind     decisionKind `json:"kind"`
 	Approver api.Key      `json:"approver,omitzero"`
 	Sent     Time         `json:"sent"`
+	// IsVoid says that a later retraction of its approver was acknowledged.
+	IsVoid bool `json:"void,omitzero"`
 }
 
 type decisionKind string
@@ -160,6 +162,16 @@ const (
 // RecordDecision records an approver's decision before it is first sent.
 func (h *History) RecordDecision(id PaymentID, approver api.Key, kind api.Decision, sent Time) {
 	h.addDecision(id, decision{Kind: decisionKind(kind), Approver: approver, Sent: sent})
+}
+
+// AcknowledgeRetraction records that a retraction found the payment pending approval or approved. None of
+// the approver's decisions so far may count from then on.
+func (h *History) AcknowledgeRetraction(id PaymentID, approver api.Key) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for i, earlier := range h.decisions[id] {
+		h.decisions[id][i].IsVoid = earlier.IsVoid || earlier.Approver == approver
+	}
 }
 
 // RecordCancellation records a DELETE before it is first sent.

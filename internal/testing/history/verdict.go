@@ -152,7 +152,7 @@ func (c *checker) mayNeedApproval(r *record) bool {
 func (c *checker) listDeciders(r *record, kind decisionKind) (deciders []api.Key) {
 	policies := c.businesses[c.wallets[r.wallet].business].policies
 	for _, d := range c.decisions[r.id] {
-		if d.Kind != kind || d.Sent > r.finalizedBy || slices.Contains(deciders, d.Approver) {
+		if d.Kind != kind || d.IsVoid || d.Sent > r.finalizedBy || slices.Contains(deciders, d.Approver) {
 			continue
 		}
 		isApprover := func(policy *api.BusinessPolicy) bool { return slices.Contains(policy.Approvers, d.Approver) }

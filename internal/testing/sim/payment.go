@@ -92,20 +92,41 @@ func (w *world) completePayment(p *payment) {
 // decidePayment approves, rejects or cancels a payment, or lets it expire.
 func (w *world) decidePayment(p *payment) {
 	record := func(answer response) { w.history.RecordRead(p.id, w.noteAnswer(p, answer)) }
-	approver := w.credentials.approver
-	switch choice := w.random.IntN(8); choice {
+	switch w.random.IntN(8) {
 	case 0:
 	case 1:
 		w.history.RecordCancellation(p.id, w.getTime())
 		w.submit(w.signRequest(w.credentials.agent, "DELETE", p.getPath(), nil), record)
+	case 2:
+		w.submit(w.signDecision(p, api.DecisionReject, ""), record)
+	case 3:
+		w.overtakeDecision(p, record)
 	default:
-		decision := api.DecisionRequest{Decision: api.DecisionApprove, Intent: p.body.Intent}
-		if choice == 2 {
-			decision.Decision = api.DecisionReject
-		}
-		w.history.RecordDecision(p.id, approver.key, decision.Decision, w.getTime())
-		w.submit(w.signRequest(approver, "POST", p.getPath()+"/approvals", &decision), record)
+		w.submit(w.signDecision(p, api.DecisionApprove, ""), record)
 	}
+}
+
+// signDecision also records the decision in the history.
+func (w *world) signDecision(p *payment, decision api.Decision, query string) *logformat.Request {
+	approver := w.credentials.approver
+	w.history.RecordDecision(p.id, approver.key, decision, w.getTime())
+	return w.signRequest(approver, "POST", p.getPath()+"/approvals"+query, &api.DecisionRequest{Decision: decision, Intent: p.body.Intent})
+}
+
+// overtakeDecision delivers a decision only after its retraction, and then may approve the payment.
+func (w *world) overtakeDecision(p *payment, record func(response)) {
+	approver, delayed := w.credentials.approver.key, w.signDecision(p, drawItem(w, api.DecisionApprove, api.DecisionReject), "")
+	w.submit(w.signDecision(p, api.DecisionRetract, ""), func(retracted response) {
+		if record(retracted); !retracted.isFirst || retracted.Payment == nil || retracted.Payment.Status != api.StatusPendingApproval {
+			return
+		}
+		w.history.AcknowledgeRetraction(p.id, approver)
+		w.submit(delayed, func(answer response) {
+			if record(answer); answer.isFirst && w.drawPercent(70) {
+				w.submit(w.signDecision(p, api.DecisionApprove, "?previous="+retracted.Payment.DecisionIDs[approver].String()), record)
+			}
+		})
+	})
 }
 
 func (w *world) getPayment(p *payment) {

@@ -7,7 +7,6 @@ import {
   POLL_WAIT_MS,
   type CallOptions,
   type Config,
-  type EditOptions,
   type RequestOptions,
   type Resource,
   type WaitOptions,
@@ -94,8 +93,8 @@ export class Client {
   }
 
   /** Creates a business, with version 1 and a platform key, or replaces its policy. */
-  putBusiness(business: string, policy: BusinessPolicy, options?: EditOptions): Promise<BusinessPolicy> {
-    return this.#connection.putPolicy([business], { ...options, body: policy });
+  putBusiness(business: string, policy: BusinessPolicy, options?: CallOptions): Promise<BusinessPolicy> {
+    return this.#connection.request("PUT", [business], { ...options, body: policy });
   }
 
   getBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
@@ -150,9 +149,9 @@ export class Client {
     business: string,
     wallet: string,
     policy: WalletPolicy,
-    options?: EditOptions,
+    options?: CallOptions,
   ): Promise<WalletPolicy> {
-    return this.#connection.putPolicy([business, wallet], {
+    return this.#connection.request("PUT", [business, wallet], {
       ...options,
       suffix: "/policy",
       query: { policy_schema: POLICY_SCHEMA_VERSION },

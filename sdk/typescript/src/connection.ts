@@ -6,8 +6,8 @@ import { stringify } from "lossless-json";
 import { runWithChildSignal } from "./abort.js";
 import { ClusterClock } from "./clock.js";
 import { NodeDiscovery } from "./discovery.js";
-import { formatValue, OutcomeUnknownError, PendingChangeError, ProblemError } from "./errors.js";
-import { executeCall, measureElapsedMs, type Session } from "./execution.js";
+import { formatValue, PendingChangeError } from "./errors.js";
+import { executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
@@ -23,10 +23,6 @@ const MAX_WAIT_MS = 60_000;
 /** No two clocks that the cluster accepts differ by more, whatever a node says. */
 const MAX_CLOCK_DIFFERENCE_MS = 600_000;
 const REPOLL_DELAY_MS = 50;
-/** Bounds the copies of an edit that are sent to measure a freeze's age. */
-const MAX_FREEZE_AGE_SAMPLES = 10;
-/** Requests the ID and the age of the freeze that an edit would lift. */
-const ZERO_FREEZE_ID = "0".repeat(64);
 /** Routes a call without a business, so that its answers replace no shard's leader. */
 const NO_SHARD = -1;
 const MAX_BODY_SIZE = 8 << 20;
@@ -55,11 +51,6 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface EditOptions extends CallOptions {
-  /** The edit lifts no freeze that came after this time. The default is the start of the call. */
-  startedAt?: Date;
-}
-
 export interface WaitOptions extends CallOptions {
   /** Makes the call a long poll of at most this duration, up to 60,000. */
   waitMs?: number;
@@ -79,13 +70,10 @@ export interface RequestOptions<T> extends WaitOptions {
   resolvesConflict?: boolean;
   /** That of an earlier request, perhaps from another clock, which this one must follow. */
   latestTimestamp?: number;
-  /** Replaces the time of signing, in Unix milliseconds, so that several calls send one signature. */
-  signedAt?: number;
   /** Marks a call whose signed payment could otherwise have the transaction of another request ID. */
   needsSealReceipt?: boolean;
   /** What a PUT submits. Its answer omits it. */
   transaction?: string;
-  observeProblem?: (problem: ProblemError) => void;
   /** Throws if an answer is invalid, which sends the call on to another node. */
   verify?: (answer: T) => void;
 }
@@ -176,43 +164,6 @@ export class Connection {
     }
   }
 
-  /**
-   * Sends a policy edit. If that conflicts with a freeze, it sends the edit again with the freeze's ID, but only if
-   * the freeze is older than the edit's start. It compares durations, so the clocks' offsets do not matter. An answer's
-   * latency counts against the age, so it first resends the same signed request, whose answer needs no commit.
-   */
-  async putPolicy<T>(resource: Resource, options: RequestOptions<T> & EditOptions): Promise<T> {
-    const [startedAt, calledAt] = [performance.now(), Date.now()];
-    const wallStartedAt = Math.min(calledAt, Number(options.startedAt ?? Infinity));
-    const initialId = options.startedAt === undefined ? undefined : ZERO_FREEZE_ID;
-    let freezeId: string | undefined;
-    let isUnknown = false;
-    for (let sendCount = 1; ; sendCount++) {
-      const isFinal = freezeId !== undefined;
-      const query = { ...options.query, freeze_id: freezeId ?? initialId };
-      const signedAt = isFinal ? undefined : calledAt;
-      let conflict: ProblemError | undefined;
-      const observeProblem = (problem: ProblemError): void => {
-        if (problem.freeze_id !== undefined) {
-          conflict = problem;
-        }
-        if ((problem.freeze_age_ms ?? 0) > measureElapsedMs(startedAt, wallStartedAt)) {
-          freezeId = problem.freeze_id;
-        }
-      };
-      try {
-        return await this.request("PUT", resource, { ...options, query, signedAt, observeProblem });
-      } catch (cause) {
-        const error: unknown = isUnknown && cause instanceof ProblemError ? new OutcomeUnknownError(cause) : cause;
-        const isExhausted = freezeId === undefined && sendCount === MAX_FREEZE_AGE_SAMPLES;
-        if (isFinal || conflict === undefined || isExhausted || error instanceof PendingChangeError) {
-          throw error;
-        }
-        isUnknown = error instanceof OutcomeUnknownError;
-      }
-    }
-  }
-
   async request<T>(method: HttpRequest["method"], resource: Resource, options: RequestOptions<T>): Promise<T> {
     const waitMs = checkInteger("waitMs", options.waitMs ?? 0, 0, MAX_WAIT_MS);
     const query = formatQuery({ ...options.query, wait: waitMs > 0 ? `${waitMs}ms` : undefined });
@@ -231,7 +182,6 @@ export class Connection {
       isMutation,
       resolvesConflict: options.resolvesConflict,
       needsDeadline: options.transaction !== undefined,
-      observeProblem: options.observeProblem,
       signal: options.signal,
       route: { shard, signRequest: (request) => this.#signRequest(request, options) },
       accept: this.discovery.followEpochs((response, { "Cuvane-Signature": signature = "" }) => {
@@ -263,12 +213,12 @@ export class Connection {
 
   #signRequest(
     { method, target, body }: HttpRequest,
-    { latestTimestamp = 0, signedAt = Date.now(), needsSealReceipt }: RequestOptions<never>,
+    { latestTimestamp = 0, needsSealReceipt }: RequestOptions<never>,
   ): Record<string, string> {
     const earliest = Number.isSafeInteger(latestTimestamp)
       ? Math.min(latestTimestamp, Date.now() + MAX_CLOCK_DIFFERENCE_MS) + 1
       : 0;
-    const timestamp = String(Math.max(signedAt, earliest));
+    const timestamp = String(Math.max(Date.now(), earliest));
     const bodyHash = createHash("sha256").update(body).digest("hex");
     const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
     return {

@@ -148,9 +148,6 @@ export class ProblemError extends Error implements Problem {
   readonly status: number;
   readonly code: ProblemCode;
   readonly detail: string;
-  readonly latest_timestamp?: number;
-  readonly freeze_id?: string;
-  readonly freeze_age_ms?: number;
   readonly cluster_time?: number;
   readonly executed?: boolean;
   readonly reason?: Reason;
@@ -161,9 +158,6 @@ export class ProblemError extends Error implements Problem {
     this.status = problem.status;
     this.code = problem.code;
     this.detail = problem.detail;
-    this.latest_timestamp = problem.latest_timestamp;
-    this.freeze_id = problem.freeze_id;
-    this.freeze_age_ms = problem.freeze_age_ms;
     this.cluster_time = problem.cluster_time;
     this.executed = problem.executed;
     this.reason = problem.reason;

@@ -56,8 +56,6 @@ export interface Call<T> extends HttpRequest {
   retryTarget?: string;
   /** Marks a submission, which must not start after its attempt was abandoned: its bytes may have expired. */
   needsDeadline?: boolean;
-  /** Gets each rejection as it arrives. */
-  observeProblem?: (problem: ProblemError) => void;
   /** Decodes and verifies an answer. An error other than a ProblemError is that node's failure. */
   accept: (response: HttpResponse, requestHeaders: Record<string, string>, nodeUrl: string) => T;
 }
@@ -68,18 +66,12 @@ interface Attempt {
   /** Granted the attempt, unless that is the first. */
   budget?: RetryBudget;
   startedAt: number;
-  wallStartedAt: number;
   /** The signed timestamp, or NaN in a public call. */
   timestamp: number;
 }
 
 function hasExpiredTimestamp(problem: ProblemError): boolean {
   return problem.code === "unauthenticated" && problem.cluster_time !== undefined;
-}
-
-/** Also reads the wall clock, because the monotonic clock stops while the machine is suspended. */
-export function measureElapsedMs(startedAt: number, wallStartedAt: number): number {
-  return Math.max(performance.now() - startedAt, Date.now() - wallStartedAt);
 }
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
@@ -229,7 +221,7 @@ class Execution<T> {
       this.#headers = route.signRequest(this.#request);
       this.#signedAt = now;
     }
-    const times = { startedAt: now, wallStartedAt: Date.now(), timestamp: Number(this.#headers["Cuvane-Timestamp"]) };
+    const times = { startedAt: now, timestamp: Number(this.#headers["Cuvane-Timestamp"]) };
     const attempt = { node, request: this.#request, budget: this.#budget, ...times };
     this.#running.set(node, attempt);
     this.#attemptClass = "failover";
@@ -345,7 +337,6 @@ class Execution<T> {
       this.#rejection = problem;
       // A proxy may have sent the request more than once.
       this.#mayHaveApplied ||= problem.executed === true || hasExpiredTimestamp(problem);
-      this.call.observeProblem?.(problem);
       this.#budget?.withdrawRequest(this.#startExtraAttempt);
       this.#addCredit(attempt);
     }

@@ -6,7 +6,7 @@ export {
   type TokenDomain,
 } from "./authorization.js";
 export { connect, type Client, type PaymentFilter } from "./client.js";
-export type { CallOptions, Config, EditOptions, WaitOptions } from "./connection.js";
+export type { CallOptions, Config, WaitOptions } from "./connection.js";
 export {
   AlreadySignedError,
   FailedError,

@@ -143,6 +143,8 @@ export interface BusinessPolicy {
   daily_cap?: Amount;
   payee_lists?: Record<string, string[]>;
   frozen?: boolean;
+  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without no repeated freeze. */
+  freeze_id?: string;
 }
 
 export interface WalletPolicy {
@@ -153,6 +155,8 @@ export interface WalletPolicy {
   daily_cap: Amount;
   approvals?: { above: Amount; required: number }[];
   frozen?: boolean;
+  /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without no repeated freeze. */
+  freeze_id?: string;
   payee_lists?: string[];
   payee_daily_cap?: Amount;
   monthly_cap?: Amount;
@@ -291,12 +295,6 @@ export interface Problem {
   status: number;
   code: ProblemCode;
   detail: string;
-  /** Unix milliseconds. Accompanies the conflict of a decision with a later one. */
-  latest_timestamp?: number;
-  /** Accompanies the conflict of an unfreeze with a freeze, and the `quota_exceeded` that replaces it. */
-  freeze_id?: string;
-  /** The time since that freeze. */
-  freeze_age_ms?: number;
   /** Unix milliseconds. Accompanies a missed deadline or an expired timestamp. */
   cluster_time?: number;
   /** An earlier copy of the signed request was executed, so the problem does not deny its effect. */

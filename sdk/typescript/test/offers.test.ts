@@ -344,11 +344,13 @@ test("a retracted approval yields no payload until the approver approves again",
   const createPayload = (): Promise<unknown> => scheme.createPaymentPayload(2, offer, { waitsForApproval: false });
   await assert.rejects(createPayload(), { name: "PendingApprovalError" });
   const payment = await scheme.wallet.getPayment(ORDER.purchaseId);
-  assert.equal((await approver.decidePayment(business, payment, "approve")).status, "approved");
-  assert.equal((await approver.decidePayment(business, payment, "retract")).status, "pending_approval");
+  const approved = await approver.decidePayment(business, payment, "approve");
+  await assert.rejects(approver.decidePayment(business, payment, "reject"), { code: "version_conflict" });
+  const retracted = await approver.decidePayment(business, approved, "retract");
+  assert.deepEqual([approved.status, retracted.status], ["approved", "pending_approval"]);
   await assert.rejects(createPayload(), { name: "PendingApprovalError" });
   assert.equal(await getSignedTotal(market), "0.000000");
-  await approver.decidePayment(business, payment, "approve");
+  await approver.decidePayment(business, retracted, "approve");
   await createPayload();
   assert.equal(await getSignedTotal(market), "250.000000");
 });

@@ -274,46 +274,15 @@ test("an outage that outlasts a blockhash leads to fresh bytes", async (context)
   assert.equal((await wallet.pay("order-1", INTENT, createTransferBuilder({ getBlockhash }))).status, "signed");
 });
 
-test("an unfreeze lifts a repeated freeze only if that is older than the call", async (context) => {
-  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
-  const frozen = await admin.freezeBusiness(business);
-  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
-    agent.withKey(adminKey).putBusiness(business, { ...frozen, version: frozen.version + 1, frozen: false });
-  proxies.intercept = async ({ forward }) => {
-    proxies.intercept = (request) => request.forward();
-    await admin.freezeBusiness(business);
-    return forward();
-  };
-  await assert.rejects(liftFreeze(), { code: "version_conflict" });
-  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
-  assert.equal((await liftFreeze()).frozen, false);
-});
-
-test("an unfreeze does not lift a freeze that was repeated after startedAt", async (context) => {
-  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
+test("an edit lifts only the freeze that was read", async (context) => {
+  const { admin, business } = await createProxiedFixture(context);
+  const first = await admin.freezeBusiness(business);
+  const liftFreeze = (seen: typeof first): Promise<typeof first> =>
+    admin.putBusiness(business, { ...seen, version: seen.version + 1, frozen: false });
   await admin.freezeBusiness(business);
-  const frozen = await admin.freezeBusiness(business);
-  const policy = { ...frozen, version: frozen.version + 1, frozen: false };
-  proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 3_600_000 }));
-  const unfreeze = agent
-    .withKey(adminKey)
-    .putBusiness(business, policy, { startedAt: new Date(Date.now() - 7_200_000) });
-  await assert.rejects(unfreeze, { code: "version_conflict" });
-});
-
-test("startedAt covers a freeze that made a version, and an insufficient age is measured again", async (context) => {
-  const { admin, adminKey, agent, business, proxies } = await createProxiedFixture(context);
-  const frozen = await admin.freezeBusiness(business);
-  const policy = { ...frozen, version: frozen.version + 1, frozen: false };
-  const liftFreeze = (): Promise<{ frozen?: boolean }> =>
-    agent.withKey(adminKey).putBusiness(business, policy, { startedAt: new Date(Date.now() - 3_600_000) });
-  await assert.rejects(liftFreeze(), { code: "version_conflict" });
-  assert.equal(new Set(proxies.requests.map(({ timestamp }) => timestamp)).size, 1, "the copies have one timestamp");
-  proxies.intercept = ({ forward }) => {
-    proxies.intercept = (request) => forwardAndEdit<object>(request, () => ({ freeze_age_ms: 7_200_000 }));
-    return forward();
-  };
-  assert.equal((await liftFreeze()).frozen, false);
+  await assert.rejects(liftFreeze(first), { code: "version_conflict" });
+  await assert.rejects(liftFreeze({ ...first, freeze_id: undefined }), { code: "version_conflict" });
+  assert.equal((await liftFreeze(await admin.getBusiness(business))).frozen, false);
 });
 
 test("a slow clock misses no deadline", async (context) => {

@@ -21,6 +21,7 @@ func Format(value any) (string, error) {
 	if err := yaml.Unmarshal(encoded, &document); err != nil {
 		return "", err
 	}
+	removeFreezeID(document.Content[0])
 	simplifyNode(&document)
 	var text strings.Builder
 	encoder := yaml.NewEncoder(&text)
@@ -30,6 +31,15 @@ func Format(value any) (string, error) {
 	}
 	err = encoder.Close()
 	return text.String(), err
+}
+
+// removeFreezeID removes the key that a read adds to a frozen policy.
+func removeFreezeID(root *yaml.Node) {
+	for i := 0; root.Kind == yaml.MappingNode && i < len(root.Content); i += 2 {
+		if root.Content[i].Value == "freeze_id" {
+			root.Content = slices.Delete(root.Content, i, i+2)
+		}
+	}
 }
 
 // simplifyNode replaces JSON's braces and quotes with block style, and shortens amounts. IDs can

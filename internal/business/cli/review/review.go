@@ -195,8 +195,8 @@ func findWalletPolicy(ctx context.Context, c *client.Client, business, wallet st
 	return nil, fmt.Errorf("the history of wallet %q lacks version %d", wallet, version)
 }
 
-// Send adds the caller's vote to change by sending the same content.
-func Send(ctx context.Context, c *client.Client, business string, change *api.Change) (err error) {
+// Send adds the caller's vote to change by sending the same content. freezeID, which may be nil, is that of the freeze that a policy lifts.
+func Send(ctx context.Context, c *client.Client, business string, change *api.Change, freezeID *api.Hash) (err error) {
 	switch {
 	case change.Kind == api.ChangeWithdrawal:
 		err = c.AuthorizeWithdrawal(ctx, business, change.Wallet, change.RequestID, *change.Withdrawal)
@@ -205,9 +205,13 @@ func Send(ctx context.Context, c *client.Client, business string, change *api.Ch
 	case change.Kind == api.ChangeRotateAgent:
 		err = c.RotateAgent(ctx, business, *change.Rotation)
 	case change.BusinessPolicy != nil:
-		_, err = c.PutBusiness(ctx, business, *change.BusinessPolicy)
+		policy := *change.BusinessPolicy
+		policy.FreezeID = freezeID
+		_, err = c.PutBusiness(ctx, business, policy)
 	case change.WalletPolicy != nil:
-		_, err = c.PutWalletPolicy(ctx, business, change.Wallet, *change.WalletPolicy)
+		policy := *change.WalletPolicy
+		policy.FreezeID = freezeID
+		_, err = c.PutWalletPolicy(ctx, business, change.Wallet, policy)
 	default:
 		_, err = c.CreateWallets(ctx, business, change.Wallets)
 	}

@@ -149,7 +149,10 @@ func (q *paymentQuery) listOpen(startID uint64) {
 			return false
 		}
 		q.spend(scanCost, len(value)/4)
-		q.addIfMatching(&record.Payment, record.CreatedAt)
+		index := len(q.page.Items)
+		if q.addIfMatching(&record.Payment, record.CreatedAt); index < len(q.page.Items) && record.Phase.IsReserved() {
+			q.page.Items[index].DecisionIDs = q.business.DescribeDecisionIDs(&record.CallOrder)
+		}
 		return true
 	})
 }

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"slices"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
@@ -14,7 +16,7 @@ type DecisionTimes struct {
 	VoidTimestamp int64
 	// SignedAt is like LatestTimestamp, but has log time in place of each timestamp that was ahead of it.
 	SignedAt int64
-	// fingerprints identifies its accepted decisions, except some with a timestamp up to EvictedTimestamp.
+	// Fingerprints identifies its accepted decisions, except some with a timestamp up to EvictedTimestamp.
 	Fingerprints     []uint64
 	EvictedTimestamp int64
 }
@@ -32,11 +34,48 @@ type CallOrder struct {
 	ApprovalCount uint64
 	// HasLateStop says that a retraction, a rejection or a cancellation found the payment signing.
 	HasLateStop bool
-	Decisions   []DecisionTimes
+	// Decisions is empty from rule.DecisionIDs on.
+	Decisions      []DecisionTimes
+	decisionFields codec.Fields
 }
 
+const decisionIDEntrySize = len(api.Key{}) + len(api.Hash{})
+
+// ListDecisionIDs yields each key that has decided, with the ID of its latest decision.
+func (o *CallOrder) ListDecisionIDs(yield func(approver api.Key, id api.Hash) bool) {
+	for entry := range slices.Chunk(o.decisionFields.Get(TagDecisionIDs), decisionIDEntrySize) {
+		if !yield(api.Key(entry), api.Hash(entry[len(api.Key{}):])) {
+			return
+		}
+	}
+}
+
+// GetDecisionID returns the ID of approver's latest decision, or zero.
+func (o *CallOrder) GetDecisionID(approver api.Key) api.Hash {
+	for key, id := range o.ListDecisionIDs {
+		if key == approver {
+			return id
+		}
+	}
+	return api.Hash{}
+}
+
+// SetDecisionID replaces the ID of approver's latest decision.
+func (o *CallOrder) SetDecisionID(approver api.Key, id api.Hash) {
+	entries := slices.Concat(approver[:], id[:])
+	for key, otherID := range o.ListDecisionIDs {
+		if key != approver {
+			entries = append(append(entries, key[:]...), otherID[:]...)
+		}
+	}
+	o.decisionFields = o.decisionFields.With(TagDecisionIDs, entries).WithUint(TagDecisionCount, o.GetDecisionCount()+1)
+}
+
+// GetDecisionCount returns the number of calls of SetDecisionID.
+func (o *CallOrder) GetDecisionCount() uint64 { return o.decisionFields.GetUint(TagDecisionCount) }
+
 func (o *CallOrder) hasCallOrder() bool {
-	return o.ConflictTimestamp != 0 || o.ApprovalCount != 0 || o.HasLateStop || len(o.Decisions) != 0
+	return o.ConflictTimestamp != 0 || o.ApprovalCount != 0 || o.HasLateStop || len(o.Decisions) != 0 || o.decisionFields != ""
 }
 
 func (o *CallOrder) appendCallOrder(data []byte) []byte {
@@ -46,7 +85,7 @@ func (o *CallOrder) appendCallOrder(data []byte) []byte {
 			uint64(t.LatestTimestamp), uint64(t.RetractionTimestamp), uint64(t.VoidTimestamp), uint64(t.SignedAt))
 		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(t.EvictedTimestamp), uint64(len(t.Fingerprints))), t.Fingerprints...)
 	}
-	return data
+	return append(data, o.decisionFields...)
 }
 
 func (o *CallOrder) readCallOrder(d *codec.Decoder) {
@@ -61,5 +100,8 @@ func (o *CallOrder) readCallOrder(d *codec.Decoder) {
 		for range d.ReadCount(1) {
 			t.Fingerprints = append(t.Fingerprints, d.ReadUvarint())
 		}
+	}
+	if o.decisionFields = d.ReadFields(TagLimit); len(o.decisionFields.Get(TagDecisionIDs))%decisionIDEntrySize != 0 {
+		d.Fail("decision ID is truncated")
 	}
 }

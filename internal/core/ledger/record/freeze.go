@@ -7,10 +7,10 @@ import (
 
 // A FreezeRenewal is the latest freeze of a policy.
 type FreezeRenewal struct {
-	// version is the one that the freeze renewed, or zero if it made a new version.
+	// Version is the one that the freeze renewed, or zero in the record of a frozen version.
 	Version uint64
 	LogTime int64
-	// id is the hash of the freeze's signature, which only its sender can know in advance, or the new version's change ID.
+	// ID is the hash of the freeze's signature, which only its sender can know in advance, or the new version's change ID.
 	ID api.Hash
 	// StampLag is LogTime minus the stamp of the entry that made a new version. It is stored only if it is not zero.
 	StampLag int64

@@ -38,3 +38,17 @@ func (p *Payment) RecountApprovals(required int) bool {
 	//guard:require I1 ledger.TestApprovals
 	return len(r.Approvals) >= required
 }
+
+// DescribeDecisionIDs returns those of b's current approvers, or nil if none has one.
+func (b *Business) DescribeDecisionIDs(order *record.CallOrder) (ids map[api.Key]api.Hash) {
+	for key, id := range order.ListDecisionIDs {
+		if !b.Policy.IsApprover(key) {
+			continue
+		}
+		if ids == nil {
+			ids = map[api.Key]api.Hash{}
+		}
+		ids[key] = id
+	}
+	return ids
+}

@@ -97,6 +97,9 @@ func (p *Payment) Describe() *api.Payment {
 		current := WithCurrentApprovals(r, p.Business, p.Wallet)
 		description.Status, description.ApprovalsRequired, description.ApprovedBy = current.Status, current.ApprovalsRequired, record.ListCallers(current.Approvals)
 	}
+	if p.Phase.IsReserved() {
+		description.DecisionIDs = p.Business.DescribeDecisionIDs(&p.CallOrder)
+	}
 	if p.Phase == record.PhaseApproved && description.Status == api.StatusApproved {
 		description.LatestTimestamp = p.GetLatestTimestamp()
 	}

@@ -173,7 +173,7 @@ func (s *Store) LoadPayeeTotal(w *Wallet, payee api.Address) (total policy.DayTo
 func (s *Store) DescribeWallet(b *Business, w *Wallet, now int64) api.Wallet {
 	tightestCap, remaining := policy.FindTightestCap(b.Policy, w.Policy, w.GetUsage(b, now), now)
 	description := s.DescribeWalletRecord(w.ID, &w.WalletRecord)
-	description.Policy = w.Policy.WalletPolicy
+	description.Policy = s.DescribeWalletPolicy(b, w)
 	description.Budget = api.Budget{
 		Day: policy.FormatDay(now), DailyCap: &w.Policy.DailyCap,
 		Signed: w.Spending.GetDayTotal(now), Reserved: w.Reservations.Total, IsBusinessFrozen: b.Policy.Frozen,
