@@ -51,16 +51,6 @@ func (c *Coordinator) updateStampClock() {
 
 func (c *Coordinator) getStamp() int64 { return c.stampClock.offset + c.now.Milliseconds() }
 
-// selectPrecheckTime limits clusterTime to the stamp for a policy edit. Its answer may have the age of a freeze in
-// log time, which must not include a step that the stamps have not made.
-func (c *Coordinator) selectPrecheckTime(request *logformat.Request, clusterTime int64) int64 {
-	//guard:reject I5 sim.TestStepOfTheClocksDoesNotAgeAFreeze only=PutWalletPolicy
-	if request.Kind == logformat.PutBusiness || request.Kind == logformat.PutWalletPolicy {
-		return min(clusterTime, c.getStamp())
-	}
-	return clusterTime
-}
-
 // isConfirmedByClient reports whether a client's clock has made the same step as the operators' clocks.
 // Otherwise those may share a faulty time source.
 func (c *Coordinator) isConfirmedByClient(now, steady int64) bool {

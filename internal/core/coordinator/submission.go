@@ -139,7 +139,7 @@ func (c *Coordinator) precheckSubmissions() error {
 		if c.startRetryLookup(submission) {
 			continue
 		}
-		outcome, isDone, err := c.config.Ledger.Precheck(submission.Request, c.selectPrecheckTime(submission.Request, clusterTime))
+		outcome, isDone, err := c.config.Ledger.Precheck(submission.Request, clusterTime)
 		switch {
 		case err != nil:
 			return err
