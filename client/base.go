@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultAuthorizationValidity = 10 * time.Minute
-	// validityMargin allows for a local clock that is ahead of the cluster's.
+	// validityMargin allows for an estimate that is ahead of the cluster's time.
 	validityMargin = 5 * time.Second
 	// defaultGasLimit covers a USDC transfer to an account without a balance.
 	defaultGasLimit = 100_000
@@ -42,20 +42,21 @@ func (f builderFunc) BuildTransaction(ctx context.Context, wallet api.Address, _
 // policy requires it. The nonce derives from the request ID. The token contract expects the signature with 27
 // added to its last byte.
 func (c *Client) NewBaseAuthorizationBuilder(validity time.Duration) TransactionBuilder {
-	return authorizationBuilder{validity: validity, chain: evm.New(c.manifest.Base)}
+	return authorizationBuilder{validity: validity, chain: evm.New(c.manifest.Base), clock: &c.clusterClock}
 }
 
 type authorizationBuilder struct {
 	validity time.Duration
 	chain    *evm.Chain
+	clock    *clusterClock
 }
 
-// maxValidityKey is the context key of the policy's limit on the validity. That does not apply to a withdrawal.
+// maxValidityKey is the context key of the limit on the validity. Zero means none.
 type maxValidityKey struct{}
 
 func (b authorizationBuilder) getValidity(ctx context.Context) time.Duration {
-	if limit, hasLimit := ctx.Value(maxValidityKey{}).(time.Duration); hasLimit && b.validity == 0 {
-		return min(max(limit-min(validityMargin, limit/10).Truncate(time.Second), time.Second), defaultAuthorizationValidity)
+	if limit, _ := ctx.Value(maxValidityKey{}).(time.Duration); limit != 0 && b.validity == 0 {
+		return min(limit-min(validityMargin, limit/10).Truncate(time.Second), defaultAuthorizationValidity)
 	}
 	return cmp.Or(b.validity, defaultAuthorizationValidity)
 }
@@ -68,7 +69,7 @@ func (b authorizationBuilder) BuildTransaction(ctx context.Context, wallet api.A
 		return nil, fmt.Errorf("validity is %s, expected a positive duration", b.validity)
 	}
 	return b.chain.BuildAuthorization(newTransfer(ctx, wallet, intent), evm.AuthorizationOptions{
-		ValidBefore: uint64(time.Now().Add(b.getValidity(ctx)).Unix()), Nonce: evm.DeriveNonce(requestID),
+		ValidBefore: uint64(b.clock.estimateTime().Add(b.getValidity(ctx)).Unix()), Nonce: evm.DeriveNonce(requestID),
 	})
 }
 

@@ -39,7 +39,8 @@ type call struct {
 	needsSealReceipt bool
 	// transaction is what a PUT submits. Its answer omits it.
 	transaction []byte
-	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment.
+	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment,
+	// and replaces rejected bytes.
 	resolvesConflict bool
 	// responseSizeLimit replaces maxResponseSize if it is larger.
 	responseSizeLimit int64

@@ -8,7 +8,7 @@
 //
 //   - [ErrOutcomeUnknown]: the call may have taken effect. Repeat it with the same arguments.
 //   - [*RefusedError]: the payment is final and has no signature.
-//   - [*InvalidTransactionError]: the cluster would refuse the bytes. Correct them and keep the request ID.
+//   - [*InvalidTransactionError]: the cluster rejected the bytes. Correct them and keep the request ID.
 //   - [*FailedError]: the payment is final, and an operator may hold its signature. Treat it as paid.
 //   - [*PendingChangeError]: an admin change waits for more admins.
 //   - [*QuotaError]: a quota stopped the call, and nothing was recorded. Repeat it later.
@@ -76,7 +76,7 @@ type session struct {
 	transport              *transport
 	router                 *router
 	hedgeDelay, timeout    time.Duration
-	blockhashLifetime      time.Duration
+	transactionLifetime    time.Duration
 	clusterClock           clusterClock
 	mayHaveChangedState    atomic.Bool
 	eventPages, auditPages pageSizer
@@ -114,12 +114,12 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{session: &session{
-		clusterID:         config.ClusterID,
-		transport:         newTransport(config.RootCAs),
-		router:            nodes,
-		hedgeDelay:        min(cmp.Or(config.HedgeDelay, defaultHedgeDelay), maxConfigDuration),
-		timeout:           min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
-		blockhashLifetime: defaultBlockhashLifetime,
+		clusterID:           config.ClusterID,
+		transport:           newTransport(config.RootCAs),
+		router:              nodes,
+		hedgeDelay:          min(cmp.Or(config.HedgeDelay, defaultHedgeDelay), maxConfigDuration),
+		timeout:             min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
+		transactionLifetime: defaultTransactionLifetime,
 	}}
 	c.manifests.pinnedHash, c.configuredNodeCount = config.ManifestHash, nodes.countNodes()
 	c.background, c.stopBackground = context.WithCancel(context.Background())

@@ -85,7 +85,7 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("payment %q refused: %s: %s; the refusal is final for this ID", e.Payment.RequestID, e.Code, e.Message)
 }
 
-// InvalidTransactionError reports bytes that the cluster would refuse. The same request ID still takes
+// InvalidTransactionError reports bytes that the cluster does not sign. The same request ID still takes
 // corrected ones, and keeps any reservation of an earlier submission.
 type InvalidTransactionError struct {
 	api.Reason
@@ -93,7 +93,7 @@ type InvalidTransactionError struct {
 }
 
 func (e *InvalidTransactionError) Error() string {
-	return fmt.Sprintf("the cluster would refuse the transaction of payment %q: %s: %s; correct it and retry with the same ID, "+
+	return fmt.Sprintf("the cluster rejects the transaction of payment %q: %s: %s; correct it and retry with the same ID, "+
 		"under which an earlier submission may still reserve the amount", e.RequestID, e.Code, e.Message)
 }
 

@@ -160,8 +160,8 @@ func TestIdenticalBytesDoNotGetEarlierSignature(t *testing.T) {
 func TestForwardedSubmissionHasReceiptOnlyIfBytesLackRequestID(t *testing.T) {
 	f := newFixture(t)
 	for requestID, memo := range map[string]string{"order-1": "order-1", "order-2": "", "order-3": "my-order-3"} {
-		f.intercept(func(node int, _ *http.Request, forward func() reply) reply {
-			if node == 0 {
+		f.intercept(func(node int, request *http.Request, forward func() reply) reply {
+			if node == 0 || request.Method != http.MethodPut {
 				return reply{status: http.StatusBadGateway}
 			}
 			answer := forward()

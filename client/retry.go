@@ -335,8 +335,9 @@ func hasExpiredTimestamp(problem *api.Problem) bool {
 // remembers holds for all copies. But it has no receipt, so it must not deny a signature that another attempt may have got.
 func (e *execution) isRejectionAmbiguous() bool {
 	code := e.rejection.Code
-	// The first code says itself that the outcome is unknown.
-	if !e.request.isMutation || code == api.ProblemReconciliationRequired || code == api.ProblemRequestIDConflict && e.request.resolvesConflict {
+	isResolved := e.request.resolvesConflict && (code == api.ProblemRequestIDConflict || code == api.ProblemTransactionRejected)
+	// reconciliation_required says itself that the outcome is unknown.
+	if !e.request.isMutation || code == api.ProblemReconciliationRequired || isResolved {
 		return false
 	}
 	isRemembered := code != api.ProblemQuotaExceeded && code != api.ProblemUnauthenticated

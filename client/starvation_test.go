@@ -163,19 +163,21 @@ func TestOutageDoesNotResendExpiredBytes(t *testing.T) {
 	intent := newIntent(200)
 	intent.Payee = must(api.ParseAddress("0x" + strings.Repeat("22", 20)))
 	wallet := f.wallet.WithAddress(must(api.ParseAddress("0x" + strings.Repeat("11", 20))))
-	// A dry run reads this as a result without a reason.
 	pending := string(must(api.Encode(api.Payment{RequestID: "order", Status: api.StatusPendingApproval, Intent: intent})))
-	for _, method := range []string{http.MethodPost, http.MethodPut} { // the dry run, and the submission
-		var firstTimestamp atomic.Int64
-		f.intercept(func(_ int, request *http.Request, _ func() reply) reply {
-			if request.Method == method && (firstTimestamp.CompareAndSwap(0, getTimestamp(request)) || firstTimestamp.Load() == getTimestamp(request)) {
-				return newProblemReply(api.ProblemUnavailable)
-			}
+	var firstTimestamp atomic.Int64
+	f.intercept(func(_ int, request *http.Request, _ func() reply) reply {
+		switch firstTimestamp.CompareAndSwap(0, getTimestamp(request)); {
+		case firstTimestamp.Load() != getTimestamp(request):
 			return reply{status: http.StatusOK, body: pending}
-		})
-		if _, err := wallet.StartPayment(ctx, "order", intent, f.agent.NewBaseAuthorizationBuilder(8*time.Second)); err != nil {
-			t.Error(err)
+		case time.Now().Before(parseTime(request.URL.Query().Get(api.ValidUntilParameter))):
+			return newProblemReply(api.ProblemUnavailable)
 		}
+		problem := api.NewProblem(api.ProblemTransactionRejected, "injected")
+		problem.ClusterTime, problem.Reason, problem.Limits = time.Now().UnixMilli(), &api.Reason{Code: api.ReasonTransactionInvalid}, new(api.TransactionLimits)
+		return reply{status: problem.Status, body: string(must(api.Encode(problem)))}
+	})
+	if _, err := wallet.StartPayment(ctx, "order", intent, f.agent.NewBaseAuthorizationBuilder(3*time.Second)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -17,156 +17,132 @@ import (
 // nodes that report a conflict falsely.
 const maxSubmissionCount = 3
 
-// expiryMargin is how long before its expiry a transaction is last sent: the time that a node may take.
+// expiryMargin is the least validity that a signed authorization has left, unless it never had twice that.
 const expiryMargin = 2 * time.Second
 
-// defaultBlockhashLifetime leaves time to send a signed Solana transaction. Its blockhash is valid for about a
-// minute, of which finalization has taken 13 s.
-const defaultBlockhashLifetime = 35 * time.Second
-
-// errTransactionExpiring ends the attempts of bytes that would soon be refused as expired.
-var errTransactionExpiring = errors.New("the transaction was about to expire")
-
-// errMaxValidityChanged discards unsubmitted bytes whose validity derives from an earlier policy.
-var errMaxValidityChanged = errors.New("max_authorization_seconds has changed")
+// defaultTransactionLifetime is how long after their build bytes may be signed. It leaves time to send a Solana
+// transaction, whose blockhash is valid for about a minute, of which finalization has taken 13 s.
+const defaultTransactionLifetime = 35 * time.Second
 
 // submission is one PUT of a payment's or a withdrawal's transaction.
 type submission struct {
 	api.PaymentRequest
-	request   *call
 	requestID string
 	// withdrawal is nil for an agent's payment.
 	withdrawal *api.Withdrawal
-}
-
-func (w *Wallet) newPaymentSubmission(requestID string, sent api.PaymentRequest, latestTimestamp int64) *submission {
-	request := w.client.newCall(http.MethodPut, paymentPath, w.business, w.id, requestID).withBody(sent, api.MaxPaymentBodySize)
-	request.latestTimestamp = latestTimestamp
-	return &submission{PaymentRequest: sent, request: request, requestID: requestID}
+	// validUntil is the value of api.ValidUntilParameter, or zero.
+	validUntil      int64
+	latestTimestamp int64
 }
 
 // matchesPayment reports whether payment makes the transfer that s asks for, with any bytes.
 func (s *submission) matchesPayment(payment *api.Payment) bool {
-	if s.withdrawal == nil || payment.Withdrawal == nil {
+	switch {
+	case isLostPayment(payment):
+		return true
+	case s.withdrawal == nil || payment.Withdrawal == nil:
 		return payment.Intent == s.Intent && payment.Withdrawal == s.withdrawal
 	}
 	return payment.Intent == s.Intent && payment.Withdrawal.Units == s.withdrawal.Units
+}
+
+// isLostPayment reports whether payment stands for one that the cluster has lost, and so may lack its intent.
+func isLostPayment(payment *api.Payment) bool {
+	return payment.Status == api.StatusFailed && payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown
+}
+
+// repetition says why fresh bytes may avoid a submission's error.
+type repetition int
+
+const (
+	noRepetition repetition = iota
+	// afterCorrection means that the bytes were built for another time or limit than the cluster's.
+	afterCorrection
+	// afterOutage means that their lifetime passed without an answer. Only the client's timeout bounds these.
+	afterOutage
+)
+
+// repeatSubmission calls submit again while that asks for it or the payment is approved, as after a
+// signing timeout or a request whose timestamp was too old.
+func (w *Wallet) repeatSubmission(
+	ctx context.Context, submit func(ctx context.Context, latestTimestamp int64) (*api.Payment, repetition, error),
+) (*api.Payment, error) {
+	deadline := time.Now().Add(w.client.timeout)
+	payment, next, err := submit(ctx, 0)
+	var latestTimestamp int64
+	for count := 0; ; {
+		if err == nil && payment.Status == api.StatusApproved {
+			latestTimestamp, next = payment.LatestTimestamp, afterCorrection
+		}
+		if next == afterCorrection {
+			count++
+		}
+		if next == noRepetition || count == maxSubmissionCount {
+			return payment, err
+		}
+		limited, cancel := context.WithDeadline(ctx, deadline)
+		payment, next, err = submit(limited, latestTimestamp)
+		cancel()
+		err = wrapErrorAfterEffect(err)
+	}
 }
 
 func (w *Wallet) buildAndSubmit(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
 	if err := errors.Join(api.CheckID("request_id", requestID), intent.Validate()); err != nil {
 		return nil, err
 	}
-	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, error) {
-		for range maxSubmissionCount {
-			if payment, err := w.submitFreshTransaction(ctx, requestID, intent, builder, latestTimestamp); !errors.Is(err, errMaxValidityChanged) {
-				return payment, err
-			}
-		}
-		return nil, newUnknownOutcomeError(errMaxValidityChanged)
-	})
-}
-
-func (w *Wallet) submitFreshTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder, latestTimestamp int64) (_ *api.Payment, err error) {
-	request, limits := api.PaymentRequest{Intent: intent}, w.policy.limits.Load()
-	if request.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, limits.MaxValidity), requestID, intent, builder); err != nil {
-		return nil, err
-	}
-	isBase, needsApproval := w.address.Chain == api.ChainBase, limits.needsApproval(intent.Amount)
-	payment, err := w.runUntilExpiry(ctx, request.Transaction, func(attemptCtx context.Context) (*api.Payment, error) {
-		if isBase && needsApproval || limits.version < w.policy.refusalVersion.Load() || !isAlwaysValid(builder, limits.Limits) {
-			policyVersion, err := w.checkTransaction(attemptCtx, requestID, request)
-			isStale := policyVersion != 0 && policyVersion != limits.version
-			if isStale && hasDefaultValidity(builder) && (err != nil || limits.MaxValidity < defaultAuthorizationValidity) {
-				if err := w.refreshPolicy(ctx, limits); err != nil {
-					return nil, newUnknownOutcomeError(err) // An earlier call with requestID may have paid.
-				}
-				if w.policy.limits.Load().MaxValidity != limits.MaxValidity {
-					return nil, errMaxValidityChanged
-				}
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		return w.submitOrResume(attemptCtx, w.newPaymentSubmission(requestID, request, latestTimestamp))
-	})
-	if err == nil && payment.PolicyVersion.Wallet > limits.version {
-		hasStaleTiers := isBase && !needsApproval && payment.Status == api.StatusPendingApproval
-		if hasStaleTiers || payment.Reason != nil && payment.Reason.Code == api.ReasonFeeLimitExceeded {
-			w.policy.refusalVersion.Store(payment.PolicyVersion.Wallet)
-		}
-	}
+	limit := w.validityHint.selectLimit()
+	initialLimit := limit
+	payment, err := w.submitFreshTransactions(ctx, submission{PaymentRequest: api.PaymentRequest{Intent: intent}, requestID: requestID}, builder, &limit)
+	w.validityHint.recordCall(initialLimit, limit, payment)
 	return payment, err
 }
 
-func hasDefaultValidity(builder TransactionBuilder) bool {
-	authorization, isAuthorization := builder.(authorizationBuilder)
-	return isAuthorization && authorization.validity == 0
+// submitFreshTransactions builds the bytes of s, and builds them again if the cluster finds them outdated.
+// validityLimit, unless zero, shortens the default validity of an authorization, and each rejection updates it.
+func (w *Wallet) submitFreshTransactions(ctx context.Context, s submission, builder TransactionBuilder, validityLimit *time.Duration) (*api.Payment, error) {
+	return w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (_ *api.Payment, next repetition, err error) {
+		if s.Transaction, err = w.buildTransaction(context.WithValue(ctx, maxValidityKey{}, *validityLimit), s.requestID, s.Intent, builder); err != nil {
+			return nil, noRepetition, err
+		}
+		startedAt, builtAt := time.Now(), w.client.clusterClock.estimateTime()
+		lifetime := w.computeLifetime(s.Transaction, builtAt)
+		s.validUntil, s.latestTimestamp = builtAt.Add(lifetime).UnixMilli(), latestTimestamp
+		payment, err := w.submitOrResume(ctx, s)
+		rejection, _ := errors.AsType[*api.Problem](err)
+		if rejection == nil || rejection.Code != api.ProblemTransactionRejected {
+			return payment, noRepetition, err
+		}
+		if rejection.Reason == nil || rejection.Limits == nil {
+			return nil, afterCorrection, err
+		}
+		limit := time.Duration(rejection.Limits.MaxAuthorizationSeconds) * time.Second
+		switch isLate := rejection.ClusterTime >= s.validUntil; {
+		case isLate && time.Since(startedAt) >= max(lifetime, resubmitDelay):
+			next = afterOutage
+		case isLate || w.address.Chain == api.ChainBase && (limit != *validityLimit || rejection.ClusterTime < builtAt.UnixMilli()):
+			next = afterCorrection
+		}
+		*validityLimit = limit
+		return nil, next, &InvalidTransactionError{Reason: *rejection.Reason, RequestID: s.requestID}
+	})
 }
 
-// runUntilExpiry ends submit, which is a dry run and a submission, shortly before transaction expires.
-// A slow local clock ends it too late, so a rejection that its expiry explains also gets errTransactionExpiring.
-func (w *Wallet) runUntilExpiry(ctx context.Context, transaction []byte, submit func(context.Context) (*api.Payment, error)) (*api.Payment, error) {
-	startedAt, lifetime := time.Now(), w.getLifetime(transaction)-expiryMargin
-	if lifetime > expiryMargin && lifetime < 2*w.client.timeout {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, lifetime, errTransactionExpiring)
-		defer cancel()
-	}
-	payment, err := submit(ctx)
-	isUnanswered := errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded)
-	age := time.Since(startedAt)
-	mayHaveExpired := w.address.Chain == api.ChainBase && lifetime > expiryMargin && age > expiryMargin && lifetime-age < api.MaxClockSkew
-	if isUnanswered && errors.Is(context.Cause(ctx), errTransactionExpiring) || mayHaveExpired && hasExpiryCode(err) {
-		err = fmt.Errorf("%w: %w", err, errTransactionExpiring)
-	}
-	return payment, err
-}
-
-// hasExpiryCode reports whether err has the code that a dry run or a submission gives an expired authorization.
-func hasExpiryCode(err error) bool {
-	if opaque, isOpaque := errors.AsType[opaqueError](err); isOpaque {
-		err = opaque.cause
-	}
-	invalid, isInvalid := errors.AsType[*InvalidTransactionError](err)
-	return isInvalid && invalid.Code == api.ReasonTransactionInvalid || getProblemCode(err) == api.ProblemInvalidRequest
-}
-
-// getLifetime returns the time until a transaction that was just built expires by the local clock, or zero if it never does.
-func (w *Wallet) getLifetime(transaction []byte) time.Duration {
-	if w.address.Chain == api.ChainSolana {
-		return w.client.blockhashLifetime
+// computeLifetime returns how long after builtAt, in the cluster's time, transaction is worth signing.
+func (w *Wallet) computeLifetime(transaction []byte, builtAt time.Time) time.Duration {
+	lifetime := w.client.transactionLifetime
+	if w.address.Chain != api.ChainBase {
+		return lifetime
 	}
 	terms, err := evm.DecodeReplayTerms(transaction)
 	if err != nil || terms.Authorization == nil {
-		return 0
+		return lifetime
 	}
-	return time.Until(time.Unix(int64(terms.Authorization.ValidBefore), 0))
-}
-
-// repeatSubmission calls submit again while the payment stays approved, because the request's timestamp
-// was too old, or while an outage outlasts the bytes.
-func (w *Wallet) repeatSubmission(ctx context.Context, submit func(ctx context.Context, latestTimestamp int64) (*api.Payment, error)) (*api.Payment, error) {
-	deadline := time.Now().Add(w.client.timeout)
-	payment, err := submit(ctx, 0)
-	isApproved := func() bool { return err == nil && payment.Status == api.StatusApproved }
-	if !isApproved() && !errors.Is(err, errTransactionExpiring) {
-		return payment, err
+	validity := time.Unix(int64(terms.Authorization.ValidBefore), 0).Sub(builtAt)
+	if validity > 2*expiryMargin {
+		validity -= expiryMargin
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	var latestTimestamp int64
-	for count := 1; errors.Is(err, errTransactionExpiring) || isApproved() && count < maxSubmissionCount; {
-		wrapError := newUnknownOutcomeError
-		if isApproved() {
-			count, latestTimestamp, wrapError = count+1, payment.LatestTimestamp, wrapErrorAfterEffect
-		}
-		if payment, err = submit(ctx, latestTimestamp); err != nil {
-			err = wrapError(err)
-		}
-	}
-	return payment, err
+	return min(max(validity, 0), lifetime)
 }
 
 func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) ([]byte, error) {
@@ -179,8 +155,7 @@ func (w *Wallet) buildTransaction(ctx context.Context, requestID string, intent 
 
 // submitOrResume is like submit, but returns the stored payment if an earlier call sent other bytes for the
 // same transfer.
-func (w *Wallet) submitOrResume(ctx context.Context, s *submission) (*api.Payment, error) {
-	s.request.resolvesConflict = true
+func (w *Wallet) submitOrResume(ctx context.Context, s submission) (*api.Payment, error) {
 	payment, err := w.submit(ctx, s)
 	for count := 1; getProblemCode(err) == api.ProblemRequestIDConflict; count++ {
 		stored, readErr := w.getStoredPayment(ctx, s.requestID)
@@ -208,9 +183,23 @@ func (w *Wallet) getStoredPayment(ctx context.Context, requestID string) (*api.P
 	return payment, err
 }
 
-func (w *Wallet) submit(ctx context.Context, s *submission) (*api.Payment, error) {
-	s.request.transaction, s.request.needsSealReceipt = s.Transaction, !w.containsRequestID(s.Transaction, s.requestID)
-	return fetch(ctx, w.client, s.request, func(payment *api.Payment) error {
+func (w *Wallet) newSubmissionCall(s *submission) *call {
+	path, body := paymentPath, any(s.PaymentRequest)
+	if s.withdrawal != nil {
+		path, body = withdrawalPath+"/transaction", api.WithdrawalTransaction{Transaction: s.Transaction}
+	}
+	request := w.client.newCall(http.MethodPut, path, w.business, w.id, s.requestID).withBody(body, api.MaxPaymentBodySize)
+	if s.validUntil != 0 {
+		request.target += fmt.Sprintf("?%s=%d", api.ValidUntilParameter, s.validUntil)
+		request.resolvesConflict = true
+	}
+	request.latestTimestamp, request.transaction = s.latestTimestamp, s.Transaction
+	request.needsSealReceipt = !w.containsRequestID(s.Transaction, s.requestID)
+	return request
+}
+
+func (w *Wallet) submit(ctx context.Context, s submission) (*api.Payment, error) {
+	return fetch(ctx, w.client, w.newSubmissionCall(&s), func(payment *api.Payment) error {
 		if !s.matchesPayment(payment) {
 			return fmt.Errorf("the answer has intent %+v and withdrawal %+v, expected %+v and %+v", payment.Intent, payment.Withdrawal, s.Intent, s.withdrawal)
 		}

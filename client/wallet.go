@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // pollWait is the wait of the SDK's own long polls.
@@ -25,64 +22,7 @@ type Wallet struct {
 	client       *Client
 	business, id string
 	address      api.Address
-	policy       *policyCache
-}
-
-// policyCache only decides whether a dry run is needed, and the default validity of an authorization.
-type policyCache struct {
-	limits atomic.Pointer[policyLimits]
-	// refusalVersion is the policy version of a fee_limit_exceeded refusal, or of a pending Base payment that the
-	// cached tiers do not explain. Limits of an earlier one are out of date.
-	refusalVersion atomic.Uint64
-	// readSemaphore admits one read of the policy at a time.
-	readSemaphore chan struct{}
-}
-
-type policyLimits struct {
-	chain.Limits
-	version   uint64
-	approvals []api.ApprovalTier
-}
-
-func (c *policyCache) storeLimits(document *api.WalletPolicy) {
-	c.limits.Store(&policyLimits{policy.NewWallet(document).GetChainLimits(0), document.Version, document.Approvals})
-}
-
-// refreshPolicy reads the policy, unless a concurrent call has replaced stale. The read outlives ctx, so that
-// callers with short deadlines do not restart it.
-func (w *Wallet) refreshPolicy(ctx context.Context, stale *policyLimits) error {
-	ctx, cancel := context.WithTimeout(ctx, w.client.timeout)
-	defer cancel()
-	select {
-	case w.policy.readSemaphore <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	result := make(chan error, 1)
-	go func() {
-		defer func() { <-w.policy.readSemaphore }()
-		result <- w.replaceStalePolicy(context.WithoutCancel(ctx), stale)
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// replaceStalePolicy requires readSemaphore.
-func (w *Wallet) replaceStalePolicy(ctx context.Context, stale *policyLimits) error {
-	ctx, cancel := context.WithTimeout(ctx, w.client.timeout)
-	defer cancel()
-	if w.policy.limits.Load() != stale {
-		return nil
-	}
-	current, err := w.client.GetWallet(ctx, w.business, w.id)
-	if err == nil {
-		w.policy.storeLimits(&current.Policy)
-	}
-	return err
+	validityHint *validityHint
 }
 
 // TransactionBuilder makes the bytes that carry out an intent on one chain.
@@ -91,15 +31,26 @@ type TransactionBuilder interface {
 	BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error)
 }
 
+// PrebuiltTransaction is the [TransactionBuilder] for bytes that the caller already has. They may
+// expire while approvers decide, so use it with [Wallet.StartPayment].
+type PrebuiltTransaction []byte
+
+// BuildTransaction returns t.
+func (t PrebuiltTransaction) BuildTransaction(context.Context, api.Address, string, api.Intent) ([]byte, error) {
+	return t, nil
+}
+
 // OpenWallet fetches a wallet and confirms its address.
 func (c *Client) OpenWallet(ctx context.Context, business, wallet string) (*Wallet, error) {
 	confirmed, err := c.GetWallet(ctx, business, wallet)
 	if err != nil {
 		return nil, err
 	}
-	cache := &policyCache{readSemaphore: make(chan struct{}, 1)}
-	cache.storeLimits(&confirmed.Policy)
-	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, policy: cache}, nil
+	hint := &validityHint{policyVersion: confirmed.Policy.Version}
+	if seconds := confirmed.Policy.MaxAuthorizationSeconds; seconds != nil {
+		hint.limit = time.Duration(*seconds) * time.Second
+	}
+	return &Wallet{client: c, business: business, id: wallet, address: confirmed.Address, validityHint: hint}, nil
 }
 
 // Address returns the wallet's confirmed address.
@@ -111,7 +62,7 @@ func (w *Wallet) Address() api.Address { return w.address }
 //
 // requestID identifies the purchase. Calling Pay again with the same requestID and intent, even
 // from another process, resumes that payment or returns its stored transaction and signature.
-// Bytes that the cluster would refuse give an [*InvalidTransactionError], and do not use up requestID.
+// Bytes that the cluster rejects give an [*InvalidTransactionError], and do not use up requestID.
 func (w *Wallet) Pay(ctx context.Context, requestID string, intent api.Intent, builder TransactionBuilder) (*api.Payment, error) {
 	payment, err := w.StartPayment(ctx, requestID, intent, builder)
 	if err != nil || payment.Status == api.StatusSigned {
@@ -142,6 +93,7 @@ func (w *Wallet) ResumePayment(ctx context.Context, requestID string, intent api
 // checkAgentPayment returns a request_id_conflict problem unless payment is an agent's and has intent.
 func checkAgentPayment(payment *api.Payment, intent api.Intent) error {
 	switch {
+	case isLostPayment(payment):
 	case payment.Withdrawal != nil:
 		return api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", payment.RequestID)
 	case payment.Intent != intent:
@@ -185,10 +137,13 @@ func (w *Wallet) StartPayment(ctx context.Context, requestID string, intent api.
 
 // SubmitPayment has the caller's own transaction signed. With a nil error, the payment is either
 // signed or waits for approval. A retry must send the same bytes, unless the payment is approved.
-// It makes no dry run, so invalid bytes are a final refusal; [PrebuiltTransaction] avoids that.
+// Invalid bytes are a final refusal, which the business's history records; [PrebuiltTransaction] avoids that.
 func (w *Wallet) SubmitPayment(ctx context.Context, requestID string, request api.PaymentRequest) (*api.Payment, error) {
-	return reportVerdict(w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, error) {
-		return w.submit(ctx, w.newPaymentSubmission(requestID, request, latestTimestamp))
+	s := submission{PaymentRequest: request, requestID: requestID}
+	return reportVerdict(w.repeatSubmission(ctx, func(ctx context.Context, latestTimestamp int64) (*api.Payment, repetition, error) {
+		s.latestTimestamp = latestTimestamp
+		payment, err := w.submit(ctx, s)
+		return payment, noRepetition, err
 	}))
 }
 

@@ -8,9 +8,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/chain/evm"
-	"github.com/cuvane/cuvane/internal/core/chain/solana"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 const withdrawalPath = walletPath + "/withdrawals/{request_id}"
@@ -46,7 +43,7 @@ func newTransfer(ctx context.Context, wallet api.Address, intent api.Intent) cha
 // [*PendingChangeError]. Otherwise it builds fresh bytes and returns their signed payment.
 //
 // Calling it again with the same arguments, as any admin, returns the stored transaction and signature.
-// Bytes that the cluster would refuse give an [*InvalidTransactionError], and keep the authorization.
+// Bytes that the cluster rejects give an [*InvalidTransactionError], and keep the authorization.
 // If a freeze or an edit cancels the authorization meanwhile, the error is a forbidden problem, and another call is a new vote.
 // Any other fault after the authorization gives [ErrOutcomeUnknown].
 func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
@@ -67,60 +64,13 @@ func (w *Wallet) Withdraw(ctx context.Context, requestID string, withdrawal api.
 
 // signWithdrawal first looks for the stored payment, because a builder may fail once the funds are gone.
 func (w *Wallet) signWithdrawal(ctx context.Context, requestID string, withdrawal *api.Withdrawal, builder TransactionBuilder) (*api.Payment, error) {
-	s := &submission{PaymentRequest: api.PaymentRequest{Intent: withdrawal.GetIntent()}, requestID: requestID, withdrawal: withdrawal}
-	if payment, err := w.getStoredWithdrawal(ctx, s); getProblemCode(err) != api.ProblemNotFound {
-		return payment, err
-	}
-	return w.repeatSubmission(ctx, func(ctx context.Context, _ int64) (_ *api.Payment, err error) {
-		built := *s // The attempts of an earlier submission may still read theirs.
-		if built.Transaction, err = w.buildTransaction(context.WithValue(ctx, withdrawalKey{}, withdrawal), requestID, s.Intent, builder); err != nil {
-			return nil, err
-		}
-		return w.runUntilExpiry(ctx, built.Transaction, func(ctx context.Context) (*api.Payment, error) { return w.submitWithdrawal(ctx, &built) })
-	})
-}
-
-func (w *Wallet) getStoredWithdrawal(ctx context.Context, s *submission) (*api.Payment, error) {
-	payment, err := w.GetPayment(ctx, s.requestID, pollWait)
-	if err == nil && !s.matchesPayment(payment) {
-		return nil, fmt.Errorf("payment %q is not this withdrawal", s.requestID)
+	s := submission{PaymentRequest: api.PaymentRequest{Intent: withdrawal.GetIntent()}, requestID: requestID, withdrawal: withdrawal}
+	payment, err := w.GetPayment(ctx, requestID, pollWait)
+	switch {
+	case err == nil && !s.matchesPayment(payment):
+		return nil, fmt.Errorf("payment %q is not this withdrawal", requestID)
+	case err == nil && payment.Status == api.StatusApproved, getProblemCode(err) == api.ProblemNotFound:
+		return w.submitFreshTransactions(context.WithValue(ctx, withdrawalKey{}, withdrawal), s, builder, new(time.Duration))
 	}
 	return payment, err
-}
-
-func (w *Wallet) submitWithdrawal(ctx context.Context, s *submission) (*api.Payment, error) {
-	reason, err := w.checkWithdrawalTransaction(ctx, s.requestID, s.withdrawal, s.Transaction)
-	if err != nil {
-		return nil, err
-	}
-	if reason != nil {
-		// The reason may be the final refusal of an earlier submission, which no correction can change.
-		if stored, err := w.getStoredWithdrawal(ctx, s); getProblemCode(err) != api.ProblemNotFound {
-			return stored, err
-		}
-		return nil, &InvalidTransactionError{Reason: *reason, RequestID: s.requestID}
-	}
-	s.request = w.client.newCall(http.MethodPut, withdrawalPath+"/transaction", w.business, w.id, s.requestID).
-		withBody(api.WithdrawalTransaction{Transaction: s.Transaction}, api.MaxPaymentBodySize)
-	return w.submitOrResume(ctx, s)
-}
-
-// checkWithdrawalTransaction makes the cluster's check first, because a refusal uses up the authorization.
-// Only the cluster's dry run can find a duplicate.
-func (w *Wallet) checkWithdrawalTransaction(ctx context.Context, requestID string, withdrawal *api.Withdrawal, transaction []byte) (*api.Reason, error) {
-	var checker chain.Chain = solana.NewForNetwork(w.client.manifest.Solana)
-	if w.address.Chain == api.ChainBase {
-		checker = evm.New(w.client.manifest.Base)
-	}
-	_, reason := checker.Check(transaction, chain.NewWithdrawalTransfer(w.address, withdrawal), policy.GetWithdrawalLimits(withdrawal, time.Now().UnixMilli()))
-	if reason != nil {
-		return reason, nil
-	}
-	result, err := w.client.CheckWithdrawal(ctx, w.business, w.id, requestID, transaction)
-	if getProblemCode(err) == api.ProblemRequestIDConflict {
-		return nil, nil // Another call has sent other bytes, and the submission resumes their payment.
-	} else if err != nil {
-		return nil, err
-	}
-	return result.Reason, nil
 }

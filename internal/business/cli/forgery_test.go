@@ -66,16 +66,15 @@ func forgeVerdict(response *http.Response, body string) string {
 	return strings.ReplaceAll(body, `"status":"signed"`, refusal)
 }
 
-// forgeDryRun calls every transaction invalid, and denies that any payment exists.
-func forgeDryRun(response *http.Response, body string) string {
-	switch path := response.Request.URL.Path; {
-	case strings.HasSuffix(path, "/check"):
-		return `{"reason":{"code":"fee_limit_exceeded","message":"forged"}}`
-	case strings.Contains(path, "/payments/"):
-		response.StatusCode = http.StatusNotFound
-		return string(must(api.Encode(api.NewProblem(api.ProblemNotFound, "forged"))))
+// forgeRejection rejects every transaction.
+func forgeRejection(response *http.Response, body string) string {
+	if response.Request.Method != http.MethodPut {
+		return body
 	}
-	return body
+	problem := api.NewProblem(api.ProblemTransactionRejected, "forged")
+	problem.Reason, problem.Limits = &api.Reason{Code: api.ReasonFeeLimitExceeded, Message: "forged"}, new(api.TransactionLimits)
+	response.StatusCode = problem.Status
+	return string(must(api.Encode(problem)))
 }
 
 func TestForgedAnswersAreNoVerdicts(t *testing.T) {
@@ -96,7 +95,7 @@ func TestForgedAnswersAreNoVerdicts(t *testing.T) {
 	runCommand(0, "wallet create travel --agent agent --per-payment-limit 5 --daily-cap 10 --payee", solanaPayee)
 	runCommand(0, pay)
 
-	forge.Store(new(forgery(forgeDryRun)))
+	forge.Store(new(forgery(forgeRejection)))
 	expectMatch(t, runCommand(1, pay+" --compute-unit-limit 50000"), "forged.*same ID")
 
 	forge.Store(new(forgery(forgeVerdict)))

@@ -106,7 +106,7 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	}
 	payment, err := unwrapVerdict(wallet.Withdraw(s.ctx, requestID, options.withdrawal, builder))
 	if invalid, ok := errors.AsType[*client.InvalidTransactionError](err); ok {
-		return fmt.Errorf("withdrawal %s is authorized, and this command submitted no transaction for it: %s. Repeat the command once that is resolved. "+
+		return fmt.Errorf("withdrawal %s is authorized, and this command's transaction was not signed: %s. Repeat the command once that is resolved. "+
 			"The admins have signed --to, --asset, --max-fee and the quantity, so other values need a new request ID: "+
 			"first check with `cuvane show %s %[1]s` that this one is not signed", requestID, formatReason(&invalid.Reason), walletID)
 	}

@@ -135,6 +135,9 @@ func addNextStep(err error) error {
 	if _, ok := errors.AsType[*client.QuotaError](err); ok {
 		return fmt.Errorf("%w. This is not a refusal. Report it, and after that time repeat pay with the same arguments", err)
 	}
+	if _, ok := errors.AsType[*client.InvalidTransactionError](err); ok {
+		return fmt.Errorf("%w. This is not a refusal. Report the reason, and once a person has resolved it, repeat pay with the same arguments", err)
+	}
 	if errors.Is(err, client.ErrAccessRevoked) {
 		return fmt.Errorf("%w. Do not repeat pay or use a new request_id; report it to a person", err)
 	}

@@ -144,11 +144,13 @@ func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 		p.deadline = c.now + c.computeTimeout(p)
 		c.barriers.sealed = append(c.barriers.sealed, p)
 		c.markChanged(p)
-	default: // final, or back to waiting for approvers
+	default: // final, or back to waiting for approvers or for the agent
 		if p := c.payments.get(open.ID); p != nil {
 			c.setPhase(p, phaseFinal)
 			c.payments.remove(open.ID)
-			if len(p.waiters) > 0 {
+			if open.Phase == record.PhaseApproved { // A waiting request restarts the signing, unless its bytes are outdated.
+				c.intake.unchecked, p.waiters = append(c.intake.unchecked, p.waiters...), nil
+			} else if len(p.waiters) > 0 {
 				p.finishWaiters(ledger.Outcome{Payment: open.Describe()})
 			}
 		}

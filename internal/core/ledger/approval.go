@@ -39,6 +39,11 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	}
 	p, r := a.payment, &a.payment.Record
 	l.expireIfOverdue(p)
+	isAdminCancellation := request.Kind == logformat.CancelPayment && p.Business.HasRole(request.Key, state.RoleAdmin)
+	//guard:reject I1 TestWithdrawalTakesFreshBytes
+	if r.Withdrawal != nil && !isAdminCancellation && l.hasRule(rule.ReplaceableBytes) {
+		return a
+	}
 	//guard:reject I3 TestApprovals
 	if !p.Phase.IsReserved() {
 		return a

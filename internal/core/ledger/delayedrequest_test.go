@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // newSmallBasePayment returns a function that builds payment "b", which needs no approval.
@@ -41,16 +39,16 @@ func TestReservedPaymentTakesFreshBytesAfterItsAuthorizationEnds(t *testing.T) {
 	request := f.sign(agent1, "PUT", "/wallets/w/payments/b", newBody(10*time.Second))
 	signing := f.submit(request)
 	f.advance(12 * time.Second)
-	expectEqual(t, "expiry", f.expect(f.finish(signing), "approved").Payment.ExpiresAt, signing.Payment.ExpiresAt)
+	expectEqual(t, "expiry", f.expect(f.finish(signing), "approved").Payment.ExpiresAt.UnixMilli(), f.now+30_000)
 	f.expectBudget(0, 301)
-	f.expect(f.submit(request), "approved")
+	f.expect(f.submit(request), "invalid_request")
 	f.expect(f.finish(f.put(agent1, "b", newBody(10*time.Second))), "signed")
 	f.expectBudget(1, 300)
 }
 
 func TestPaymentThatAwaitsFreshBytesCannotRevive(t *testing.T) {
 	for expected, endPayment := range map[string]func(*fixture){
-		"expired":       func(f *fixture) { f.advance(18 * time.Second) },
+		"expired":       (*fixture).abandonPayments,
 		"agent_revoked": func(f *fixture) { f.setAgents(agent2) },
 		"canceled":      func(f *fixture) { f.call(agent1, "DELETE", "/wallets/w/payments/b", nil) },
 		"wallet_frozen": func(f *fixture) { f.editWallet(func(p *api.WalletPolicy) { p.Frozen = true }) },
@@ -77,9 +75,6 @@ func TestOutageBeyondTheSigningTimeoutRefusesNoPayment(t *testing.T) {
 	f, newBody := newSmallBasePayment(t)
 	f.expect(f.put(agent1, "b", newBody(time.Minute)), "signing")
 	f.advance(SigningTimeout * time.Millisecond)
-	var violation error
-	if payment := f.getPayment("b").Payment; payment.Status == api.StatusRefused {
-		violation = fmt.Errorf("an allowed payment is refused with %s", payment.Reason.Code)
-	}
-	knownbug.ExpectFailure(t, violation)
+	f.expect(f.getPayment("b"), "approved")
+	f.expect(f.finish(f.put(agent1, "b", newBody(time.Minute))), "signed")
 }

@@ -108,7 +108,7 @@ func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chai
 	}
 	duplicate, key := l.findDuplicate(&c, &accepted)
 	//guard:reject I3 TestRefusalsAreFinal
-	if duplicate != nil {
+	if duplicate != nil && duplicate.Record.RequestID != c.requestID { // An approved payment may repeat its own bytes.
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.Record.RequestID}}
 	}
 	v := verdict{payload: accepted.Payload, payloadKey: key}
@@ -154,7 +154,7 @@ func (l *Ledger) checkQuotas(b *state.Business, w *state.Wallet, v *verdict, now
 	return nil
 }
 
-// reevaluatePayment evaluates a detached payment again, for request.
+// reevaluatePayment evaluates a detached payment again, for request: an approved one's next PUT, or a signing one's own.
 func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 	//guard:reject I5 TestFreezeCancelsAnUnsealedWithdrawal
 	if p.Record.Withdrawal != nil { // Its authorization held only under the earlier policies.
@@ -165,6 +165,11 @@ func (l *Ledger) reevaluatePayment(p *Payment, request *logformat.Request) {
 		business: p.Business, wallet: p.Wallet, intent: &p.Record.Intent, requestID: p.Record.RequestID, transaction: p.Transaction,
 		agents: []api.Key{p.Record.Agent, p.Record.Submitter},
 	}, l.meta.Head.Time)
+	if p.Phase == record.PhaseSigning && v.refusal.IsReplaceable() && l.hasRule(rule.ReplaceableBytes) {
+		p.SetInterruptionTime(0) // A copy of request would only be refused.
+		l.awaitFreshBytes(p)
+		return
+	}
 	l.applyVerdict(p, request, &v)
 }
 
@@ -186,6 +191,8 @@ func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict
 	if p.PayloadKey, p.TransactionTerms = v.payloadKey, v.TransactionTerms; !p.HasOwnMemo {
 		recordPayloadKey(&l.store, p.Wallet)
 	}
+	//guard:effect I3 TestBytesAreNotSealedFromValidUntil
+	p.ValidUntil = selectEarlier(p.ValidUntil, l.getValidUntil(request))
 	l.store.SetEvaluation(p, request, v.payload)
 	if p.RecountApprovals(v.approvalsRequired) {
 		r.Status, r.ExpiresAt = api.StatusSigning, now+SigningTimeout
@@ -194,9 +201,16 @@ func (l *Ledger) applyVerdict(p *Payment, request *logformat.Request, v *verdict
 	}
 	//guard:reject I1 TestStopDuringSigningPreventsAReturnToPendingApproval
 	if p.HasLateStop { // It is set only from entry version 3 on.
-		l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(r.Status)})
+		l.refuseAsExpired(p)
 		return
 	}
+	l.awaitApprovals(p)
+}
+
+// awaitApprovals moves a detached payment to PhasePendingApproval.
+func (l *Ledger) awaitApprovals(p *Payment) {
+	r, now := &p.Record, l.meta.Head.Time
+	p.SetInterruptionTime(0)
 	if p.ApprovalDeadline == 0 {
 		p.ApprovalDeadline = now + p.Wallet.Policy.GetApprovalTimeout()
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -31,6 +32,8 @@ type modelPayment struct {
 	sealedAt                    int64
 	decisionIDs                 map[api.Key]api.Hash
 	hasLateStop                 bool
+	evaluatedAt, interruptedAt  int64
+	remainingSteps              int
 }
 
 func (p *modelPayment) isAwaiting() bool {
@@ -58,10 +61,17 @@ func (m *model) findPayment(walletID, requestID string) *modelPayment {
 func (m *model) setTime(now int64) {
 	m.now = now
 	for _, p := range m.payments {
-		if p.isReserved() && now >= p.expiresAt && now < p.approvalDeadline && !p.hasLateStop {
-			p.state, p.expiresAt = "approved", p.approvalDeadline
-		} else if p.isReserved() && now >= p.expiresAt {
+		switch {
+		case !p.isReserved() || now < p.expiresAt:
+		case p.isAwaiting() && p.approvalDeadline == 0 && p.remainingSteps > 0:
+			p.remainingSteps, p.expiresAt = p.remainingSteps-1, now+5000
+		case p.isAwaiting() || p.hasLateStop || p.approvalDeadline != 0 && now >= p.approvalDeadline:
 			p.state = "expired"
+		case !m.isApproved(p):
+			m.awaitApprovals(p)
+		default:
+			p.state, p.interruptedAt = "approved", cmp.Or(p.interruptedAt, p.evaluatedAt)
+			p.remainingSteps, p.expiresAt = 5, cmp.Or(p.approvalDeadline, now+5000)
 		}
 	}
 }
@@ -105,16 +115,13 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 	}
 	inWallet := func(q *modelPayment) bool { return q.request.Wallet == r.Wallet }
 	toPayee := func(q *modelPayment) bool { return inWallet(q) && q.request.Intent.Payee == r.Intent.Payee }
-	rate, maxRate, isDuplicate := 0, math.MaxInt, false
+	rate, maxRate := 0, math.MaxInt
 	if w.PaymentsPerMinute != nil {
 		maxRate = int(*w.PaymentsPerMinute)
 	}
 	for _, q := range m.payments {
-		if q != p && inWallet(q) {
-			if q.state == "signing" || q.sealedAt > m.now-time.Minute.Milliseconds() {
-				rate++
-			}
-			isDuplicate = isDuplicate || (q.isReserved() || q.sealedAt != 0) && slices.Equal(q.request.Transaction, r.Transaction)
+		if q != p && inWallet(q) && (q.state == "signing" || q.sealedAt > m.now-time.Minute.Milliseconds()) {
+			rate++
 		}
 	}
 	for _, rule := range []struct {
@@ -123,7 +130,7 @@ func (m *model) findBrokenRule(p *modelPayment) string {
 	}{
 		{"business_frozen", m.business.Frozen},
 		{"wallet_frozen", w.Frozen},
-		{"duplicate_transaction", isDuplicate},
+		{"duplicate_transaction", m.isDuplicate(r)},
 		{"payee_not_allowed", !slices.Contains(w.Payees, r.Intent.Payee)},
 		{"per_payment_limit_exceeded", r.Intent.Amount > w.PerPaymentLimit},
 		{"daily_cap_exceeded", exceeds(&w.DailyCap, inWallet, m.isSealedToday)},
@@ -156,23 +163,40 @@ func (m *model) evaluate(p *modelPayment) {
 	case code != "":
 		p.state = code
 	case m.isApproved(p):
-		p.state, p.expiresAt = "signing", m.now+30_000
+		p.state, p.evaluatedAt, p.expiresAt = "signing", m.now, min(m.now+30_000, cmp.Or(p.request.ValidUntil, math.MaxInt64))
 	case p.hasLateStop:
 		p.state = "expired"
 	default:
-		if p.approvalDeadline == 0 {
-			p.approvalDeadline = m.now + 1000*int64(*m.wallets[p.request.Wallet].ApprovalTimeoutSeconds)
+		if m.awaitApprovals(p); m.now >= p.expiresAt {
+			p.state = "expired"
 		}
-		p.state, p.expiresAt = "pending_approval", p.approvalDeadline
-		m.setTime(m.now)
 	}
+}
+
+func (m *model) awaitApprovals(p *modelPayment) {
+	if p.approvalDeadline == 0 {
+		p.approvalDeadline = m.now + 1000*int64(*m.wallets[p.request.Wallet].ApprovalTimeoutSeconds)
+	}
+	p.state, p.expiresAt, p.interruptedAt = "pending_approval", p.approvalDeadline, 0
+}
+
+func (m *model) isDuplicate(r *logformat.Request) bool {
+	return slices.ContainsFunc(m.payments, func(q *modelPayment) bool {
+		return q.request.Wallet == r.Wallet && q.request.RequestID != r.RequestID && (q.isReserved() || q.sealedAt != 0) && slices.Equal(q.request.Transaction, r.Transaction)
+	})
 }
 
 func (m *model) applyPut(r *logformat.Request) string {
 	p := m.findPayment(r.Wallet, r.RequestID)
+	isApproved := p != nil && p.state == "approved"
+	isStale := isApproved && p.interruptedAt != 0 && m.now >= p.interruptedAt+45_000 && slices.Equal(p.request.Transaction, r.Transaction)
 	switch {
 	case !slices.Contains(m.wallets[r.Wallet].Agents, r.Key) && (p == nil || r.Key != p.agent && r.Key != p.request.Key):
 		return "forbidden"
+	case r.ValidUntil != 0 && (p == nil || isApproved) && (isStale || m.now >= r.ValidUntil || m.isDuplicate(r)):
+		return "transaction_rejected"
+	case isStale:
+		return "invalid_request"
 	case p == nil:
 		p = &modelPayment{request: r, agent: r.Key, decisionIDs: map[api.Key]api.Hash{}}
 		m.payments = append(m.payments, p)

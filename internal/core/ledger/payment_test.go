@@ -147,6 +147,7 @@ func TestAbortExpiryAndFailure(t *testing.T) {
 	expectEqual(t, "next expiry", f.GetNextExpiry(), f.now+SigningTimeout)
 	f.now += SigningTimeout
 	f.apply(logformat.AppendSeal(nil, expired))
+	f.abandonPayments()
 	f.expect(f.getPayment("expired"), "expired")
 	f.apply(logformat.AppendFailure(nil, newFailure(failed, cluster.NewOperatorSet(3))))
 	expectEqual(t, "status", f.expect(f.getPayment("failed"), "bad_share").Payment.Status, api.StatusFailed)
@@ -228,6 +229,7 @@ func TestPayeeCapCountsEarlierPaymentsToManyPayees(t *testing.T) {
 		f.expect(pay(payee, 1), "payee_cap_exceeded")
 	}
 	f.advance(24 * time.Hour)
+	f.abandonPayments()
 	f.expect(pay(50, 10), "signing")
 }
 
@@ -277,6 +279,7 @@ func TestOneEntryExpiresAllOverduePayments(t *testing.T) {
 	f.apply(commands)
 	f.now += SigningTimeout
 	f.apply(logformat.AppendSeal(nil, newSeal(f.GetOpenPayment(maxExpiriesPerEntry+2))))
+	f.abandonPayments()
 	f.expectBudget(0, 0)
 	expectEqual(t, "next expiry", f.GetNextExpiry(), 0)
 }

@@ -18,6 +18,9 @@ type resolvedRequest struct {
 	requestKey state.IndexKey
 	// approved is the payment that the PUT completes, or nil if the request ID is new.
 	approved *Payment
+	// withdrawal is what a SignWithdrawal may transfer, until withdrawalDeadline.
+	withdrawal         *api.Withdrawal
+	withdrawalDeadline int64
 	// conflicting is the reserved payment whose bytes differ, or that is pending approval, if its ConflictTimestamp
 	// does not cover the PUT yet.
 	conflicting *Payment
@@ -52,6 +55,9 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	//guard:reject I1 TestApprovedPaymentKeepsItsIntent only=Intent
 	case p.Record.RequestID != request.RequestID || p.Record.Intent != request.Intent:
 		return s, answer{problem: newIntentConflict(p), isPermanent: true}, true
+	//guard:reject I1 TestWithdrawalTakesFreshBytes
+	case p.Phase == record.PhaseApproved && p.Record.Withdrawal != nil:
+		return s, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", request.RequestID)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
 	case (p.Phase != record.PhaseApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
 		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
@@ -101,11 +107,16 @@ func (s *resolvedRequest) makeCandidate(request *logformat.Request) candidate {
 
 func (l *Ledger) precheckPayment(request *logformat.Request) (answer, bool) {
 	s, a, done := l.resolvePaymentRequest(request, false)
-	if done || s.approved != nil {
-		return a, done && s.conflicting == nil && !l.mayHaveExpired(s.wallet, request)
+	if done {
+		return a, s.conflicting == nil && !l.mayHaveExpired(s.wallet, request)
 	}
 	now := l.getRequestTime(request)
-	if l.hasRefusalQuota(s.wallet, now) && l.hasAwaitingQuota(s.business, s.wallet) && l.hasSigningQuota() {
+	if !l.hasRefusalQuota(s.wallet, now) {
+		if problem := l.checkReplaceableBytes(&s, request, now).problem; problem != nil {
+			return answer{problem: problem}, true // It is not permanent, because log time may stay behind now.
+		}
+	}
+	if s.approved != nil || l.hasRefusalQuota(s.wallet, now) && l.hasAwaitingQuota(s.business, s.wallet) && l.hasSigningQuota() {
 		return answer{}, false
 	}
 	v := l.evaluate(s.makeCandidate(request), now)
@@ -129,6 +140,9 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 		return answer{problem: problem}
 	}
 	if p := s.approved; p != nil {
+		if a := l.rejectReplaceableBytes(&s, request); a.problem != nil {
+			return a
+		}
 		if expiry := l.findPastExpiry(s.wallet, request); expiry != 0 {
 			return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
 				"the transaction expired %d ms ago by the cluster's clock; payment %q stays approved, so send fresh bytes with the same request ID",
@@ -141,6 +155,12 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 	}
 	b, w, now := s.business, s.wallet, l.meta.Head.Time
 	v := l.evaluate(s.makeCandidate(request), now)
+	if v.refusal != nil || l.isLate(request, now) {
+		// The bytes come before the policy, so that no copy of a rejected request can be refused.
+		if a := l.rejectReplaceableBytes(&s, request); a.problem != nil {
+			return a
+		}
+	}
 	if v.refusal != nil && l.findPastExpiry(w, request) > request.Timestamp && !l.mayHaveLostPayments(b) {
 		return answer{isPermanent: true, problem: api.NewProblem(api.ProblemInvalidRequest,
 			"the transaction has expired since the request's %s %d; send fresh bytes with the same request ID", api.HeaderTimestamp, request.Timestamp)}
@@ -177,6 +197,9 @@ func (l *Ledger) findPastExpiry(w *state.Wallet, request *logformat.Request) int
 
 func (l *Ledger) setRequest(p *Payment, request *logformat.Request, compactTransaction []byte) {
 	r, w := &p.Record, p.Wallet
+	if !bytes.Equal(p.Transaction, request.Transaction) {
+		p.SetInterruptionTime(0)
+	}
 	p.Transaction, r.Submitter, r.RequestIndex = request.Transaction, request.Key, l.meta.Head.Index
 	if compactTransaction != nil {
 		r.CompactTransaction = p.CopyBytes(compactTransaction, nil)

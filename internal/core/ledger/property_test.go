@@ -68,7 +68,8 @@ func (s *simulation) addBusinessEdit() {
 }
 
 func (s *simulation) addPut(walletID, requestID string, body api.PaymentRequest) {
-	path := "/wallets/" + walletID + "/payments/" + requestID + pick(s.random, "", "", "", "?not=canonical")
+	validUntil := fmt.Sprint("?valid_until=", s.now+20_000*(s.timestamp%3))
+	path := "/wallets/" + walletID + "/payments/" + requestID + pick(s.random, "", "", validUntil, "?not=canonical")
 	s.addRequest(s.sign(pick(s.random, agent1, agent2), "PUT", path, body), s.model.applyPut)
 }
 
@@ -181,6 +182,7 @@ func (s *simulation) checkLists() {
 	for _, p := range s.model.payments {
 		payment := must(s.mirror.GetPayment(admin1.key, "acme", p.request.Wallet, p.request.RequestID, s.now))
 		s.expect(Outcome{Payment: payment}, p.summarize())
+		payment.LatestTimestamp = 0 // Lists omit it.
 		all = append(all, *payment)
 	}
 	lister := s.openLister(approver1.key)

@@ -109,7 +109,7 @@ func (l *Ledger) predictOutcome(request *logformat.Request) (outcome Outcome, do
 		w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet)
 		done = (a.problem != nil || a.payment.Phase == record.PhaseFinal) && !l.mayHaveExpired(w, request)
 	case logformat.SignWithdrawal:
-		_, _, a = l.resolveWithdrawal(request)
+		_, a = l.resolveWithdrawal(request)
 		done = a != answer{}
 	default:
 		a, done = l.precheckChange(request)

@@ -104,11 +104,12 @@ func getRevocationTime(p *Payment) int64 {
 
 // computeDeadline returns the time from which a reserved payment must not be signed: its own expiry, that
 // of its agent, or that of its transaction. A payment that waits for approval can still get new bytes.
+// For one that waits for fresh bytes, it is the end of the current step.
 func (l *Ledger) computeDeadline(p *Payment) int64 {
 	if !l.hasRule(rule.ReservationDeadlines) {
 		return p.Record.ExpiresAt
 	}
-	deadline := p.Record.ExpiresAt
+	deadline := p.Record.ExpiresAt - countLaterReplacementSteps(p)*replacementStep
 	if p.Record.Withdrawal == nil {
 		deadline = min(deadline, getRevocationTime(p))
 	}
@@ -158,26 +159,34 @@ func (l *Ledger) expireOverduePayments() {
 func (l *Ledger) expireIfOverdue(p *Payment) {
 	if p != nil && l.isOverdue(p) {
 		l.detachPayment(p)
-		l.refuseOverduePayment(p)
+		l.handleOverduePayment(p)
 	}
 }
 
-func (l *Ledger) refuseOverduePayment(p *Payment) {
+func (l *Ledger) handleOverduePayment(p *Payment) {
 	if p.Deadline < p.Record.ExpiresAt && p.Record.Withdrawal == nil {
 		if refusal := policy.CheckAgents(p.Wallet.Policy, p.Deadline, p.Record.Agent, p.Record.Submitter); refusal != nil {
 			l.applyVerdict(p, nil, &verdict{refusal: refusal})
 			return
 		}
 	}
-	// An outage must not cost a payment its approvals, nor may the expiry of its bytes end it before its own.
-	// No round of the ended evaluation can be sealed any more.
-	expiresAt := cmp.Or(p.ApprovalDeadline, p.Record.ExpiresAt)
-	if l.hasRule(rule.ReplaceableExpiredBytes) && p.Phase == record.PhaseSigning && expiresAt > l.meta.Head.Time && !p.HasLateStop && p.Record.Withdrawal == nil {
-		p.Record.Status, p.Record.ExpiresAt = api.StatusApproved, expiresAt
-		l.enterPhase(p, record.PhaseApproved)
+	switch stepCount := countLaterReplacementSteps(p); {
+	case stepCount > 0:
+		l.setReplacementSteps(p, stepCount)
+		l.attachPayment(p, p.Phase)
+		l.markPaymentDirty(p)
 		l.expireIfOverdue(p)
-		return
+	case p.Phase != record.PhaseSigning:
+		l.refuseAsExpired(p)
+	case l.hasRule(rule.ReplaceableBytes):
+		p.SetInterruptionTime(cmp.Or(p.GetInterruptionTime(), p.Record.EvaluatedAt))
+		l.awaitFreshBytes(p)
+	default:
+		l.endSigningBeforeVersion4(p)
 	}
+}
+
+func (l *Ledger) refuseAsExpired(p *Payment) {
 	l.refusePayment(p, &policy.Refusal{Code: api.ReasonExpired, Detail: string(p.Record.Status)})
 }
 

@@ -78,7 +78,7 @@ func TestExpiredAuthorizationIsNotSealed(t *testing.T) {
 	expectEqual(t, "next expiry after a restart", reopened.GetNextExpiry(), f.now)
 	f.expect(f.finish(reserved), "approved")
 	f.expectBudget(0, 1)
-	f.advance(25 * time.Second)
+	f.abandonPayments()
 	f.expect(f.getPayment("a"), "expired")
 	f.expectBudget(0, 0)
 }

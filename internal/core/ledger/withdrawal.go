@@ -51,15 +51,15 @@ func (l *Ledger) grantWithdrawal(b *state.Business, w *state.Wallet, change *api
 	l.store.Set(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, change.RequestID)), grant.Append(nil))
 }
 
-// findGrantedWithdrawal returns the withdrawal that may be signed under request's ID, or nil.
-func (l *Ledger) findGrantedWithdrawal(b *state.Business, w *state.Wallet, request *logformat.Request) *api.Withdrawal {
+// findGrantedWithdrawal returns the withdrawal that may be signed under request's ID until expiresAt, or nil.
+func (l *Ledger) findGrantedWithdrawal(b *state.Business, w *state.Wallet, request *logformat.Request) (_ *api.Withdrawal, expiresAt int64) {
 	var grant record.WithdrawalGrant
 	l.store.Decode(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)), grant.Read)
 	//guard:reject I5 TestWithdrawalAuthorizationEnds
 	if grant.PolicyVersion != state.GetPolicyVersion(b, w) || l.getRequestTime(request) >= grant.ExpiresAt {
-		return nil
+		return nil, 0
 	}
-	return grant.Withdrawal
+	return grant.Withdrawal, grant.ExpiresAt
 }
 
 func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
@@ -70,7 +70,7 @@ func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
 	if problem != nil {
 		return state.ChangeCheck{Problem: problem}
 	}
-	existing := l.findGrantedWithdrawal(b, w, request)
+	existing, _ := l.findGrantedWithdrawal(b, w, request)
 	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
 	if p != nil {
 		existing = p.Record.Withdrawal
@@ -99,43 +99,57 @@ func checkWithdrawable(w *state.Wallet, withdrawal *api.Withdrawal) *api.Problem
 	return checkPayable(w, new(withdrawal.GetIntent()))
 }
 
-// resolveWithdrawal returns the authorized withdrawal whose bytes request has, or else the answer. It
-// changes no state.
-func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest, *api.Withdrawal, answer) {
+// resolveWithdrawal returns a resolvedRequest with the authorized withdrawal whose bytes request has, or else the
+// answer. It changes no state.
+func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest, answer) {
 	b, w, problem := l.store.AuthorizeWallet(request.Key, state.RoleAdmin, request.Business, request.Wallet, l.meta.Head.Time)
 	if problem != nil {
-		return resolvedRequest{}, nil, answer{problem: problem}
+		return resolvedRequest{}, answer{problem: problem}
 	}
 	s := resolvedRequest{business: b, wallet: w, requestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID)}
 	if p := l.findPayment(b, w, s.requestKey); p != nil {
+		if p.Record.Withdrawal != nil && p.Phase == record.PhaseApproved && request.Timestamp > p.GetLatestTimestamp() {
+			s.approved, s.withdrawal = p, p.Record.Withdrawal
+			return s, answer{}
+		}
 		//guard:reject I3 TestWithdrawalIsSignedOnce TestWithdrawalAndPaymentShareRequestIDs
 		if p.Record.Withdrawal == nil || !isLostWithdrawal(p) && !bytes.Equal(p.Transaction, request.Transaction) {
-			return s, nil, answer{isPermanent: true, problem: api.NewProblem(api.ProblemRequestIDConflict,
+			mayTakeFreshBytes := p.Phase.IsReserved() && l.hasRule(rule.ReplaceableBytes)
+			return s, answer{isPermanent: !mayTakeFreshBytes, problem: api.NewProblem(api.ProblemRequestIDConflict,
 				"request ID %q has another transaction, and its status is %s", request.RequestID, p.Record.Status)}
 		}
-		return s, nil, answer{payment: p}
+		return s, answer{payment: p}
 	}
-	if withdrawal := l.findGrantedWithdrawal(b, w, request); withdrawal != nil {
-		return s, withdrawal, answer{}
+	if s.withdrawal, s.withdrawalDeadline = l.findGrantedWithdrawal(b, w, request); s.withdrawal != nil {
+		return s, answer{}
 	}
-	return s, nil, answer{problem: api.NewProblem(api.ProblemForbidden,
+	return s, answer{problem: api.NewProblem(api.ProblemForbidden,
 		"withdrawal %q of wallet %q is not authorized: the admin quorum has not sent it, or a policy has changed or %s have passed since",
 		request.RequestID, w.ID, api.WithdrawalLifetime)}
 }
 
+// evaluateWithdrawal is like evaluate, for the bytes of s.withdrawal.
+func (l *Ledger) evaluateWithdrawal(s *resolvedRequest, request *logformat.Request, now int64) verdict {
+	//guard:reject I5 TestInterruptedWithdrawalEndsWithItsAuthorization
+	if s.approved != nil && !l.IsCurrent(s.approved) {
+		return verdict{refusal: &policy.Refusal{Code: api.ReasonCanceled}}
+	}
+	return l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(s.wallet.Address, s.withdrawal), l.getWithdrawalLimits(s.withdrawal, now))
+}
+
 // CheckWithdrawalTransaction tells an admin whether a logformat.SignWithdrawal with request's fields would be
-// refused, and changes nothing. A withdrawal that has a payment is not evaluated again: it keeps that verdict.
+// refused, and changes nothing. A withdrawal that is signing or final is not evaluated again: it keeps that verdict.
 func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int64) (*api.CheckResult, error) {
 	now = l.startRead(now)
 	defer l.useClusterTime(now)()
-	s, withdrawal, a := l.resolveWithdrawal(request)
+	s, a := l.resolveWithdrawal(request)
 	if err := l.store.CheckRead(a.problem); err != nil {
 		return nil, err
 	}
 	result := &api.CheckResult{Allowed: true, PolicyVersion: state.GetPolicyVersion(s.business, s.wallet)}
-	if withdrawal != nil {
-		transfer := chain.NewWithdrawalTransfer(s.wallet.Address, withdrawal)
-		if v := l.checkTransfer(s.makeCandidate(request), transfer, l.getWithdrawalLimits(withdrawal, now)); v.refusal != nil {
+	if s.withdrawal != nil {
+		if v := l.evaluateWithdrawal(&s, request, now); v.refusal != nil {
+			transfer := chain.NewWithdrawalTransfer(s.wallet.Address, s.withdrawal)
 			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.Chain, request.Transaction, transfer)
 		}
 	} else if a.payment.Record.Refusal != nil {
@@ -146,8 +160,8 @@ func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int6
 
 // applyWithdrawalTransaction executes a logformat.SignWithdrawal whose signature is valid.
 func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
-	s, withdrawal, a := l.resolveWithdrawal(request)
-	if withdrawal == nil {
+	s, a := l.resolveWithdrawal(request)
+	if s.withdrawal == nil {
 		return a
 	}
 	b, w, now := s.business, s.wallet, l.meta.Head.Time
@@ -155,9 +169,19 @@ func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
 	if problem := cmp.Or(l.checkNotRejected(request), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
 		return answer{problem: problem}
 	}
-	l.store.Delete(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)))
-	v := l.checkTransfer(s.makeCandidate(request), chain.NewWithdrawalTransfer(w.Address, withdrawal), l.getWithdrawalLimits(withdrawal, now))
-	p := l.newWithdrawalPayment(b, w, withdrawal, request)
+	if a := l.rejectReplaceableBytes(&s, request); a.problem != nil {
+		return a
+	}
+	v, p := l.evaluateWithdrawal(&s, request, now), s.approved
+	if p != nil {
+		l.detachPayment(p)
+		l.setRequest(p, request, nil)
+	} else {
+		l.store.Delete(l.store.CopyIndexKey(state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, w.WalletKey, request.RequestID)))
+		if p = l.newWithdrawalPayment(b, w, s.withdrawal, request); l.hasRule(rule.ReplaceableBytes) {
+			p.ApprovalDeadline = s.withdrawalDeadline
+		}
+	}
 	l.applyVerdict(p, request, &v)
 	return answer{payment: p}
 }

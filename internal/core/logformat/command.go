@@ -156,7 +156,11 @@ func AppendRequest(commands []byte, request *Request) []byte {
 // AppendCompactPayment appends the command for a payment whose request r is canonical. transaction is
 // as in CompactPayment.
 func AppendCompactPayment(commands []byte, r *Request, transaction []byte) []byte {
-	commands = append(commands, tagCompactPayment)
+	if r.ValidUntil == 0 {
+		commands = append(commands, tagCompactPayment)
+	} else {
+		commands = binary.AppendVarint(append(commands, tagCompactPaymentWithQuery), r.ValidUntil-r.Timestamp)
+	}
 	commands = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(commands, r.Business), r.Wallet), r.RequestID)
 	commands = binary.AppendVarint(append(commands, r.Key[:]...), r.Timestamp)
 	commands = AppendIntent(append(commands, r.Signature[:]...), &r.Intent)
@@ -183,6 +187,14 @@ func readCompactPayment(d *codec.Decoder) *CompactPayment {
 		d.Fail("payment has an intent that is not canonical")
 	}
 	payment.Transaction = d.ReadBytes()
+	return payment
+}
+
+func readCompactPaymentWithQuery(d *codec.Decoder) *CompactPayment {
+	lifetime, payment := d.ReadVarint(), readCompactPayment(d)
+	if payment.Request.ValidUntil = payment.Request.Timestamp + lifetime; payment.Request.ValidUntil <= 0 {
+		d.Fail("payment has an invalid valid_until")
+	}
 	return payment
 }
 

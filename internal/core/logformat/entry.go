@@ -141,6 +141,10 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		}
 	case tagCompactPayment:
 		return readCompactPayment(d)
+	case tagCompactPaymentWithQuery:
+		if version.Has(rule.ReplaceableBytes) {
+			return readCompactPaymentWithQuery(d)
+		}
 	case tagSeal:
 		c.seals = append(c.seals, readSeal(d))
 		return &c.seals[len(c.seals)-1]

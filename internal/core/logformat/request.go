@@ -77,6 +77,8 @@ type Request struct {
 	// Timestamp is Unix time in milliseconds.
 	Timestamp int64
 	Signature [64]byte
+	// ValidUntil is the api.ValidUntilParameter of a PutPayment or a SignWithdrawal, or zero.
+	ValidUntil int64
 
 	Intent         api.Intent          // PutPayment and DecidePayment
 	Transaction    []byte              // PutPayment and SignWithdrawal
@@ -98,7 +100,13 @@ type Request struct {
 // ParseRequest decodes a signed call. target is the path and query as sent. The result may retain
 // body. An error is an *api.Problem.
 func ParseRequest(method, target string, key api.Key, timestamp int64, signature [64]byte, body []byte) (*Request, error) {
-	return parseRequest(method, target, key, timestamp, signature, body, api.DecodeRequest)
+	r, err := parseRequest(method, target, key, timestamp, signature, body, api.DecodeRequest)
+	// The log ignores an invalid value, because earlier entry versions accepted any query.
+	if err == nil && r.ValidUntil == 0 && len(r.ListQueryValues(api.ValidUntilParameter)) > 0 {
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "%s %.40q must be the only query parameter of a PUT with a transaction, "+
+			"and Unix time in milliseconds without leading zeros", api.ValidUntilParameter, r.ListQueryValues(api.ValidUntilParameter)[0])
+	}
+	return r, err
 }
 
 // NewUnparsedRequest is ParseRequest for an admin change whose sender lacks the role. It keeps nothing of
@@ -129,7 +137,11 @@ func parseRequest(method, target string, key api.Key, timestamp int64, signature
 	if len(body) > sizeLimit {
 		return nil, api.NewProblem(api.ProblemTooLarge, "body has %d bytes: expected at most %d", len(body), sizeLimit)
 	}
-	if r.Kind == PutPayment && !strings.ContainsAny(target, "%?") && r.parseCanonicalBody(body) {
+	path := target
+	if r.Kind == PutPayment || r.Kind == SignWithdrawal {
+		path, r.ValidUntil = cutValidUntil(target)
+	}
+	if r.Kind == PutPayment && !strings.ContainsAny(path, "%?") && r.parseCanonicalBody(body) {
 		return r, nil
 	}
 	r.target, r.body = target, body
@@ -137,6 +149,21 @@ func parseRequest(method, target string, key api.Key, timestamp int64, signature
 		return nil, api.NewProblem(api.ProblemInvalidRequest, "%v", err)
 	}
 	return r, nil
+}
+
+const validUntilPrefix = "?" + api.ValidUntilParameter + "="
+
+// cutValidUntil returns target and zero, unless its query is api.ValidUntilParameter with a positive number in its shortest form.
+func cutValidUntil(target string) (path string, validUntil int64) {
+	path, digits, _ := strings.Cut(target, validUntilPrefix)
+	if digits == "" || digits[0] < '1' {
+		return target, 0
+	}
+	validUntil, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil {
+		return target, 0
+	}
+	return path, validUntil
 }
 
 func (r *Request) parseTarget(method, target string) *api.Problem {
@@ -279,7 +306,11 @@ func (r *Request) AppendSigningText(text []byte, clusterID cluster.ID) []byte {
 func (r *Request) appendPaymentTarget(target []byte) []byte {
 	target = append(append(target, "/v1/businesses/"...), r.Business...)
 	target = append(append(target, "/wallets/"...), r.Wallet...)
-	return append(append(target, "/payments/"...), r.RequestID...)
+	target = append(append(target, "/payments/"...), r.RequestID...)
+	if r.ValidUntil != 0 {
+		target = strconv.AppendInt(append(target, validUntilPrefix...), r.ValidUntil, 10)
+	}
+	return target
 }
 
 // SignedCall is a request as its caller sent it. The history keeps admins' and approvers' requests

@@ -88,6 +88,8 @@ func TestParseRequestNamesTheProblem(t *testing.T) {
 		{"PUT", paymentTarget + "?" + strings.Repeat("a", MaxTargetSize), "", "invalid_request: path and query"},
 		{"PUT", paymentTarget, formatPaymentBody(solanaPayee, "0", ""), "invalid_request: intent: amount"},
 		{"PUT", paymentTarget, strings.Repeat(" ", api.MaxPaymentBodySize+1), "too_large"},
+		{"PUT", paymentTarget + "?valid_until=2027-01-01", formatPaymentBody(solanaPayee, "1", ""), `invalid_request: valid_until "2027-01-01"`},
+		{"PUT", paymentTarget + "?a=b&valid_until=1", formatPaymentBody(solanaPayee, "1", ""), `invalid_request: valid_until "1" must be the only`},
 		{"DELETE", paymentTarget, "x", `invalid_request: body "x" must be empty`},
 	} {
 		_, err := parseTestRequest(c.method, c.target, c.body)
@@ -132,6 +134,32 @@ func FuzzPaymentBody(f *testing.F) {
 			if decoded.Request.Transaction = decoded.Transaction; d.Finish() != nil || !reflect.DeepEqual(&decoded.Request, r) {
 				t.Fatalf("log form decodes to %+v with error %v, expected %+v", decoded.Request, d.Err(), r)
 			}
+		}
+	})
+}
+
+// FuzzPaymentQuery checks that the log accepts every query, and that the compact form keeps the signed text.
+func FuzzPaymentQuery(f *testing.F) {
+	for _, value := range []string{"1800000035000", "1", "0", "01", "+1", "-1", "", "1&a=b", "9223372036854775807", "9223372036854775808"} {
+		f.Add("valid_until=" + value)
+	}
+	f.Fuzz(func(t *testing.T, query string) {
+		target, body := paymentTarget+"?"+query[:min(len(query), 100)], formatPaymentBody(solanaPayee, "1", "")
+		r, err := (&SignedCall{Kind: PutPayment, Target: target, Timestamp: 1_800_000_000_000, Body: []byte(body)}).Parse()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if checkSigningText(t, r, "PUT", target, body); !r.IsCanonical() {
+			return
+		}
+		entry := EncodeEntry(0, AppendCompactPayment(nil, r, r.Transaction))
+		commands, err := new(CommandDecoder).DecodeCommands(entry)
+		if err != nil || commands[0].(*CompactPayment).Request.ValidUntil != r.ValidUntil {
+			t.Fatalf("the log form decodes to %+v with error %v, expected %+v", commands, err, r)
+		}
+		entry[0] = byte(EntryVersion3)
+		if _, err := new(CommandDecoder).DecodeCommands(entry); err == nil {
+			t.Fatal("entry version 3 accepts the compact form of a query")
 		}
 	})
 }

@@ -53,7 +53,7 @@ func (r *Request) IsSamePayment(other *Request) bool {
 		return false
 	}
 	//guard:require I1 TestSamePaymentComparesEverySignedField
-	return r.Signature == other.Signature && r.Key == other.Key && r.Timestamp == other.Timestamp &&
+	return r.Signature == other.Signature && r.Key == other.Key && r.Timestamp == other.Timestamp && r.ValidUntil == other.ValidUntil &&
 		r.Business == other.Business && r.Wallet == other.Wallet && r.RequestID == other.RequestID &&
 		r.Intent == other.Intent && r.amountDecimals == other.amountDecimals && bytes.Equal(r.Transaction, other.Transaction)
 }

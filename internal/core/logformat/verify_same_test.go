@@ -15,6 +15,7 @@ func TestSamePaymentComparesEverySignedField(t *testing.T) {
 		"Wallet":         func(r *Request) { r.Wallet = "other" },
 		"RequestID":      func(r *Request) { r.RequestID = "other" },
 		"Intent":         func(r *Request) { r.Intent.Amount++ },
+		"ValidUntil":     func(r *Request) { r.ValidUntil++ },
 		"amountDecimals": func(r *Request) { r.amountDecimals++ },
 		"Transaction":    func(r *Request) { r.Transaction = []byte{2} },
 		"target":         func(r *Request) { r.target, r.body = "/other", []byte("{}") },

@@ -49,6 +49,11 @@ func (r *Refusal) isFromChain() bool {
 		r.Code == api.ReasonFeeLimitExceeded
 }
 
+// IsReplaceable reports whether other bytes for the same intent can avoid r, which may be nil.
+func (r *Refusal) IsReplaceable() bool {
+	return r != nil && (r.isFromChain() || r.Code == api.ReasonDuplicateTransaction)
+}
+
 // Append appends the stored form of r.
 func (r *Refusal) Append(data []byte) []byte {
 	data = append(data, byte(slices.Index(reasonCodes, r.Code)))

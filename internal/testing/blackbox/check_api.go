@@ -51,6 +51,8 @@ func (h *history) checkStatus(request *call, answer *attempt) {
 		if answer.Status != http.StatusForbidden {
 			h.addViolation("P1.role", request, "a key that is no agent got %d", answer.Status)
 		}
+	case request.Kind == putPayment && answer.Status == http.StatusBadRequest:
+		h.checkTransactionRejection(request, answer)
 	case answer.Status != http.StatusOK && !slices.Contains(extraStatusCodes[request.Kind], answer.Status):
 		h.addViolation("API.status", request, "unexpected status %d: %s", answer.Status, answer.Body)
 	case request.Version > 0:

@@ -15,6 +15,8 @@ const (
 	creationLatencyLimit = 12 * time.Second
 	maxRecoveryTime      = 10 * time.Second // How long after an outage's end time can still be excused.
 	signingExpiry        = 30 * time.Second
+	minReplacementTime   = 15 * time.Second // The least time outside outages in which a client can replace unsigned bytes.
+	blockhashLifetime    = 45 * time.Second
 )
 
 type interval struct{ start, end time.Duration }
@@ -104,6 +106,18 @@ func (h *history) checkLatency(request *call) {
 	}
 }
 
+// checkTransactionRejection requires the bytes that got a 400 to be past their valid_until or, without one, to
+// have been sent a blockhash's lifetime earlier.
+func (h *history) checkTransactionRejection(request *call, answer *attempt) {
+	expectedCode, expiry := "invalid_request", h.getPayment(request).sent+blockhashLifetime
+	if request.ValidUntil != 0 {
+		expectedCode, expiry = "transaction_rejected", time.UnixMilli(request.ValidUntil).Sub(h.Start)
+	}
+	if decodeBody[problem](h, request, answer.Body).Code != expectedCode || answer.End+clockTolerance < expiry {
+		h.addViolation("P5.wrong_rejection", request, "valid bytes got 400: %s", answer.Body)
+	}
+}
+
 func (h *history) checkRefusal(p *paymentHistory) {
 	if !h.isRefusalJustified(p) {
 		h.addViolation("P5.wrong_refusal", p, "reason %+v does not apply under versions %+v", p.Reason, p.PolicyVersion)
@@ -129,10 +143,11 @@ func (h *history) isRefusalJustified(p *paymentHistory) bool {
 		return p.mayExceedRateLimit()
 	case "signer_disagreement":
 		return h.isDeniedBy(p, p.Reason.Objector)
-	case "expired": // Outages must have left the cluster less than the latency limit to sign the payment.
-		// One that had waited for approval is approved again instead, and no run lasts until its deadline.
-		hasWaited := slices.ContainsFunc(p.views, func(seen view[payment]) bool { return seen.value.isWaiting() })
-		return !hasWaited && p.confirmed-p.sent >= signingExpiry-clockTolerance && h.sumExcusedTime(p.sent, p.confirmed) >= signingExpiry-latencyLimit
+	case "expired": // An outage must have prevented the signature, and the client must have had time to retry after it.
+		// One that had waited for approval keeps its deadline, and no run lasts until then.
+		hasWaited := slices.ContainsFunc(p.views, func(seen view[payment]) bool { return seen.value.Status == "pending_approval" })
+		excused := h.sumExcusedTime(p.sent, p.confirmed)
+		return !hasWaited && excused >= signingExpiry-latencyLimit && p.confirmed-p.sent-excused >= minReplacementTime
 	case "duplicate_transaction":
 		hasBytes := func(s submission) bool { return bytes.Equal(s.Transaction, p.Transaction) }
 		return slices.ContainsFunc(p.wallet.reserving, func(other *paymentHistory) bool {

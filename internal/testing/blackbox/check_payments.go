@@ -51,6 +51,11 @@ func (h *history) checkSignature(p *paymentHistory) {
 	if !verifyTransaction(p.wallet.chain, p.wallet.address, p.Transaction, p.Signature) {
 		h.addViolation("P1.signature", p, "signature %x does not verify for address %s", p.Signature, p.wallet.address)
 	}
+	if !slices.ContainsFunc(p.submissions, func(s submission) bool {
+		return p.hasContent(s) && (s.ValidUntil == 0 || p.DecidedAt.UnixMilli() < s.ValidUntil)
+	}) {
+		h.addViolation("P1.valid_until", p, "no agent asked to have its bytes signed at %v", p.DecidedAt)
+	}
 	signers := slices.Compact(slices.Sorted(slices.Values(p.Signers)))
 	if len(p.Signers) != threshold || len(signers) != threshold || signers[0] < 1 || signers[threshold-1] > len(h.Manifest.Operators) {
 		h.addViolation("P1.signers", p, "signers %v are not three distinct operators", p.Signers)
@@ -80,10 +85,11 @@ func (h *history) checkSubmissions(p *paymentHistory) {
 	if !slices.ContainsFunc(p.submissions, isFromAgent) {
 		h.addViolation("P1.content", p, "no agent sent its intent %+v with its bytes", p.Intent)
 	}
+	mayHaveBeenApproved := len(p.approvals) > 0 || h.sumExcusedTime(p.sent, p.confirmed) >= signingExpiry-latencyLimit
 	for _, s := range p.submissions {
 		for _, answer := range s.Attempts {
 			// An approved payment takes new bytes, so its last bytes bind only attempts that start once it is final.
-			mayHaveOtherBytes := len(p.approvals) > 0 && answer.Start <= p.confirmed &&
+			mayHaveOtherBytes := mayHaveBeenApproved && answer.Start <= p.confirmed &&
 				slices.ContainsFunc(p.submissions, func(other submission) bool { return other.Intent == p.Intent && !p.hasContent(other) })
 			switch answer.Status {
 			case http.StatusConflict:

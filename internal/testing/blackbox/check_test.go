@@ -299,6 +299,12 @@ func listCorruptions() []corruption {
 			editPayment(f.findRefused("signer_disagreement"), func(p *payment) { p.Reason.Objector = 5 })
 		}},
 
+		{"P5.wrong_rejection", "400 for fresh bytes", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 400, encodeJSON(problem{Code: "invalid_request"}) })},
+		{"P1.valid_until", "late seal", func(f *fixture) {
+			for _, s := range f.findSigned(chainSolana).submissions {
+				s.ValidUntil = 1
+			}
+		}},
 		{"API.status", "401", editAnswer(getWallet, 200, func(a *attempt) { a.Status = 401 })},
 		{"API.status", "403 for the agent", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 403 })},
 		{"API.status", "408 for a whole request", editAnswer(putPayment, 200, func(a *attempt) { a.Status = 408 })},
@@ -307,7 +313,7 @@ func listCorruptions() []corruption {
 			editBody(a, func(body *map[string]any) { delete(*body, "executed") })
 		})},
 		{"API.unexpected_field", "other signature", editFinalRead(getPayment, func(body *map[string]any) { (*body)["may_have_other_signature"] = true })},
-		{"API.problem_code", "quota", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 429, encodeJSON(problem{"quota_exceeded"}) })},
+		{"API.problem_code", "quota", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 429, encodeJSON(problem{Code: "quota_exceeded"}) })},
 		{"API.latest_timestamp", "absent", func(f *fixture) { editPayment(f.findApproved(), func(p *payment) { p.LatestTimestamp = 0 }) }},
 		{"API.last_sequence", "too low", editEvents(func(page *eventPage, _ int) { page.LastSequence-- })},
 		{"API.last_sequence", "too high", editFinalRead(getEvents, func(page *eventPage) { page.LastSequence++ })},
@@ -435,12 +441,18 @@ func TestTimeIsExcusedOnlyWithoutQuorumInAnOutage(t *testing.T) {
 	}
 }
 
-func TestOnlyALongOutageExcusesAnExpiry(t *testing.T) {
+func TestOnlyAnAbandonedPaymentMayExpireAfterAnOutage(t *testing.T) {
 	for _, c := range []struct {
 		outageEnd     float64
+		answerTime    time.Duration
 		hasWaited     bool
 		expectedRules []string
-	}{{39, false, nil}, {37, false, []string{"P5.slow", "P5.wrong_refusal"}}, {39, true, []string{"P5.wrong_refusal"}}} {
+	}{
+		{39, 40 * time.Second, false, []string{"P5.wrong_refusal"}},
+		{39, 59 * time.Second, false, []string{"P5.slow"}},
+		{37, 59 * time.Second, false, []string{"P5.slow", "P5.wrong_refusal"}},
+		{39, 59 * time.Second, true, []string{"P5.slow", "P5.wrong_refusal"}},
+	} {
 		outageEnd := c.outageEnd
 		recorded := loadRecord()
 		f := &fixture{&history{checker: &checker{record: recorded}}, t}
@@ -450,11 +462,11 @@ func TestOnlyALongOutageExcusesAnExpiry(t *testing.T) {
 		editPayment(expired, func(p *payment) { p.Status, p.Reason.Code = "refused", "expired" })
 		put := expired.submissions[0].call
 		delayCall(put, 10*time.Second-put.Scheduled)
-		put.Attempts[0].End = 40 * time.Second
+		put.Attempts[0].End = c.answerTime
 		delayCall(expired.views[1].call, time.Minute)
 		if c.hasWaited {
 			hedge := *put.Attempts[0]
-			editBody(&hedge, func(p *payment) { p.Status = "approved" })
+			editBody(&hedge, func(p *payment) { p.Status = "pending_approval" })
 			put.Attempts = append(put.Attempts, &hedge)
 		}
 		violations := must(checkRecord(recorded, addOutage(recorded, outageEnd, 3, [2]float64{10, outageEnd}))).Violations

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -147,6 +148,7 @@ type payment struct {
 	ApprovedBy      []string          `json:"approved_by"`
 	DecisionIDs     map[string]string `json:"decision_ids,omitempty"`
 	LatestTimestamp int64             `json:"latest_timestamp"`
+	DecidedAt       time.Time         `json:"decided_at,omitzero"`
 }
 
 func (p *payment) isSigned() bool  { return p.Status == "signed" }
@@ -164,7 +166,8 @@ type reason struct {
 }
 
 type problem struct {
-	Code string `json:"code"`
+	Code        string `json:"code"`
+	ClusterTime int64  `json:"cluster_time,omitempty"`
 }
 
 type eventPage struct {

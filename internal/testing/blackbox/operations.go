@@ -10,6 +10,12 @@ import (
 	"time"
 )
 
+const (
+	// transactionLifetime is the time from the build of a payment's bytes to their valid_until.
+	transactionLifetime = 35 * time.Second
+	maxBuildCount       = 3
+)
+
 // operations has the implementation of each operation that a plan can name.
 var operations = map[string]func(*task){
 	"pay":            func(t *task) { t.payIntent(t.drawIntent()) },
@@ -96,8 +102,20 @@ func (t *task) putNewPayment(sent sentPayment) *attempt {
 	return t.putPayment(sent)
 }
 
+// payIntent sends valid_until for half of the payments, and replaces bytes that an outage has made too old.
 func (t *task) payIntent(transfer intent) *attempt {
-	return t.putNewPayment(t.buildPayment(transfer, ""))
+	sent, hasValidUntil := t.buildPayment(transfer, ""), t.random != nil && t.random.IntN(2) == 0
+	var rejection problem
+	for count := 1; ; count++ {
+		if hasValidUntil {
+			sent.validUntil = max(t.getWallTime().UnixMilli(), rejection.ClusterTime) + transactionLifetime.Milliseconds()
+		}
+		answer := t.putNewPayment(sent)
+		if answer.Status != http.StatusBadRequest || count == maxBuildCount || json.Unmarshal(answer.Body, &rejection) != nil {
+			return answer
+		}
+		sent = t.buildPayment(transfer, fmt.Sprint("replacement", count))
+	}
 }
 
 // payForgedPayee sends bytes that pay another listed payee, so that only their comparison with the intent can refuse them.
@@ -122,7 +140,7 @@ func (t *task) sendConflict(earlier sentPayment) {
 }
 
 func (t *task) reuseBytes(earlier sentPayment) {
-	earlier.id = t.id
+	earlier.id, earlier.validUntil = t.id, 0
 	t.putNewPayment(earlier)
 }
 

@@ -70,19 +70,20 @@ const (
 
 // A call is one signed request with all its attempts, including those that ended after the first answer.
 type call struct {
-	Kind      callKind        `json:"kind"`
-	Business  string          `json:"business"`
-	Wallet    string          `json:"wallet,omitempty"`
-	RequestID string          `json:"request_id,omitempty"`
-	Query     string          `json:"query,omitempty"`
-	Body      json.RawMessage `json:"body,omitempty"`
-	Version   int             `json:"version,omitempty"` // The policy version that an admin change is to create.
-	Forged    bool            `json:"forged,omitempty"`  // The transaction does not pay the intent's payee.
-	Key       string          `json:"key"`
-	Timestamp string          `json:"timestamp"`
-	Signature string          `json:"signature"`
-	Scheduled time.Duration   `json:"scheduled"` // The time from which its latency counts.
-	Attempts  []*attempt      `json:"attempts"`  // In the order of their start.
+	Kind       callKind        `json:"kind"`
+	Business   string          `json:"business"`
+	Wallet     string          `json:"wallet,omitempty"`
+	RequestID  string          `json:"request_id,omitempty"`
+	Query      string          `json:"query,omitempty"`
+	Body       json.RawMessage `json:"body,omitempty"`
+	Version    int             `json:"version,omitempty"`     // The policy version that an admin change is to create.
+	Forged     bool            `json:"forged,omitempty"`      // The transaction does not pay the intent's payee.
+	ValidUntil int64           `json:"valid_until,omitempty"` // The query of a payment, in Unix milliseconds.
+	Key        string          `json:"key"`
+	Timestamp  string          `json:"timestamp"`
+	Signature  string          `json:"signature"`
+	Scheduled  time.Duration   `json:"scheduled"` // The time from which its latency counts.
+	Attempts   []*attempt      `json:"attempts"`  // In the order of their start.
 }
 
 // getRoute returns the HTTP method, and the path with the query.
@@ -101,6 +102,9 @@ func (c *call) getRoute() (method, path string) {
 		}
 		return http.MethodPut, path
 	case putPayment:
+		if c.ValidUntil != 0 {
+			path += fmt.Sprint("?valid_until=", c.ValidUntil)
+		}
 		return http.MethodPut, path
 	case freezePolicy:
 		return http.MethodPost, path + "/freeze"

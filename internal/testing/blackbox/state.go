@@ -53,9 +53,10 @@ type walletState struct {
 }
 
 type sentPayment struct {
-	id      string
-	request paymentRequest
-	forged  bool
+	id         string
+	request    paymentRequest
+	forged     bool
+	validUntil int64
 }
 
 func newWalletState(id, chain string, p *plan) *walletState {
@@ -82,7 +83,7 @@ func (w *walletState) newPaymentCall(kind callKind, requestID string) call {
 
 func (w *walletState) newPut(sent sentPayment) call {
 	request := w.newPaymentCall(putPayment, sent.id)
-	request.Body, request.Forged = encodeJSON(sent.request), sent.forged
+	request.Body, request.Forged, request.ValidUntil = encodeJSON(sent.request), sent.forged, sent.validUntil
 	return request
 }
 

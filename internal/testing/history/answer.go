@@ -14,6 +14,8 @@ type Answer struct {
 	Sent, Received Time
 	Payment        *api.Payment
 	Problem        *api.Problem
+	// ValidUntil is the api.ValidUntilParameter of a PUT, or zero.
+	ValidUntil Time
 }
 
 // RecordAnswer records the response to a PUT of the payment. Record every response, including those
@@ -36,7 +38,7 @@ func (h *History) RecordAnswer(id PaymentID, answer Answer) {
 	default:
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.problems = append(h.problems, problem{id, interval{answer.Sent, answer.Received}, *answer.Problem})
+		h.problems = append(h.problems, problem{id, interval{answer.Sent, answer.Received}, answer.ValidUntil, *answer.Problem})
 	}
 }
 
@@ -67,8 +69,9 @@ func (h *History) RecordAbsence(id PaymentID) {
 
 // problem is an error response to a PUT that needs an explanation.
 type problem struct {
-	payment PaymentID
-	call    interval
+	payment    PaymentID
+	call       interval
+	validUntil Time
 	api.Problem
 }
 
@@ -108,7 +111,9 @@ func (h *History) mergePayment(r *record, answer Answer) {
 	}
 	r.state = max(r.state, StateOpen)
 	if payment.Status != api.StatusSigning { // A signing payment may be sealed already.
-		r.awaitingAt, r.wasPending = max(r.awaitingAt, answer.Sent), true
+		r.awaitingAt = max(r.awaitingAt, answer.Sent)
+		r.wasPending = r.wasPending || payment.Status == api.StatusPendingApproval
+		r.wasApproved = r.wasApproved || payment.Status == api.StatusApproved
 	}
 }
 

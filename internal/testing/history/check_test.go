@@ -264,12 +264,28 @@ func TestRequestsComplete(t *testing.T) {
 			f.refuse(Request{Amount: 1}, api.ReasonDailyCapExceeded)
 		}
 	}
-	expireAfter := func(outage time.Duration) func(*fixture) {
+	expireAfter := func(outage, age time.Duration) func(*fixture) {
 		return func(f *fixture) {
 			f.RecordOutage(f.now, f.now.Add(outage))
 			id := f.answer(f.send(Request{Amount: 1}), api.StatusSigning, "")
-			f.advance(signingTimeout)
+			f.advance(age)
 			f.answer(id, api.StatusRefused, api.ReasonExpired)
+		}
+	}
+	approveAfter := func(outage time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.RecordOutage(f.now, f.now.Add(outage))
+			f.answer(f.send(Request{Amount: 1}), api.StatusApproved, "")
+		}
+	}
+	rejectAfter := func(code api.ProblemCode, age time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			id, validUntil := f.send(Request{Amount: 1}), f.now.Add(signingTimeout)
+			f.RecordOutage(f.now, f.now.Add(age))
+			f.advance(age)
+			answer := f.buildProblem(code)
+			answer.ValidUntil = validUntil
+			f.RecordAnswer(id, answer)
 		}
 	}
 	endAsUnknown := func(status api.Status, tolerated api.ReasonCode) func(*fixture) {
@@ -303,8 +319,15 @@ func TestRequestsComplete(t *testing.T) {
 		}},
 		{"room taken by an unknown outcome", "", "", nil, refuseAfterUnknown(false)},
 		{"room that an absent request did not take", "P5", "at most", nil, refuseAfterUnknown(true)},
-		{"expired in an outage", "", "", nil, expireAfter(signingTimeout)},
-		{"expired without an outage", "P5", "expired", nil, expireAfter(0)},
+		{"expired in an outage", "P5", "expired", nil, expireAfter(time.Minute, time.Minute+MaxWait)},
+		{"abandoned after an outage", "", "", nil, expireAfter(signingTimeout, 2*signingTimeout)},
+		{"expired without an outage", "P5", "expired", nil, expireAfter(0, 2*signingTimeout)},
+		{"approved after an outage", "", "", nil, approveAfter(signingTimeout)},
+		{"approved without an outage", "P5", "waited for approvals", nil, approveAfter(0)},
+		{"bytes rejected after valid_until", "", "", nil, rejectAfter(api.ProblemTransactionRejected, signingTimeout)},
+		{"bytes rejected before valid_until", "P5", "transaction_rejected", nil, rejectAfter(api.ProblemTransactionRejected, MaxWait)},
+		{"an old blockhash rejected", "", "", nil, rejectAfter(api.ProblemInvalidRequest, blockhashLifetime)},
+		{"a recent blockhash rejected", "P5", "invalid_request", nil, rejectAfter(api.ProblemInvalidRequest, signingTimeout)},
 		{"an approval that no tier requires", "P5", "waited for approvals", nil, func(f *fixture) { f.hold(Request{Amount: 1}) }},
 		{"a conflict without a rival", "P5", "no other content", nil, func(f *fixture) {
 			f.RecordAnswer(f.send(Request{Amount: 1}), f.buildProblem(api.ProblemRequestIDConflict))

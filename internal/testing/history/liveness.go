@@ -36,24 +36,34 @@ func (h *History) RecordOutage(start, end Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.outages = append(h.outages, interval{start, end})
+	slices.SortFunc(h.outages, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
 }
 
 // checkWaits reports each wait that contains more than MaxWait without an outage. So a request that
 // began during an outage must be answered within MaxWait of the outage's end.
 func (c *checker) checkWaits() {
-	slices.SortFunc(c.outages, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
 	for _, w := range c.longWaits {
-		var longest time.Duration
-		availableSince := w.Start
-		for _, outage := range c.outages {
-			longest = max(longest, min(outage.Start, w.End).Sub(availableSince))
-			availableSince = max(availableSince, outage.End)
-		}
-		if longest = max(longest, w.End.Sub(availableSince)); longest > MaxWait {
+		if longest := slices.Max(c.listAvailablePeriods(w.Start, w.End)); longest > MaxWait {
 			c.report(P5, c.payments.get(w.payment), "waited from %s for %s, of which %s without an outage",
 				w.Start, w.End.Sub(w.Start), longest)
 		}
 	}
+}
+
+// listAvailablePeriods returns the lengths of the parts of [start, end] between outages. There is at least one.
+func (c *checker) listAvailablePeriods(start, end Time) (lengths []time.Duration) {
+	for _, outage := range c.outages {
+		lengths = append(lengths, max(min(outage.Start, end).Sub(start), 0))
+		start = max(start, outage.End)
+	}
+	return append(lengths, max(end.Sub(start), 0))
+}
+
+func (c *checker) sumAvailableTime(start, end Time) (total time.Duration) {
+	for _, length := range c.listAvailablePeriods(start, end) {
+		total += length
+	}
+	return total
 }
 
 func (c *checker) overlapsOutage(start, end Time) bool {

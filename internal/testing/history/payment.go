@@ -80,7 +80,7 @@ type record struct {
 
 	state                           State
 	reason, defect, toleratedReason uint8 // indexes in History.reasons
-	wasPending                      bool
+	wasPending, wasApproved         bool
 	signatureSize                   uint8
 	signature                       [maxSignatureSize]byte
 }
@@ -204,3 +204,6 @@ func convertTime(t time.Time) Time {
 	}
 	return Time(t.UnixNano())
 }
+
+// ConvertMilliseconds converts Unix time in milliseconds.
+func ConvertMilliseconds(milliseconds int64) Time { return Time(milliseconds) * Time(time.Millisecond) }

@@ -105,7 +105,7 @@ func (c *checker) checkSeals(l *limit, payments []*record) {
 
 // wasReserved reports whether the answers prove that the payment passed its first evaluation.
 func wasReserved(r *record) bool {
-	return r.isAccepted() && (r.state != StateRefused || r.wasPending || r.decidedAt > r.createdAt)
+	return r.isAccepted() && (r.state != StateRefused || r.wasPending || r.wasApproved || r.decidedAt > r.createdAt)
 }
 
 // checkReservations checks each reservation against the payments that certainly counted at that

@@ -10,12 +10,17 @@ import (
 const (
 	signingTimeout         = 30 * time.Second
 	defaultApprovalTimeout = 24 * time.Hour
+	// minReplacementTime is the least time without an outage in which a client can replace bytes that were not signed.
+	// The cluster allows 30 s, and each outage can take 5 s of that.
+	minReplacementTime = 15 * time.Second
+	// blockhashLifetime is the time after which the cluster no longer signs Solana bytes that it once failed to sign.
+	blockhashLifetime = 45 * time.Second
 )
 
 // checkVerdict checks one payment against the rules that do not depend on other payments. It returns
 // false if the answer names a policy version that does not exist, which later checks could not look up.
 func (c *checker) checkVerdict(r *record) bool {
-	if r.wasPending && !c.mayNeedApproval(r) {
+	if (r.wasPending || r.wasApproved && !c.overlapsOutage(r.sent, r.finalizedBy)) && !c.mayNeedApproval(r) {
 		c.report(P5, r, "waited for approvals, which no policy version requires")
 	}
 	if !r.state.IsFinal() {
@@ -130,8 +135,8 @@ func (c *checker) isReasonJustified(r *record, rules rules, isSuperseded bool) b
 
 func (c *checker) canHaveExpired(r *record) bool {
 	age := r.decidedAt.Sub(r.createdAt)
-	// The signing timeout makes a payment that had waited for approval approved again.
-	if !r.wasPending && age >= signingTimeout && c.overlapsOutage(r.sent, r.finalizedBy) {
+	// An outage ends only a payment whose client did not retry after it. One that had waited for approval keeps its deadline.
+	if !r.wasPending && age >= signingTimeout && c.overlapsOutage(r.sent, r.finalizedBy) && c.sumAvailableTime(r.sent, r.finalizedBy) >= minReplacementTime {
 		return true
 	}
 	return c.mayNeedApproval(r) && c.wallets[r.wallet].policies.containsFunc(r.sent, r.finalizedBy, func(policy *api.WalletPolicy) bool {
@@ -163,16 +168,26 @@ func (c *checker) listDeciders(r *record, kind decisionKind) (deciders []api.Key
 	return deciders
 }
 
-// checkProblems checks the error responses to PUTs. Clients send only well-formed, authenticated
-// requests, so the one justified error is a 403 for a key that may not have been an agent.
+// checkProblems checks the error responses to PUTs. Clients send only well-formed, authenticated requests, so the
+// justified errors are a 403 for a key that may not have been an agent, and a 400 for bytes that need a replacement.
 func (c *checker) checkProblems() {
 	for _, p := range c.problems {
-		r := c.payments.get(p.payment)
-		mayLackRole := c.wallets[r.wallet].policies.containsFunc(p.call.Start, p.call.End, func(policy *api.WalletPolicy) bool {
-			return !isAgent(policy, c.agents.get(r.agent), p.call.End.Add(c.options.ClockError))
-		})
-		if p.Code != api.ProblemForbidden || !mayLackRole {
+		if r := c.payments.get(p.payment); !c.isProblemJustified(r, &p) {
 			c.reportWrongRefusal(r, "got error %d %s at %s: %s", p.Status, p.Code, p.call.End, p.Detail)
 		}
 	}
+}
+
+func (c *checker) isProblemJustified(r *record, p *problem) bool {
+	switch p.Code {
+	case api.ProblemForbidden:
+		return c.wallets[r.wallet].policies.containsFunc(p.call.Start, p.call.End, func(policy *api.WalletPolicy) bool {
+			return !isAgent(policy, c.agents.get(r.agent), p.call.End.Add(c.options.ClockError))
+		})
+	case api.ProblemTransactionRejected:
+		return p.validUntil != 0 && (r.defect != 0 || p.call.End.Add(c.options.ClockError) >= p.validUntil)
+	case api.ProblemInvalidRequest:
+		return c.overlapsOutage(r.sent, p.call.End) && p.call.End.Add(c.options.ClockError).Sub(r.sent) >= blockhashLifetime
+	}
+	return false
 }

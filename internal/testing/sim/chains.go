@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/cuvane/cuvane/api"
@@ -42,8 +43,10 @@ func (w *world) drawAddress(id api.Chain) api.Address {
 
 type solanaModel struct{}
 
-func (solanaModel) buildTransaction(transfer chain.Transfer, requestID string, _ int64) []byte {
-	return must(solana.BuildTransfer(transfer, solana.BuildOptions{Blockhash: [32]byte{1}, Memo: requestID}))
+func (solanaModel) buildTransaction(transfer chain.Transfer, requestID string, now int64) []byte {
+	var blockhash [32]byte
+	binary.BigEndian.PutUint64(blockhash[:], uint64(now))
+	return must(solana.BuildTransfer(transfer, solana.BuildOptions{Blockhash: blockhash, Memo: requestID}))
 }
 
 func describeTask(share *sentShare) *frost.Task {

@@ -14,12 +14,19 @@ import (
 // pollInterval is the time between an agent's PUTs of a payment that waits for approval.
 const pollInterval = 300 * time.Millisecond
 
+// transactionLifetime is the time from the build of a payment's bytes to their valid_until, as in the SDKs.
+const transactionLifetime = 35 * time.Second
+
 // payment is one content under one request ID.
 type payment struct {
 	id        history.PaymentID
 	wallet    *wallet
 	requestID string
 	body      api.PaymentRequest
+	transfer  chain.Transfer
+	// validUntil is the api.ValidUntilParameter of body, or zero. replacementCount is the number of its predecessors.
+	validUntil       int64
+	replacementCount int
 	// isAwaitingApproval says that an answer has shown the payment pending.
 	isAwaitingApproval bool
 	// hasRival says that another content has been sent under the same request ID.
@@ -37,12 +44,12 @@ func (w *world) newPayment(paying *wallet, request history.Request) *payment {
 	if request.ConflictsWith != 0 {
 		p.requestID = w.payments[request.ConflictsWith-1].requestID
 	}
-	transfer := chain.Transfer{Wallet: paying.address, Payee: request.Payee, Amount: request.Amount}
+	p.transfer = chain.Transfer{Wallet: paying.address, Payee: request.Payee, Amount: request.Amount}
 	if request.Defect != "" {
-		transfer.Payee = w.drawAddress(paying.address.Chain)
+		p.transfer.Payee = w.drawAddress(paying.address.Chain)
 	}
 	p.body.Intent = api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
-	p.body.Transaction = chainModels[paying.address.Chain].buildTransaction(transfer, p.requestID, w.getUnixMilli())
+	p.body.Transaction = chainModels[paying.address.Chain].buildTransaction(p.transfer, p.requestID, w.getUnixMilli())
 	request.Wallet, request.Agent, request.Sent = paying.id, w.credentials.agent.key, w.getTime()
 	p.id = w.history.AddPayment(request)
 	w.payments = append(w.payments, p)
@@ -50,18 +57,50 @@ func (w *world) newPayment(paying *wallet, request history.Request) *payment {
 }
 
 func (w *world) signPayment(p *payment) *logformat.Request {
-	return w.signRequest(w.credentials.agent, "PUT", p.getPath(), &p.body)
+	target := p.getPath()
+	if p.validUntil != 0 {
+		target += fmt.Sprintf("?%s=%d", api.ValidUntilParameter, p.validUntil)
+	}
+	return w.signRequest(w.credentials.agent, "PUT", target, &p.body)
 }
 
-// putPayment sends a payment, and calls next, if it is not nil, after the first answer.
+// replaceTransaction gives p fresh bytes if problem rejects its current ones as late.
+func (w *world) replaceTransaction(p *payment, problem *api.Problem) {
+	switch {
+	case problem == nil:
+		return
+	case problem.Code == api.ProblemTransactionRejected && problem.ClusterTime >= p.validUntil:
+		p.validUntil = problem.ClusterTime + transactionLifetime.Milliseconds()
+	case problem.Code != api.ProblemInvalidRequest || p.replacementCount > 0:
+		return
+	}
+	w.coverage["transaction replaced"]++
+	p.body.Transaction = chainModels[p.wallet.address.Chain].buildTransaction(p.transfer, p.requestID, w.getUnixMilli())
+	p.replacementCount++
+}
+
+// putPayment sends a payment, and calls next, if it is not nil, after the first answer to its latest bytes.
 func (w *world) putPayment(p *payment, next func()) {
-	start := w.getTime()
+	start, sent := w.getTime(), *p
 	w.submit(w.signPayment(p), func(answer response) {
-		w.history.RecordAnswer(p.id, w.noteAnswer(p, answer))
-		if answer.isFirst {
-			if w.history.RecordWait(p.id, start, answer.received); next != nil {
-				next()
-			}
+		if p.replacementCount == sent.replacementCount {
+			w.replaceTransaction(p, answer.Problem)
+		}
+		isReplaced := p.replacementCount != sent.replacementCount
+		if p.replacementCount > 0 && answer.Problem != nil && answer.Problem.Code == api.ProblemRequestIDConflict {
+			w.getPayment(p) // The conflict may be with its own other bytes.
+		} else {
+			recorded := w.noteAnswer(p, answer)
+			recorded.ValidUntil = history.ConvertMilliseconds(sent.validUntil)
+			w.history.RecordAnswer(p.id, recorded)
+		}
+		if !answer.isFirst {
+			return
+		}
+		if w.history.RecordWait(p.id, start, answer.received); isReplaced {
+			w.putPayment(p, next)
+		} else if next != nil {
+			next()
 		}
 	})
 }

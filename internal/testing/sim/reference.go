@@ -119,6 +119,9 @@ func (r *reference) HandlePayment(payment *ledger.Payment) {
 	}
 	r.seals[payment.ID], r.newSeals = payment.Seal, append(r.newSeals, payment.ID)
 	request, version := evaluation.Request, payment.Describe().PolicyVersion
+	if now := r.ledger.GetHead().Time; request.ValidUntil != 0 && now >= request.ValidUntil {
+		r.world.fail("late seal: payment %q was sealed at %d, and its bytes were valid until %d", request.RequestID, now, request.ValidUntil)
+	}
 	for _, paying := range r.world.wallets {
 		if paying.name == request.Wallet && (version.Wallet < paying.policy.Version || version.Business < paying.business.policy.Version) {
 			r.world.fail("stale seal: payment %q was sealed under policy version %d/%d after version %d/%d was acknowledged",

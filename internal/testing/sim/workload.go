@@ -13,6 +13,8 @@ const (
 	approvalThreshold = 90
 	perPaymentLimit   = 100
 	setupTimeout      = 5 * time.Second
+	// shortTransactionLifetime exceeds history.MaxWait, and ends within most outages.
+	shortTransactionLifetime = 3 * time.Second
 )
 
 // workload is the random traffic of agents, approvers and admins.
@@ -91,7 +93,11 @@ func (l *workload) startPayment(paying *wallet) {
 	if l.drawPercent(3) {
 		request.Defect = api.ReasonTransactionMismatch
 	}
-	l.completePayment(l.newPayment(paying, request))
+	p := l.newPayment(paying, request)
+	if p.id%2 == 0 && request.Defect == "" {
+		p.validUntil = l.getUnixMilli() + shortTransactionLifetime.Milliseconds()
+	}
+	l.completePayment(p)
 }
 
 // startConflict sends another amount under the request ID of first.

@@ -7,7 +7,7 @@ import { base64, hex } from "@scure/base";
 import { parseBaseAddress, type Hex } from "./address.js";
 import { parseAmount } from "./amount.js";
 import { AlreadySignedError } from "./errors.js";
-import type { SignedPayment, WalletPolicy } from "./types.js";
+import type { SignedPayment } from "./types.js";
 import { checkInteger } from "./validation.js";
 import type { TransactionBuilder } from "./wallet.js";
 
@@ -30,10 +30,6 @@ export interface Authorization {
 }
 
 export const DEFAULT_VALIDITY_SECONDS = 600;
-const DEFAULT_MAX_AUTHORIZATION_SECONDS = 3600;
-const CLOCK_MARGIN_SECONDS = 5;
-/** The cluster accepts requests from a clock that differs from its own by this much. */
-export const MAX_CLOCK_SKEW_SECONDS = 300;
 const PRIMARY_TYPE = "TransferWithAuthorization";
 const DOMAIN_TYPE = "EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)";
 const FIELDS = [
@@ -55,31 +51,21 @@ const RECOVERY_ID_OFFSET = 27;
  */
 export function createAuthorizationBuilder(validitySeconds?: number): TransactionBuilder {
   const seconds = checkInteger("validitySeconds", validitySeconds ?? DEFAULT_VALIDITY_SECONDS, 1, 2 ** 32 - 1);
-  const build: TransactionBuilder = ({ wallet, requestId, intent, isWithdrawal }) => {
-    const maxSeconds = validitySeconds === undefined && !isWithdrawal ? getMaxValiditySeconds(wallet.policy) : Infinity;
+  return ({ wallet, requestId, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
+    const maxSeconds = validitySeconds === undefined ? maxValiditySeconds : Infinity;
     return encodeAuthorization(wallet.baseToken, {
       from: parseBaseAddress(wallet.address),
       to: parseBaseAddress(intent.payee),
       value: parseAmount(intent.amount).toString(),
       validAfter: "0",
-      validBefore: String(Math.floor(Date.now() / 1000) + Math.min(seconds, maxSeconds)),
+      validBefore: String(Math.floor(clusterTime / 1000) + Math.min(seconds, maxSeconds)),
       nonce: deriveNonce(requestId),
     });
   };
-  build.isAlwaysValid = ({ max_authorization_seconds: limit = DEFAULT_MAX_AUTHORIZATION_SECONDS }) =>
-    seconds > MAX_CLOCK_SKEW_SECONDS && seconds <= limit - MAX_CLOCK_SKEW_SECONDS;
-  build.isShortenedBy = (policy) => validitySeconds === undefined && getMaxValiditySeconds(policy) < seconds;
-  return build;
 }
 
 export function deriveNonce(requestId: string): Hex {
   return `0x${hex.encode(keccak_256(`cuvane-nonce-v1\n${requestId}`))}`;
-}
-
-/** Returns the longest validity that `policy` allows, less a margin for a local clock that is ahead of the cluster's. */
-export function getMaxValiditySeconds(policy: WalletPolicy): number {
-  const limit = policy.max_authorization_seconds ?? DEFAULT_MAX_AUTHORIZATION_SECONDS;
-  return Math.max(limit - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limit / 10)), 1);
 }
 
 /** Returns a payment's authorization with the signature as the token and x402 facilitators expect it. */
@@ -104,12 +90,12 @@ export function encodeAuthorization(
   return Buffer.from(JSON.stringify({ types: { [PRIMARY_TYPE]: FIELDS }, primaryType: PRIMARY_TYPE, domain, message }));
 }
 
-/** Returns the time until an authorization expires by the local clock, or zero for any other bytes. */
-export function getLifetimeMs(transaction: Uint8Array): number {
+/** Returns the Unix time in milliseconds at which an authorization expires, or Infinity for any other bytes. */
+export function findExpiryTime(transaction: Uint8Array): number {
   try {
-    return Number(decodeAuthorization(transaction).message.validBefore) * 1000 - Date.now();
+    return Number(decodeAuthorization(transaction).message.validBefore) * 1000;
   } catch {
-    return 0;
+    return Infinity;
   }
 }
 

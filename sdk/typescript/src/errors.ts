@@ -84,7 +84,7 @@ export class AlreadySignedError extends Error {
   }
 }
 
-/** The cluster would refuse these bytes. The same ID still takes corrected ones, and keeps any reservation. */
+/** The cluster does not sign these bytes. The same ID still takes corrected ones, and keeps any reservation. */
 export class InvalidTransactionError extends Error {
   override readonly name = "InvalidTransactionError";
 
@@ -93,7 +93,7 @@ export class InvalidTransactionError extends Error {
     readonly reason: Reason,
   ) {
     super(
-      `the cluster would refuse the transaction of payment "${requestId}": ${reason.code}: ${reason.message}; correct it and retry with the same ID, under which an earlier submission may still reserve the amount`,
+      `the cluster rejects the transaction of payment "${requestId}": ${reason.code}: ${reason.message}; correct it and retry with the same ID, under which an earlier submission may still reserve the amount`,
     );
   }
 }

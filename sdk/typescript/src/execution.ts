@@ -354,8 +354,9 @@ class Execution<T> {
    */
   #isAmbiguous({ code, executed }: ProblemError): boolean {
     const { isMutation, resolvesConflict, needsDeadline: isSubmission } = this.call;
-    // The first code says itself that the outcome is unknown.
-    if (!isMutation || code === "reconciliation_required" || (code === "request_id_conflict" && resolvesConflict)) {
+    const isResolved = resolvesConflict && (code === "request_id_conflict" || code === "transaction_rejected");
+    // reconciliation_required says itself that the outcome is unknown.
+    if (!isMutation || code === "reconciliation_required" || isResolved) {
       return false;
     }
     const isRemembered = code !== "quota_exceeded" && code !== "unauthenticated";

@@ -58,7 +58,6 @@ export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
 const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
 const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
-const LAMPORTS_PER_SIGNATURE = 5000;
 /** Maps the tag of each transfer instruction to the index of its destination account. */
 const DESTINATION_INDEXES = new Map<number | undefined, number>([
   [TRANSFER_DISCRIMINATOR, 1],
@@ -85,7 +84,7 @@ export function createTransferBuilder({
   feePayer,
   createPayeeAccount,
 }: TransferOptions): TransactionBuilder {
-  const build: TransactionBuilder = async ({ wallet, requestId, intent, otherAsset }) => {
+  return async ({ wallet, requestId, intent, otherAsset }) => {
     const authority = createNoopSigner(address(wallet.address));
     const payer = feePayer === undefined || feePayer === authority.address ? authority : createNoopSigner(feePayer);
     const payee = address(intent.payee);
@@ -125,9 +124,6 @@ export function createTransferBuilder({
     );
     return Uint8Array.from(compileTransaction(message).messageBytes);
   };
-  build.isAlwaysValid = ({ max_fee_lamports: maxFee }) =>
-    !createPayeeAccount && (maxFee === undefined || maxFee >= LAMPORTS_PER_SIGNATURE);
-  return build;
 }
 
 /**

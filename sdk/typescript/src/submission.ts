@@ -1,113 +1,143 @@
 // When to submit a payment again, with a later timestamp or fresh bytes.
 
-import { runWithSignals } from "./abort.js";
-import { MAX_CLOCK_SKEW_SECONDS } from "./authorization.js";
+import { runUntilAborted, runWithSignals } from "./abort.js";
+import { findExpiryTime } from "./authorization.js";
+import type { Connection } from "./connection.js";
 import {
   InvalidTransactionError,
-  isProblem,
-  OutcomeUnknownError,
+  ProblemError,
   TimeoutError,
+  withUnknownOutcome,
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { Payment } from "./types.js";
+import type { BuildRequest, TransactionBuilder } from "./wallet.js";
 
 /**
  * Bounds the submissions of one call that end without a result.
  * It lets the call pass two nodes that report a conflict falsely.
  */
 export const MAX_SUBMISSION_COUNT = 3;
-/** How long before its expiry a transaction is last sent: the time that a node may take. */
+/** Paces the submissions of a payment that stays approved. */
+export const RESUBMIT_DELAY_MS = 1000;
+/** The least validity that a signed authorization has left, unless it never had twice that. */
 const EXPIRY_MARGIN_MS = 2000;
-
-type Operation = (signal?: AbortSignal) => Promise<Payment>;
-
-/** Ends the attempts of bytes that would soon be refused as expired. */
-class TransactionExpiringError extends Error {}
-
-/** Aborts `operation`, a dry run and a submission of `timeoutMs` each, shortly before `lifetimeMs` has passed. */
-export function runUntilExpiry(
-  operation: Operation,
-  lifetimeMs: number,
-  timeoutMs: number,
-  signal?: AbortSignal,
-): Promise<Payment> {
-  const delayMs = lifetimeMs - EXPIRY_MARGIN_MS;
-  return delayMs > EXPIRY_MARGIN_MS && delayMs < 2 * timeoutMs
-    ? runWithTimeout(
-        operation,
-        delayMs,
-        () => new TransactionExpiringError("the transaction was about to expire"),
-        signal,
-      )
-    : operation(signal);
-}
-
-/** A slow local clock aborts `operation` too late, so a rejection that the authorization's expiry explains ends it alike. */
-export function detectEarlyExpiry(operation: Operation, lifetimeMs: number): Operation {
-  return (signal) => {
-    const startedAt = performance.now();
-    return operation(signal).catch((error: unknown) => {
-      const [ageMs, delayMs] = [performance.now() - startedAt, lifetimeMs - EXPIRY_MARGIN_MS];
-      const mayHaveExpired =
-        delayMs > EXPIRY_MARGIN_MS && ageMs > EXPIRY_MARGIN_MS && delayMs - ageMs < MAX_CLOCK_SKEW_SECONDS * 1000;
-      throw mayHaveExpired && hasExpiryCode(error)
-        ? new OutcomeUnknownError(new TransactionExpiringError("the transaction has expired", { cause: error }))
-        : error;
-    });
-  };
-}
-
-/** Reports whether `error` or a cause has the code that a dry run or a submission gives an expired authorization. */
-function hasExpiryCode(error: unknown): boolean {
-  return error instanceof InvalidTransactionError
-    ? error.reason.code === "transaction_invalid"
-    : isProblem(error, "invalid_request") || (error instanceof Error && hasExpiryCode(error.cause));
-}
-
+/** Allows for an estimate that is ahead of the cluster's time. */
+const CLOCK_MARGIN_SECONDS = 5;
 /**
- * Calls `submit` again while the payment stays approved, because the request's timestamp was too old,
- * or while an outage outlasts the bytes.
+ * How long after their build bytes may be signed. It leaves time to send a Solana transaction, whose blockhash is
+ * valid for about a minute, of which finalization has taken 13 s.
  */
-export async function repeatSubmission(
-  submit: (latestTimestamp: number | undefined, signal?: AbortSignal) => Promise<Payment>,
-  timeoutMs: number,
-  signal?: AbortSignal,
-): Promise<Payment> {
-  const deadline = performance.now() + timeoutMs;
-  let approved: Payment | undefined;
-  let hasUnansweredAttempt = false;
-  const operation: Operation = (limited) => submit(approved?.latest_timestamp, limited);
-  const createTimeoutError = (): Error => new TimeoutError(`no answer within ${timeoutMs} ms`);
-  for (let count = 0; approved === undefined || count < MAX_SUBMISSION_COUNT;) {
-    const isRepeat: boolean = approved !== undefined || hasUnansweredAttempt;
+const TRANSACTION_LIFETIME_MS = 35_000;
+
+/** One PUT of a payment's or a withdrawal's transaction. */
+export interface Submission {
+  bytes: Uint8Array;
+  /** The cluster's time, in Unix milliseconds, from which `bytes` must not be signed. */
+  validUntil: number;
+  latestTimestamp?: number;
+  signal?: AbortSignal;
+}
+
+/** Says why fresh bytes may avoid `error`: a correction of the time or the limit, or an outage that outlasted them. */
+interface OutdatedTransaction {
+  cause: "correction" | "outage";
+  error: Error;
+}
+
+/** Builds and submits the bytes of one call, and builds them again if the cluster needs fresh ones. */
+export class TransactionSubmitter {
+  #latestTimestamp?: number;
+
+  /** `limitSeconds`, unless zero, shortens the default validity of an authorization. Each rejection updates it. */
+  constructor(
+    private readonly connection: Connection,
+    private readonly request: BuildRequest,
+    private readonly build: TransactionBuilder,
+    private readonly send: (submission: Submission) => Promise<Payment>,
+    public limitSeconds: number,
+  ) {}
+
+  /** A payment is approved after a signing timeout, or a request whose timestamp was too old. */
+  async submitUntilDecided(signal?: AbortSignal): Promise<Payment> {
+    const { timeoutMs } = this.connection;
+    const deadline = performance.now() + timeoutMs;
+    const createTimeoutError = (): Error => new TimeoutError(`no answer within ${timeoutMs} ms`);
+    let result = await this.#buildAndSubmit(signal);
+    for (let count = 0; "error" in result || result.payment.status === "approved";) {
+      if ("error" in result) {
+        if (result.cause === "correction" && ++count === MAX_SUBMISSION_COUNT) {
+          throw wrapErrorAfterEffect(result.error);
+        }
+      } else if (++count === MAX_SUBMISSION_COUNT) {
+        return result.payment;
+      } else {
+        this.#latestTimestamp = result.payment.latest_timestamp;
+      }
+      result = await withUnknownOutcome(
+        runWithTimeout(
+          (limited) => this.#buildAndSubmit(limited),
+          deadline - performance.now(),
+          createTimeoutError,
+          signal,
+        ),
+      );
+    }
+    return result.payment;
+  }
+
+  async #buildAndSubmit(signal?: AbortSignal): Promise<{ payment: Payment } | OutdatedTransaction> {
+    const {
+      connection: { clock },
+      request,
+      build,
+      limitSeconds,
+    } = this;
+    const maxValiditySeconds = limitSeconds - Math.min(CLOCK_MARGIN_SECONDS, Math.floor(limitSeconds / 10)) || Infinity;
+    const bytes = await runUntilAborted(
+      () => build({ ...request, clusterTime: clock.estimateTime(), maxValiditySeconds }),
+      signal,
+    );
+    const [startedAt, builtAt] = [performance.now(), clock.estimateTime()];
+    const isBase = request.wallet.chain === "base";
+    const lifetimeMs = computeLifetimeMs(isBase ? findExpiryTime(bytes) - builtAt : Infinity);
+    const validUntil = builtAt + lifetimeMs;
     try {
-      const payment: Payment = await (isRepeat
-        ? runWithTimeout(operation, deadline - performance.now(), createTimeoutError, signal)
-        : operation(signal));
-      if (payment.status !== "approved") {
-        return payment;
+      return { payment: await this.send({ bytes, validUntil, latestTimestamp: this.#latestTimestamp, signal }) };
+    } catch (rejection) {
+      if (!(rejection instanceof ProblemError) || rejection.code !== "transaction_rejected") {
+        throw rejection;
       }
-      [approved, hasUnansweredAttempt] = [payment, false];
-      count++;
-    } catch (error) {
-      if (!(error instanceof OutcomeUnknownError)) {
-        throw hasUnansweredAttempt ? new OutcomeUnknownError(error) : isRepeat ? wrapErrorAfterEffect(error) : error;
+      const { reason, limits, cluster_time: clusterTime = 0 } = rejection;
+      if (!reason || !limits) {
+        return { cause: "correction", error: rejection };
       }
-      if (!(error.cause instanceof TransactionExpiringError)) {
-        throw error;
+      this.limitSeconds = limits.max_authorization_seconds;
+      const error = new InvalidTransactionError(request.requestId, reason);
+      const isLate = clusterTime >= validUntil;
+      if (isLate && performance.now() - startedAt >= Math.max(lifetimeMs, RESUBMIT_DELAY_MS)) {
+        return { cause: "outage", error };
       }
-      hasUnansweredAttempt = true;
+      if (isLate || (isBase && (this.limitSeconds !== limitSeconds || clusterTime < builtAt))) {
+        return { cause: "correction", error };
+      }
+      throw error;
     }
   }
-  return approved;
 }
 
-async function runWithTimeout(
-  operation: Operation,
+/** Returns how long bytes that expire after `validityMs` are worth signing. */
+function computeLifetimeMs(validityMs: number): number {
+  const marginMs = validityMs > 2 * EXPIRY_MARGIN_MS ? EXPIRY_MARGIN_MS : 0;
+  return Math.min(Math.max(validityMs - marginMs, 0), TRANSACTION_LIFETIME_MS);
+}
+
+async function runWithTimeout<T>(
+  operation: (signal: AbortSignal) => Promise<T>,
   delayMs: number,
   createReason: () => Error,
   signal?: AbortSignal,
-): Promise<Payment> {
+): Promise<T> {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(createReason()), Math.max(delayMs, 0));
   try {

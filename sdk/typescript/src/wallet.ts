@@ -2,10 +2,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { base64 } from "@scure/base";
 
-import { runUntilAborted, runWithChildSignal } from "./abort.js";
+import { runWithChildSignal } from "./abort.js";
 import { parseAddress } from "./address.js";
 import { formatAmount, parseAmount } from "./amount.js";
-import { deriveNonce, getLifetimeMs, type TokenDomain } from "./authorization.js";
+import { deriveNonce, type TokenDomain } from "./authorization.js";
 import type { Client } from "./client.js";
 import {
   POLL_WAIT_MS,
@@ -18,7 +18,6 @@ import {
   FailedError,
   formatValue,
   ignoreProblem,
-  InvalidTransactionError,
   isProblem,
   ProblemError,
   RefusedError,
@@ -27,34 +26,21 @@ import {
 } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { verifySignature } from "./signature.js";
-import { detectEarlyExpiry, MAX_SUBMISSION_COUNT, repeatSubmission, runUntilExpiry } from "./submission.js";
+import { MAX_SUBMISSION_COUNT, RESUBMIT_DELAY_MS, TransactionSubmitter, type Submission } from "./submission.js";
 import type {
   Chain,
   CheckResult,
   Intent,
   OpenPayment,
   Payment,
-  Reason,
-  ReasonCode,
   SignedPayment,
   WalletDetails,
-  WalletPolicy,
   Withdrawal,
 } from "./types.js";
 import { checkId, checkPayeeChain, isSameIntent, normalizeIntent } from "./validation.js";
+import { ValidityHint } from "./validity.js";
 
-/** Paces the submissions of a payment that stays approved. */
-const RESUBMIT_DELAY_MS = 1000;
-/** Leaves time to send a signed transaction. Its blockhash is valid for about a minute, of which finalization has taken 13 s. */
-const BLOCKHASH_LIFETIME_MS = 35_000;
 const OPEN_STATUSES = ["pending_approval", "approved", "signing"];
-/** The refusals that other bytes for the same intent can avoid. */
-const TRANSACTION_REASONS: ReasonCode[] = [
-  "transaction_invalid",
-  "transaction_mismatch",
-  "fee_limit_exceeded",
-  "duplicate_transaction",
-];
 
 export interface BuildRequest {
   wallet: Wallet;
@@ -64,16 +50,14 @@ export interface BuildRequest {
   isWithdrawal?: boolean;
   /** Replaces the intent's USDC in a withdrawal of another asset. Without `token`, that is the native coin. */
   otherAsset?: { token?: string; units: bigint };
+  /** The SDK's estimate of the cluster's time, in Unix milliseconds. */
+  clusterTime?: number;
+  /** The longest validity of an authorization that the cluster is expected to accept. */
+  maxValiditySeconds?: number;
 }
 
 /** Makes the bytes that carry out an intent: different ones for each request ID, and fresh ones on each call. */
-export interface TransactionBuilder {
-  (request: BuildRequest): Uint8Array | Promise<Uint8Array>;
-  /** Reports whether the cluster accepts all of this builder's bytes under `policy`, so that they need no dry run. */
-  isAlwaysValid?: (policy: WalletPolicy) => boolean;
-  /** Reports whether `policy` shortens the validity of this builder's bytes, so that a newer policy must be read. */
-  isShortenedBy?: (policy: WalletPolicy) => boolean;
-}
+export type TransactionBuilder = (request: BuildRequest) => Uint8Array | Promise<Uint8Array>;
 
 /**
  * An agent's or an admin's handle on a wallet whose address three operators confirmed. Every signature that it
@@ -89,11 +73,7 @@ export class Wallet {
   readonly solanaNetwork: SolanaNetwork;
   readonly #client: Client;
   readonly #connection: Connection;
-  #policy: WalletPolicy;
-  /** The latest policy version under which a payment had `fee_limit_exceeded` or an unexpected approval tier. */
-  #minPolicyVersion = 0;
-  /** The read of the policy that is in progress. */
-  #policyRead?: Promise<void>;
+  readonly #validityHint: ValidityHint;
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -109,12 +89,7 @@ export class Wallet {
     this.solanaNetwork = connection.manifest.solanaNetwork;
     this.#client = client;
     this.#connection = connection;
-    this.#policy = details.policy;
-  }
-
-  /** The policy as this handle last read it. `Client.getWallet` returns the current one. */
-  get policy(): WalletPolicy {
-    return this.#policy;
+    this.#validityHint = new ValidityHint(details.policy.max_authorization_seconds ?? 0, details.policy.version);
   }
 
   /**
@@ -125,7 +100,7 @@ export class Wallet {
    * `requestId` identifies the purchase. Another call with the same ID and intent, even concurrently
    * or from another process, resumes that payment or returns its stored transaction and signature.
    * With another intent, it throws a ProblemError with the code `request_id_conflict`.
-   * Bytes that the cluster would refuse throw InvalidTransactionError, and do not use up the ID.
+   * Bytes that the cluster rejects throw InvalidTransactionError, and do not use up the ID.
    */
   async pay(
     requestId: string,
@@ -155,7 +130,7 @@ export class Wallet {
   /**
    * Votes for a withdrawal, with an admin's key. Below the quorum it throws PendingChangeError. Otherwise
    * it builds fresh bytes and returns their signed payment. Another call with the same arguments, as any
-   * admin, returns the stored transaction and signature. Bytes that the cluster would refuse throw
+   * admin, returns the stored transaction and signature. Bytes that the cluster rejects throw
    * InvalidTransactionError, and keep the authorization. If a freeze or an edit cancels it meanwhile, the error is
    * `forbidden`, and another call is a new vote. Any other fault after it is an OutcomeUnknownError.
    */
@@ -222,118 +197,18 @@ export class Wallet {
     return result;
   }
 
-  /** A refusal is final for its request ID, so bytes that might cause one get a dry run first. */
-  async #submitFreshTransaction(
-    request: BuildRequest,
-    build: TransactionBuilder,
-    latestTimestamp: number | undefined,
-    callSignal?: AbortSignal,
-  ): Promise<Payment> {
-    const policy = this.#policy;
-    const bytes = await runUntilAborted(() => build(request), callSignal);
-    const checkAndSubmit = async (signal?: AbortSignal): Promise<Payment> => {
-      const check: Partial<CheckResult> | undefined = this.#needsDryRun(request.intent, build, policy)
-        ? await withUnknownOutcome(
-            ignoreProblem(this.checkPayment({ intent: request.intent, transaction: bytes }, { signal })),
-          )
-        : undefined;
-      const reason =
-        check?.reason &&
-        (await withUnknownOutcome(this.#findTransactionRefusal(request.requestId, bytes, check.reason, { signal })));
-      if (
-        reason === undefined &&
-        build.isShortenedBy?.(policy) &&
-        (check?.policy_version?.wallet ?? 0) > policy.version
-      ) {
-        await withUnknownOutcome(this.#refreshPolicy(policy, callSignal));
-        if (this.#policy.max_authorization_seconds !== policy.max_authorization_seconds) {
-          return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
-        }
-      }
-      if (reason === undefined) {
-        const transaction = base64.encode(bytes);
-        const payment = await this.#submitTransaction(request, transaction, {
-          signal,
-          latestTimestamp,
-          body: { intent: request.intent, transaction },
-        });
-        const hasStaleTiers =
-          this.chain === "base" && payment.status === "pending_approval" && !needsApproval(request.intent, policy);
-        if (hasStaleTiers || payment.reason?.code === "fee_limit_exceeded") {
-          this.#minPolicyVersion = Math.max(this.#minPolicyVersion, payment.policy_version.wallet);
-        }
-        return payment;
-      }
-      // A builder may derive its bytes from the policy, so it runs again if that has changed.
-      await withUnknownOutcome(this.#refreshPolicy(policy, signal));
-      if (this.#policy.version <= policy.version) {
-        throw new InvalidTransactionError(request.requestId, reason);
-      }
-      return this.#submitFreshTransaction(request, build, latestTimestamp, callSignal);
-    };
-    return this.#runUntilExpiry(checkAndSubmit, bytes, callSignal);
-  }
-
-  /** A lowered `max_authorization_seconds` must not discard approvals, so a Base payment that needs any gets a dry run. */
-  #needsDryRun(intent: Intent, build: TransactionBuilder, policy: WalletPolicy): boolean {
-    const canLoseApprovals = this.chain === "base" && needsApproval(intent, policy);
-    return canLoseApprovals || policy.version < this.#minPolicyVersion || !build.isAlwaysValid?.(policy);
-  }
-
-  /** Replaces the policy if it is still `stale`. Concurrent calls share one read, which no caller's signal aborts. */
-  async #refreshPolicy(stale: WalletPolicy, signal?: AbortSignal): Promise<void> {
-    const readPolicy = async (): Promise<void> => {
-      this.#policy = (await this.#client.getWallet(this.business, this.id)).policy;
-    };
-    // A read that started before this call has used part of its timeout, so its failure is retried once.
-    for (let canRetry = this.#policyRead !== undefined; this.#policy === stale; canRetry = false) {
-      signal?.throwIfAborted();
-      const read = (this.#policyRead ??= readPolicy().finally(() => (this.#policyRead = undefined)));
-      try {
-        await runUntilAborted(() => read, signal);
-      } catch (error) {
-        if (!canRetry || signal?.aborted) {
-          throw error;
-        }
-      }
+  async #buildAndSubmit(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
+    // The policy's limit does not apply to a withdrawal.
+    const hint = request.isWithdrawal ? new ValidityHint(0, 0) : this.#validityHint;
+    const initialLimit = hint.selectLimit();
+    const send = (submission: Submission): Promise<Payment> => this.#submitTransaction(request, submission);
+    const submitter = new TransactionSubmitter(this.#connection, request, build, send, initialLimit);
+    let payment: Payment | undefined;
+    try {
+      return (payment = await submitter.submitUntilDecided(options?.signal));
+    } finally {
+      hint.recordCall(initialLimit, submitter.limitSeconds, payment?.policy_version.wallet);
     }
-  }
-
-  #runUntilExpiry(
-    operation: (signal?: AbortSignal) => Promise<Payment>,
-    bytes: Uint8Array,
-    signal?: AbortSignal,
-  ): Promise<Payment> {
-    const lifetimeMs = this.chain === "base" ? getLifetimeMs(bytes) : BLOCKHASH_LIFETIME_MS;
-    const submit = this.chain === "base" ? detectEarlyExpiry(operation, lifetimeMs) : operation;
-    return runUntilExpiry(submit, lifetimeMs, this.#connection.timeoutMs, signal);
-  }
-
-  /** Returns a dry run's `reason` if a submission would be refused for it, and `transaction` is its cause. */
-  async #findTransactionRefusal(
-    requestId: string,
-    transaction: Uint8Array,
-    reason: Reason,
-    options?: CallOptions,
-  ): Promise<Reason | undefined> {
-    if (!TRANSACTION_REASONS.includes(reason.code)) {
-      return undefined;
-    }
-    const stored = await ignoreProblem(this.getPayment(requestId, options));
-    if (stored === undefined) {
-      return reason;
-    }
-    // The cluster evaluates the bytes of a retry only after an approval, and a payment's own bytes are no duplicate.
-    const isOwnDuplicate = reason.code === "duplicate_transaction" && stored.transaction === base64.encode(transaction);
-    return ["pending_approval", "approved"].includes(stored.status) && !isOwnDuplicate ? reason : undefined;
-  }
-
-  #buildAndSubmit(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
-    return repeatSubmission(
-      (latestTimestamp, signal) => this.#submitFreshTransaction(request, build, latestTimestamp, signal),
-      this.#connection.timeoutMs,
-      options?.signal,
-    );
   }
 
   /** The stored payment comes first, because a builder may fail once the funds are gone. */
@@ -343,65 +218,37 @@ export class Wallet {
     options?: CallOptions,
   ): Promise<SignedPayment> {
     let payment = await ignoreProblem(this.getPayment(request.requestId, options));
-    payment ??= await this.#buildAndSubmitWithdrawal(request, build, options);
+    payment ??= await this.#buildAndSubmit(request, build, options);
     for (;;) {
-      checkTransfer(payment, request, true);
+      checkTransfer(payment, request);
       const result = reportVerdict(payment);
       if (result.status === "signed") {
         return result;
       }
-      payment = await withUnknownOutcome(this.#pollDecision(request.requestId, options));
+      payment = await withUnknownOutcome(this.#advancePayment(request, build, options));
     }
-  }
-
-  #buildAndSubmitWithdrawal(request: BuildRequest, build: TransactionBuilder, options?: CallOptions): Promise<Payment> {
-    const submit = async (_?: number, callSignal?: AbortSignal): Promise<Payment> => {
-      const bytes = await runUntilAborted(() => build(request), callSignal);
-      return this.#runUntilExpiry((signal) => this.#submitWithdrawal(request, bytes, { signal }), bytes, callSignal);
-    };
-    return repeatSubmission(submit, this.#connection.timeoutMs, options?.signal);
-  }
-
-  async #submitWithdrawal(request: BuildRequest, bytes: Uint8Array, options?: CallOptions): Promise<Payment> {
-    const transaction = base64.encode(bytes);
-    const call = { ...options, collection: "withdrawals", body: { transaction } } as const;
-    const dryRun = this.#connection.request<CheckResult>("POST", [this.business, this.id, request.requestId], {
-      ...call,
-      suffix: "/check",
-      isMutation: false,
-    });
-    const reason = (await withUnknownOutcome(ignoreProblem(dryRun)))?.reason;
-    if (reason !== undefined) {
-      // The reason may be the final refusal of an earlier submission, which no correction can change.
-      const stored = await withUnknownOutcome(ignoreProblem(this.getPayment(request.requestId, options)));
-      if (stored !== undefined) {
-        return stored;
-      }
-      throw new InvalidTransactionError(request.requestId, reason);
-    }
-    return this.#submitTransaction(request, transaction, { ...call, suffix: "/transaction" });
   }
 
   /** Returns the stored payment if an earlier call sent other bytes for the same transfer. */
-  async #submitTransaction(
-    request: BuildRequest,
-    transaction: string,
-    call: RequestOptions<Payment>,
-  ): Promise<Payment> {
-    const { requestId, intent } = request;
-    const isWithdrawal = call.collection === "withdrawals";
+  async #submitTransaction(request: BuildRequest, { bytes, validUntil, ...options }: Submission): Promise<Payment> {
+    const { requestId, intent, isWithdrawal } = request;
+    const transaction = base64.encode(bytes);
+    const call: RequestOptions<Payment> = isWithdrawal
+      ? { ...options, collection: "withdrawals", suffix: "/transaction", body: { transaction } }
+      : { ...options, body: { intent, transaction } };
     const verify = (answer: Payment): void => {
-      checkTransfer(answer, request, isWithdrawal);
+      checkTransfer(answer, request);
       this.#verifyPayment(requestId, answer);
     };
     for (let count = 1; ; count++) {
       try {
         return await this.#connection.request("PUT", [this.business, this.id, requestId], {
           ...call,
+          query: { valid_until: String(validUntil) },
           verify,
           resolvesConflict: true,
           transaction,
-          needsSealReceipt: !containsRequestId(this.chain, Buffer.from(transaction, "base64"), requestId),
+          needsSealReceipt: !containsRequestId(this.chain, Buffer.from(bytes), requestId),
         });
       } catch (error) {
         if (!isProblem(error, "request_id_conflict")) {
@@ -415,7 +262,7 @@ export class Wallet {
         }
         return undefined;
       });
-      if (stored !== undefined && isSameTransfer(stored, request, isWithdrawal)) {
+      if (stored !== undefined && isSameTransfer(stored, request)) {
         return stored;
       }
       if (stored !== undefined) {
@@ -478,13 +325,16 @@ function containsRequestId(chain: Chain, transaction: Buffer, requestId: string)
 }
 
 /** Reports whether `payment` makes the transfer that the request asks for, with any bytes. */
-function isSameTransfer(payment: Payment, { intent, otherAsset }: BuildRequest, isWithdrawal: boolean): boolean {
+function isSameTransfer(payment: Payment, { intent, otherAsset, isWithdrawal }: BuildRequest): boolean {
+  if (payment.status === "failed" && payment.reason?.code === "outcome_unknown") {
+    return true; // It stands for a payment that the cluster has lost, and so may lack its intent.
+  }
   const units = isWithdrawal ? String(otherAsset?.units ?? parseAmount(intent.amount)) : undefined;
   return isSameIntent(payment.intent, intent) && payment.withdrawal?.units === units;
 }
 
-function checkTransfer(payment: Payment, request: BuildRequest, isWithdrawal = false): void {
-  if (!isSameTransfer(payment, request, isWithdrawal)) {
+function checkTransfer(payment: Payment, request: BuildRequest): void {
+  if (!isSameTransfer(payment, request)) {
     throw new Error(
       `the answer has intent ${formatValue(payment.intent)} and withdrawal ${formatValue(payment.withdrawal)}, expected ${formatValue(request.intent)}`,
     );
@@ -500,8 +350,4 @@ function reportVerdict(payment: Payment): SignedPayment | OpenPayment {
     throw new FailedError(payment, payment.reason);
   }
   return payment as SignedPayment | OpenPayment;
-}
-
-function needsApproval({ amount }: Intent, policy: WalletPolicy): boolean {
-  return (policy.approvals ?? []).some(({ above }) => parseAmount(amount) > parseAmount(above));
 }

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
-import { createAuthorizationBuilder, getSignedAuthorization, RefusedError, type SignedPayment } from "cuvane";
+import { createAuthorizationBuilder, getSignedAuthorization, type SignedPayment } from "cuvane";
 import { fetchPurchase } from "cuvane/x402";
 
 import { decideNextPayment, getSignedTotal, PAYEES, SECOND_PAYEES, waitUntil } from "./support/cluster.js";
@@ -82,11 +82,6 @@ function getExpirySeconds(payment: SignedPayment): number {
   return Number(getSignedAuthorization(payment).authorization.validBefore);
 }
 
-/** Is the equivalent of Go's knownbug.ExpectFailure. */
-function expectFailure(assertPromise: () => void): void {
-  assert.throws(assertPromise, assert.AssertionError, "the known bug no longer shows: remove it from the README");
-}
-
 async function setValidityLimit({ admin, business, wallet }: Market, seconds: number): Promise<void> {
   const { policy } = await admin.getWallet(business, wallet.id);
   await admin.putWalletPolicy(business, wallet.id, {
@@ -94,15 +89,6 @@ async function setValidityLimit({ admin, business, wallet }: Market, seconds: nu
     version: policy.version + 1,
     max_authorization_seconds: seconds,
   });
-}
-
-/** Is an expected failure that accepts only a RefusedError. */
-async function expectLimitRefusal(payment: Promise<SignedPayment>): Promise<void> {
-  const [result] = await Promise.allSettled([payment]);
-  if (result.status === "rejected" && !(result.reason instanceof RefusedError)) {
-    assert.ifError(result.reason);
-  }
-  expectFailure(() => assert.equal(result.status, "fulfilled"));
 }
 
 test("an approval under a tier that was added after the wallet was opened survives a lowered limit", async (context) => {
@@ -117,80 +103,7 @@ test("an approval under a tier that was added after the wallet was opened surviv
   }
   await setValidityLimit(market, 120);
   await wallet.pay("order-1", intent, createAuthorizationBuilder());
-  await expectLimitRefusal(otherHandle.pay("order-2", intent, createAuthorizationBuilder()));
-});
-
-test("the shared read of the policy outlives its first caller", async (context) => {
-  const market = await createBaseMarket(context);
-  await setValidityLimit(market, 300);
-  const client = market.admin.withKey(market.agentConfig.key);
-  const wallet = await client.openWallet(market.business, market.wallet.id);
-  await setValidityLimit(market, 120);
-  const controller = new AbortController();
-  const getWallet = client.getWallet.bind(client);
-  const { mock } = context.mock.method(client, "getWallet", (...parameters: Parameters<typeof getWallet>) => {
-    queueMicrotask(() => controller.abort());
-    return getWallet(...parameters);
-  });
-  await assert.rejects(wallet.pay("order-1", INTENT, createAuthorizationBuilder(), { signal: controller.signal }));
-  await wallet.pay("order-1", INTENT, createAuthorizationBuilder());
-  assert.equal(mock.callCount(), 1);
-});
-
-for (const failureCount of [1, 2]) {
-  test(`a call that joined a failed read of the policy retries once, with ${failureCount} failing`, async (context) => {
-    const market = await createBaseMarket(context);
-    await setValidityLimit(market, 300);
-    const client = market.admin.withKey(market.agentConfig.key);
-    const wallet = await client.openWallet(market.business, market.wallet.id);
-    await setValidityLimit(market, 400);
-    // Both dry runs end in microtasks, so the second call joins the read before that fails.
-    const checkResult = await wallet.checkPayment({ intent: INTENT });
-    context.mock.method(client, "checkPayment", () => Promise.resolve(checkResult));
-    const getWallet = client.getWallet.bind(client);
-    let readCount = 0;
-    context.mock.method(client, "getWallet", async (...parameters: Parameters<typeof getWallet>) => {
-      await sleep(0);
-      if (++readCount <= failureCount) {
-        throw new Error(`read ${readCount} failed`);
-      }
-      return getWallet(...parameters);
-    });
-    const first = wallet.pay("order-1", INTENT, createAuthorizationBuilder());
-    const joined = wallet.pay("order-2", INTENT, createAuthorizationBuilder());
-    await Promise.all([
-      assert.rejects(first, /read 1 failed/),
-      failureCount === 1 ? joined : assert.rejects(joined, /read 2 failed/),
-    ]);
-    assert.equal(readCount, 2);
-  });
-}
-
-for (const stage of ["dry run", "submission"]) {
-  test(`an authorization from a slow clock that expires before its ${stage} is rebuilt`, async (context) => {
-    const market = await createBaseMarket(context);
-    const client = market.admin.withKey(market.agentConfig.key);
-    const wallet = await client.openWallet(market.business, market.wallet.id);
-    const [getTrueTime, getMonotonicTime] = [Date.now, performance.now.bind(performance)];
-    // The clock is 60 s slow, and the first bytes are built 20 s before the cluster evaluates them.
-    let delayMs = 0;
-    context.mock.method(Date, "now", () => getTrueTime() - 80_000 + delayMs);
-    context.mock.method(performance, "now", () => getMonotonicTime() + delayMs);
-    const checkPayment = wallet.checkPayment.bind(wallet);
-    context.mock.method(wallet, "checkPayment", (payment: Parameters<typeof checkPayment>[0]) => {
-      delayMs = 20_000;
-      return checkPayment(stage === "dry run" ? payment : { intent: INTENT });
-    });
-    await wallet.pay("order-1", INTENT, createAuthorizationBuilder(78));
-    assert.equal(await getSignedTotal(market), "1.000000");
-  });
-}
-
-test("a handle that skips dry runs follows a lowered max_authorization_seconds", async (context) => {
-  const market = await createBaseMarket(context);
-  await setValidityLimit(market, 120);
-  await expectLimitRefusal(market.wallet.pay("order-1", INTENT, createAuthorizationBuilder()));
-  await market.wallet.pay("order-2", INTENT, createAuthorizationBuilder());
+  await otherHandle.pay("order-2", intent, createAuthorizationBuilder());
 });
 
 test("a lowered max_authorization_seconds does not refuse an approved payment", async (context) => {
@@ -202,27 +115,26 @@ test("a lowered max_authorization_seconds does not refuse an approved payment", 
   await market.wallet.pay("order-1", intent, createAuthorizationBuilder());
 });
 
-test("concurrent payments follow an edit of max_authorization_seconds with one read", async (context) => {
+test("payments follow an edit of max_authorization_seconds without a read or a dry run", async (context) => {
   const market = await createBaseMarket(context);
-  await setValidityLimit(market, 300);
   const client = market.admin.withKey(market.agentConfig.key);
   const wallet = await client.openWallet(market.business, market.wallet.id);
-  const { mock } = context.mock.method(client, "getWallet");
-  for (const [limit, expectedSeconds] of [
-    [120, 115],
-    [3600, 600],
-  ] as const) {
-    await setValidityLimit(market, limit);
-    mock.resetCalls();
-    const minExpiry = Math.floor(Date.now() / 1000) + expectedSeconds;
-    const payments = await Promise.all(
-      Array.from({ length: 10 }, (_, index) =>
-        wallet.pay(`order-${limit}-${index}`, INTENT, createAuthorizationBuilder()),
-      ),
-    );
-    assert.ok(payments.every((payment) => getExpirySeconds(payment) >= minExpiry));
-    assert.equal(mock.callCount(), 1);
-  }
+  const reads = [context.mock.method(client, "getWallet"), context.mock.method(client, "checkPayment")];
+  const build = context.mock.fn(createAuthorizationBuilder());
+  const expectValidity = async (requestId: string, minSeconds: number): Promise<void> => {
+    const minExpiry = Date.now() / 1000 + minSeconds;
+    assert.ok(getExpirySeconds(await wallet.pay(requestId, INTENT, build)) >= minExpiry);
+  };
+  await setValidityLimit(market, 120);
+  await Promise.all(Array.from({ length: 10 }, (_, index) => expectValidity(`order-${index}`, 105)));
+  build.mock.resetCalls();
+  await expectValidity("after-fall", 105);
+  assert.equal(build.mock.callCount(), 1);
+  await setValidityLimit(market, 3600);
+  await expectValidity("first-after-raise", 105);
+  await expectValidity("probe", 590);
+  await expectValidity("after-probe", 590);
+  assert.ok(reads.every(({ mock }) => mock.callCount() === 0));
 });
 
 test("a slow clock does not shorten an authorization under a short limit", async (context) => {
@@ -234,7 +146,7 @@ test("a slow clock does not shorten an authorization under a short limit", async
   const minExpiry = getTrueTime() / 1000 + 200;
   context.mock.method(Date, "now", () => getTrueTime() - 180_000);
   const expiry = getExpirySeconds(await wallet.pay("order-1", INTENT, createAuthorizationBuilder()));
-  expectFailure(() => assert.ok(expiry >= minExpiry));
+  assert.ok(expiry >= minExpiry);
 });
 
 test("purchases leave no entries on a shared signal", async (context) => {

@@ -9,8 +9,8 @@ import { createFixture, PAYEES, startCluster, type Fixture } from "./support/clu
 import { startProxies, type Interceptor, type Proxies, type Reply } from "./support/proxy.js";
 
 const INTENT = { asset: "USDC", payee: PAYEES.solana, amount: "1", description: "two\nlines, ünïcode 💶" } as const;
-/** Skips the SDK's dry run, so that the cluster records a refusal. */
-const buildInvalidTransaction = Object.assign((): Uint8Array => Uint8Array.of(1), { isAlwaysValid: () => true });
+const REFUSED_INTENT = { ...INTENT, amount: "1000000" };
+const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
 const cluster = await startCluster();
 
 async function createProxiedFixture(context: TestContext): Promise<Fixture & { proxies: Proxies }> {
@@ -53,7 +53,7 @@ test("a verdict without a receipt is an unknown outcome", async (context) => {
     ...(await forward()),
     headers: {},
   }));
-  await expect((options) => wallet.pay("order", INTENT, buildInvalidTransaction, options));
+  await expect((options) => wallet.pay("order", REFUSED_INTENT, build, options));
   await expect((options) => wallet.waitForDecision("order", options));
   await expect((options) => admin.getPayment(business, wallet.id, "order", options));
   await expect((options) => admin.cancelPayment(business, wallet.id, "order", options));
@@ -75,7 +75,7 @@ test("the receipt of an earlier freeze does not acknowledge a later one", async 
 
 test("an altered refusal or receipt is an unknown outcome", async (context) => {
   const { admin, business, wallet, proxies } = await createProxiedFixture(context);
-  await assert.rejects(wallet.pay("order", INTENT, buildInvalidTransaction), RefusedError);
+  await assert.rejects(wallet.pay("order", REFUSED_INTENT, build), RefusedError);
   const authentic = await captureReply(proxies, () => wallet.getPayment("order"));
   const expect = (forged: Partial<Reply>, requestId = "order"): Promise<void> =>
     expectUnknownOutcome(
@@ -86,7 +86,7 @@ test("an altered refusal or receipt is an unknown outcome", async (context) => {
 
   await expect({}, "other");
   await expect({ body: authentic.body.replace('"order"', '"other"') }, "other");
-  await expect({ body: authentic.body.replace('"transaction_invalid"', '"expired"') });
+  await expect({ body: authentic.body.replace('"per_payment_limit_exceeded"', '"expired"') });
   await expect({ body: authentic.body.replace('"reason":{', '"reason":{"objector":3,') });
 
   const receipt = JSON.parse(authentic.headers?.["Cuvane-Receipt"] ?? "") as { level: string; signatures: object[] };
@@ -104,7 +104,6 @@ test("an altered refusal or receipt is an unknown outcome", async (context) => {
 
 test("an earlier payment's signature is not accepted for another request ID", async (context) => {
   const { admin, business, wallet, proxies } = await createProxiedFixture(context);
-  const build = createTransferBuilder({ getBlockhash: () => blockhash(PAYEES.solana) });
   const submitted = await captureReply(proxies, () => wallet.pay("earlier", INTENT, build));
   assert.deepEqual(submitted.headers, {}, "bytes that contain the request ID need no receipt");
   const earlier = await wallet.getPayment("earlier");
@@ -112,9 +111,7 @@ test("an earlier payment's signature is not accepted for another request ID", as
     status: 200,
     body: JSON.stringify({ ...earlier, request_id: "order" }),
   }));
-  const buildCopy = Object.assign(() => Buffer.from(earlier.transaction ?? "", "base64"), {
-    isAlwaysValid: () => true,
-  });
+  const buildCopy = (): Uint8Array => Buffer.from(earlier.transaction ?? "", "base64");
   await expect((options) => wallet.pay("order", INTENT, buildCopy, options));
   await expect((options) => admin.getPayment(business, wallet.id, "order", options));
 });

@@ -246,32 +246,20 @@ test("an approved payment follows a clock that is ahead", async (context) => {
 
 test("an outage that outlasts an authorization leads to fresh bytes", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context, {}, "base");
-  let firstTimestamp: number | undefined;
-  proxies.intercept = ({ method, timestamp, forward }) =>
-    method === "PUT" && (firstTimestamp ??= timestamp) === timestamp ? createProblem(503, "unavailable") : forward();
-  const intent = { ...INTENT, payee: PAYEES.base, amount: "200" };
-  assert.equal(
-    (await wallet.startPayment("order-1", intent, createAuthorizationBuilder(8))).status,
-    "pending_approval",
-  );
+  const build = context.mock.fn(createAuthorizationBuilder(), createAuthorizationBuilder(3), { times: 1 });
+  const outageEnd = Date.now() + 4000;
+  proxies.intercept = ({ forward }) => (Date.now() < outageEnd ? createProblem(503, "unavailable") : forward());
+  await wallet.pay("order-1", { ...INTENT, payee: PAYEES.base }, build);
+  assert.equal(build.mock.callCount(), 2);
 });
 
-test("an outage that outlasts a blockhash leads to fresh bytes", async (context) => {
+test("a blockhash is valid for 35 s of the cluster's time, also with a fast clock", async (context) => {
   const { wallet, proxies } = await createProxiedFixture(context);
-  const startTimer = globalThis.setTimeout;
-  const expiryTimers: (() => void)[] = [];
-  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number, ...values: []) => {
-    if (delayMs === 33_000) {
-      expiryTimers.push(callback);
-    }
-    return startTimer(callback, delayMs, ...values);
-  });
-  const getBlockhash = context.mock.fn(() => PAYEES.solana as Blockhash);
-  proxies.intercept = ({ forward }) => {
-    expiryTimers[0]?.();
-    return getBlockhash.mock.callCount() === 1 ? createProblem(503, "unavailable") : forward();
-  };
-  assert.equal((await wallet.pay("order-1", INTENT, createTransferBuilder({ getBlockhash }))).status, "signed");
+  const getTrueTime = Date.now.bind(Date);
+  context.mock.method(Date, "now", () => getTrueTime() + 120_000);
+  await wallet.pay("order-1", INTENT, builder);
+  const validUntil = Number(proxies.requests[0]?.path?.split("?valid_until=")[1]);
+  assert.ok(validUntil <= getTrueTime() + 36_000, `valid_until is ${validUntil}`);
 });
 
 test("an edit lifts only the freeze that was read", async (context) => {

@@ -137,7 +137,7 @@ test("the builder creates a payee's token account if the policy or a fee payer c
   const options = { getBlockhash: () => solana.svm.latestBlockhash(), createPayeeAccount: true };
   await assert.rejects(
     wallet.pay("order-1", intent, createTransferBuilder(options)),
-    /would refuse the transaction of payment "[^"]+": fee_limit_exceeded/,
+    /rejects the transaction of payment "[^"]+": fee_limit_exceeded/,
   );
 
   const feePayer = await generateKeyPairSigner();
@@ -172,7 +172,7 @@ test("a foreign mint and another purchase's bytes are named in the error, and le
   await assert.rejects(signTransfer(solana, signer, 1_000_000n, signer, payee, devnetMint), /transfers mint 4zMM/);
   await assert.rejects(
     signTransfer(solana, signer, 1_000_000n),
-    /would refuse the transaction of payment "[^"]+": duplicate_transaction/,
+    /rejects the transaction of payment "[^"]+": duplicate_transaction/,
   );
   solana.svm.expireBlockhash();
   solana.executeTransaction(await signTransfer(solana, signer, 1_000_000n));

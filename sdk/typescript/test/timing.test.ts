@@ -3,14 +3,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { createAuthorizationBuilder, getLifetimeMs } from "../src/authorization.js";
+import { createAuthorizationBuilder, findExpiryTime } from "../src/authorization.js";
 import { ClusterClock } from "../src/clock.js";
 import { NodeDiscovery } from "../src/discovery.js";
 import { executeCall, type Session } from "../src/execution.js";
 import { List } from "../src/list.js";
 import { Router } from "../src/router.js";
 import { decodeResponse, Transport } from "../src/transport.js";
-import type { WalletPolicy } from "../src/types.js";
 import type { BuildRequest } from "../src/wallet.js";
 
 /** Returns a session whose only node appends each request's target to `targets` and never answers. */
@@ -58,24 +57,34 @@ test("a list sizes each page by the previous one's duration", async (context) =>
   assert.deepEqual(limits, [undefined, 250]);
 });
 
-test("an authorization skips the dry run only if no allowed clock error matters", () => {
-  const policy = { max_authorization_seconds: 3600 } as WalletPolicy;
-  const results = [300, 301, 3300, 3301].map((seconds) => createAuthorizationBuilder(seconds).isAlwaysValid?.(policy));
-  assert.deepEqual(results, [false, true, true, false]);
+test("a node can move the estimate of the cluster's time by at most 5 minutes", (context) => {
+  context.mock.method(Date, "now", () => 1_000_000);
+  context.mock.method(performance, "now", () => 0);
+  const clock = new ClusterClock();
+  const estimates = [undefined, 1_060_000, 9_000_000, 1].map((clusterTime) => {
+    clock.recordTime(clusterTime);
+    return clock.estimateTime();
+  });
+  assert.deepEqual(estimates, [1_000_000, 1_060_000, 1_300_000, 700_000]);
 });
 
-test("the policy limits the default validity of a payment's authorization", async (context) => {
-  context.mock.method(Date, "now", () => 1_800_000_000_000);
+test("the cluster's limit shortens only the default validity of an authorization", async () => {
   const address = `0x${"11".repeat(20)}`;
-  const wallet = { address, baseToken: { verifyingContract: address }, policy: { max_authorization_seconds: 300 } };
-  for (const [validitySeconds, isWithdrawal, expected] of [
-    [undefined, false, 295_000],
-    [undefined, true, 600_000],
-    [600, false, 600_000],
+  const wallet = { address, baseToken: { verifyingContract: address } };
+  for (const [validitySeconds, maxValiditySeconds, expected] of [
+    [undefined, 295, 1_295_000],
+    [undefined, Infinity, 1_600_000],
+    [600, 295, 1_600_000],
   ] as const) {
-    const request = { wallet, requestId: "order", intent: { payee: address, amount: "1" }, isWithdrawal };
+    const request = {
+      wallet,
+      requestId: "order",
+      intent: { payee: address, amount: "1" },
+      clusterTime: 1_000_000,
+      maxValiditySeconds,
+    };
     assert.equal(
-      getLifetimeMs(await createAuthorizationBuilder(validitySeconds)(request as unknown as BuildRequest)),
+      findExpiryTime(await createAuthorizationBuilder(validitySeconds)(request as unknown as BuildRequest)),
       expected,
     );
   }

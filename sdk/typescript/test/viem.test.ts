@@ -199,7 +199,7 @@ test("verifySignature rejects a Base signature with a high s, another recovery I
   }
 });
 
-test("bytes that the cluster would refuse leave the purchase ID unused", async () => {
+test("bytes that the cluster rejects leave the purchase ID unused", async () => {
   const { wallet } = await createFixture(cluster, "base");
   const account = createPurchaseAccount(wallet, { purchaseId: "order-1" });
   const transfer = createTransfer(wallet, 0, 1_500_000n);

@@ -17,7 +17,6 @@ import {
   startCluster,
 } from "./support/cluster.js";
 import { runProgram } from "./support/process.js";
-import { startProxies } from "./support/proxy.js";
 import { LocalSolana } from "./support/svm.js";
 
 const cluster = await startCluster();
@@ -167,16 +166,9 @@ test("a freeze that cancels a running withdrawal is no unknown outcome", async (
   });
 });
 
-test("a withdrawal reports its stored verdict instead of invalid bytes", async (context) => {
-  const [fixture, proxies] = [await createFixture(cluster, "solana"), await startProxies(context, cluster)];
-  const body = JSON.stringify({ allowed: false, reason: { code: "expired", message: "injected" } });
-  proxies.intercept = async ({ path, forward }) => {
-    const reply = await forward();
-    return path?.endsWith("/check") && reply.status === 409 ? { status: 200, body } : reply;
-  };
-  const admin = await connect({ ...cluster.config, urls: proxies.urls, key: fixture.adminKey });
-  context.after(() => admin.close());
-  const wallet = await admin.openWallet(fixture.business, "buyer");
+test("a withdrawal reports its stored verdict instead of invalid bytes", async () => {
+  const fixture = await createFixture(cluster, "solana");
+  const wallet = await fixture.admin.openWallet(fixture.business, "buyer");
   const withdrawal = { asset: "USDC", payee, units: "1" };
   const payment = await wallet.withdraw("exit", withdrawal, async () => {
     await wallet.withdraw("exit", withdrawal, createTransferBuilder({ getBlockhash: () => blockhash(payee) }));

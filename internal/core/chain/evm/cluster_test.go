@@ -29,7 +29,6 @@ import (
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // buildTokenCode returns a contract that has only transfer(address,uint256). An owner's balance is in
@@ -136,33 +135,33 @@ func TestDefaultValidityFollowsThePolicy(t *testing.T) {
 		t.Errorf("error = %v, expected an InvalidTransactionError", err)
 	}
 	setLimit(120)
-	var readCount atomic.Int32
+	var requestCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
-		if name == ":path" && strings.HasSuffix(values[0], "/wallets/buyer") {
-			readCount.Add(1)
+		if name == ":path" && !strings.Contains(values[0], "/payments/") {
+			requestCount.Add(1)
 		}
 	}})
-	const paymentCount = 30
 	var group sync.WaitGroup
-	for i := range paymentCount {
+	for i := range 30 {
 		group.Go(func() { expectAccepted(fmt.Sprint("lowered-limit-", i)) })
 	}
 	group.Wait()
-	if count := readCount.Load(); count == 0 || count >= paymentCount {
-		t.Errorf("%d payments sent %d requests for the wallet, expected those of one read", paymentCount, count)
+	if count := requestCount.Load(); count != 0 {
+		t.Errorf("the payments sent %d dry runs or reads of the wallet, expected none", count)
 	}
 
-	setLimit(0)
-	wallet = must(agent.OpenWallet(ctx, "acme", "buyer"))
 	policy.Approvals = []api.ApprovalTier{{Above: api.Dollar, Required: 1}}
 	setLimit(3600)
-	minExpiry := uint64(time.Now().Unix() + 600)
-	payment := must(wallet.Pay(ctx, "raised-limit", intent, builder))
-	if expiry := must(evm.DecodeReplayTerms(payment.Transaction)).Authorization.ValidBefore; expiry < minExpiry {
-		t.Errorf("validBefore = %d, expected at least %d", expiry, minExpiry)
+	expectAccepted("first-after-raise") // Its answer shows that the policy has changed.
+	for _, requestID := range []string{"probe", "after-probe"} {
+		minExpiry := uint64(time.Now().Unix() + 590)
+		payment := must(wallet.Pay(ctx, requestID, intent, builder))
+		if expiry := must(evm.DecodeReplayTerms(payment.Transaction)).Authorization.ValidBefore; expiry < minExpiry {
+			t.Errorf("validBefore of %q = %d, expected at least %d", requestID, expiry, minExpiry)
+		}
 	}
 
-	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), 2*api.Dollar
+	intent.Amount = 2 * api.Dollar
 	expectAccepted("approved")
 	must(admin.DecidePayment(ctx, "acme", "buyer", "approved", api.DecisionApprove, intent))
 	setLimit(120)
@@ -171,36 +170,7 @@ func TestDefaultValidityFollowsThePolicy(t *testing.T) {
 	setLimit(3600)
 	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), api.Dollar
 	setLimit(120)
-	_, err = wallet.StartPayment(ctx, "without-dry-run", intent, builder)
-	knownbug.ExpectFailure(t, err)
-	expectAccepted("after-refusal")
-
-	setLimit(60)
-	canceledCtx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	canceledCtx = httptrace.WithClientTrace(canceledCtx, &httptrace.ClientTrace{WroteHeaderField: func(name string, values []string) {
-		if name == ":path" && strings.HasSuffix(values[0], "/wallets/buyer") {
-			cancel()
-		}
-	}})
-	if _, err := wallet.StartPayment(canceledCtx, "canceled", intent, builder); err == nil {
-		t.Error("StartPayment succeeded with a canceled context")
-	}
-	readCount.Store(0)
-	expectAccepted("canceled")
-	if count := readCount.Load(); count != 0 {
-		t.Errorf("readCount = %d after a canceled caller's read, expected 0", count)
-	}
-
-	policy.Approvals = nil
-	setLimit(3600)
-	wallet, intent.Amount = must(agent.OpenWallet(ctx, "acme", "buyer")), 2*api.Dollar
-	policy.Approvals = []api.ApprovalTier{{Above: api.Dollar, Required: 1}}
-	setLimit(3600)
-	expectAccepted("added-tier")
-	must(admin.DecidePayment(ctx, "acme", "buyer", "added-tier", api.DecisionApprove, intent))
-	setLimit(120)
-	expectAccepted("added-tier")
+	expectAccepted("first-after-fall")
 }
 
 func TestClusterPaysOnBase(t *testing.T) {

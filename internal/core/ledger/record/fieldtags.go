@@ -12,6 +12,10 @@ const (
 	TagDecisionIDs
 	// TagDecisionCount holds, in an open payment, the number of decisions that have set an ID.
 	TagDecisionCount
+	// TagInterruptedAt is the log time of the first evaluation of a payment's current bytes whose signing timed out.
+	TagInterruptedAt
+	// TagReplacementSteps is the number of steps that an approved payment without an approval deadline still waits for fresh bytes.
+	TagReplacementSteps
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -14,16 +14,24 @@ import (
 // WithCurrentApprovals returns a copy of an awaiting payment's record, with the approvals and the status that it has
 // under the current policies. Only a decision makes a payment approved, so a pending one requires at least one.
 func WithCurrentApprovals(r *record.Payment, b *Business, w *Wallet) *record.Payment {
-	p := &Payment{Record: *r, Business: b}
+	p := &Payment{Record: *r, Business: b, Wallet: w}
 	current := &p.Record
 	current.Approvals = slices.Clone(r.Approvals)
-	if !p.RecountApprovals(w.Policy.CountRequiredApprovals(r.Intent.Amount)) {
+	if !p.RecountApprovals(p.CountRequiredApprovals()) {
 		current.Status = api.StatusPendingApproval
 	}
 	if current.Status == api.StatusPendingApproval {
 		current.ApprovalsRequired = max(current.ApprovalsRequired, 1)
 	}
 	return current
+}
+
+// CountRequiredApprovals returns the number of approvers that the current policy requires. A withdrawal needs none.
+func (p *Payment) CountRequiredApprovals() int {
+	if p.Record.Withdrawal != nil {
+		return 0
+	}
+	return p.Wallet.Policy.CountRequiredApprovals(p.Record.Intent.Amount)
 }
 
 // RecountApprovals drops the votes of keys that are no longer approvers, and reports whether the

@@ -108,7 +108,24 @@ func (p *Payment) Describe() *api.Payment {
 
 // GetLatestTimestamp returns the timestamp that a PUT must exceed to complete p, which must be open.
 func (p *Payment) GetLatestTimestamp() int64 {
-	return max(p.Evaluation.Request.Timestamp, p.ConflictTimestamp)
+	timestamp := p.Evaluation.Request.Timestamp
+	if p.Phase.IsAwaiting() && p.GetInterruptionTime() != 0 {
+		timestamp-- // That request has had no answer, so its sender may still repeat it.
+	}
+	if p.Phase.IsAwaiting() && p.Record.Withdrawal != nil {
+		return timestamp // Only agents' requests set ConflictTimestamp, and they must not block an admin's.
+	}
+	return max(timestamp, p.ConflictTimestamp)
+}
+
+// GetInterruptionTime returns the value of record.TagInterruptedAt, or zero.
+func (p *Payment) GetInterruptionTime() int64 {
+	return int64(p.Record.Fields.GetUint(record.TagInterruptedAt))
+}
+
+// SetInterruptionTime sets the value of record.TagInterruptedAt.
+func (p *Payment) SetInterruptionTime(logTime int64) {
+	p.Record.Fields = p.Record.Fields.WithUint(record.TagInterruptedAt, uint64(logTime))
 }
 
 // DescribeSigned returns what Describe will return once the log has recorded signature. p must have reached

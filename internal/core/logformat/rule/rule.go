@@ -102,6 +102,9 @@ const (
 const (
 	// The request kinds from ReconcileBusiness on are known.
 	Version4Requests Rule = 4
+	// A request with valid_until gets a rejection for invalid or late bytes, and is not sealed from that time on. A payment or
+	// withdrawal whose signing times out, or whose bytes fail a new evaluation, becomes approved.
+	ReplaceableBytes Rule = 4
 	// Stored records may have codec.Fields, and the metadata always has them.
 	TaggedFields Rule = 4
 	// A decision names the one that it replaces, and timestamps order none. A payment takes a bounded number of them.

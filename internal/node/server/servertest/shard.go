@@ -74,7 +74,7 @@ func (s *shard) submit(_ context.Context, request *logformat.Request) (ledger.Ou
 	if outcome, isDone, err := s.ledger.Precheck(request, time.Now().UnixMilli()); isDone || err != nil {
 		return outcome, err
 	}
-	s.apply(s.ledger.AppendRequest(nil, request))
+	s.apply(logformat.AppendRequest(nil, request)) // CorruptRecords needs a form that entry version 2 has.
 	if request.Kind != logformat.PutPayment {
 		// A real commit outlasts a timestamp's resolution. Otherwise the caller's next equal call would be a replay.
 		time.Sleep(time.Millisecond)

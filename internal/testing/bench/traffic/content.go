@@ -89,18 +89,19 @@ func formatRequestID(id history.PaymentID) string {
 	return string(hex.AppendEncode(append(make([]byte, 0, 16), "ord-"...), scrambled[3:]))
 }
 
-// DescribePayment returns the request ID and the transaction that were sent for a payment.
+// DescribePayment returns the request ID and the latest transaction that were sent for a payment.
 func (g *Generator) DescribePayment(id history.PaymentID) (requestID string, transaction []byte) {
-	return g.buildTransaction(id, g.History.GetRequest(id))
+	request := g.History.GetRequest(id)
+	return g.buildTransaction(id, request, g.replacements.getBuildTime(id, request.Sent))
 }
 
-func (g *Generator) buildTransaction(id history.PaymentID, request history.Request) (requestID string, transaction []byte) {
+func (g *Generator) buildTransaction(id history.PaymentID, request history.Request, builtAt history.Time) (requestID string, transaction []byte) {
 	requestID = formatRequestID(cmp.Or(request.ConflictsWith, id))
 	transfer := chain.Transfer{Wallet: g.wallets[request.Wallet].address, Payee: request.Payee, Amount: request.Amount}
 	if request.Defect != "" {
 		transfer.Payee = g.deriveUnlistedPayee(request.Wallet)
 	}
-	transaction, err := g.chain(transfer, requestID, g.workload.Seed, request.Sent)
+	transaction, err := g.chain(transfer, requestID, g.workload.Seed, builtAt)
 	if err != nil {
 		g.reportError(err)
 	}

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// callTimeout is when a client gives up on a call. It exceeds the 30 s in which a payment expires.
-	callTimeout      = 35 * time.Second
+	// callTimeout is when a client gives up on a call. It exceeds transactionLifetime.
+	callTimeout      = time.Minute
 	progressInterval = 5 * time.Second
 	overloadBackoff  = 100 * time.Millisecond
 	maxErrorCount    = 10
@@ -61,8 +61,9 @@ type Generator struct {
 	wallets    []wallet
 
 	// followUps counts the approvals and edits in progress.
-	followUps sync.WaitGroup
-	shed      paymentSet
+	followUps    sync.WaitGroup
+	shed         paymentSet
+	replacements replacementTable
 
 	errorMutex sync.Mutex
 	errors     []error

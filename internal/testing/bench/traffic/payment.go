@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -44,9 +45,18 @@ func (t *paymentTask) submit(ctx context.Context) int {
 	if len(t.SDKClients) > 0 {
 		return t.submitWithSDK(ctx)
 	}
-	call := t.newPutCall(t.id)
-	call.Route, call.IsIsolated = t.route, t.hotNumber != 0
-	return t.await(ctx, call)
+	return t.putPayment(ctx, t.route, t.hotNumber != 0)
+}
+
+// putPayment sends the payment again for as long as a call ends with a replacement of its bytes.
+func (t *paymentTask) putPayment(ctx context.Context, route loadclient.Route, isIsolated bool) int {
+	for {
+		builtAt, call := t.replacements.getBuildTime(t.id, 0), t.newPutCall(t.id)
+		call.Route, call.IsIsolated = route, isIsolated
+		if status := t.await(ctx, call); t.replacements.getBuildTime(t.id, 0) == builtAt {
+			return status
+		}
+	}
 }
 
 // await makes a call that P5 covers, and returns its HTTP status, or 0 if it timed out.
@@ -78,7 +88,7 @@ func (t *paymentTask) approve(ctx context.Context) {
 	step, status := "approval", t.await(ctx, call)
 	isExpected := status == http.StatusOK
 	if isExpected {
-		step, status = "PUT after the approval", t.await(ctx, t.newPutCall(t.id))
+		step, status = "PUT after the approval", t.putPayment(ctx, call.Route, false)
 		isExpected = status != http.StatusAccepted
 	}
 	if !isExpected && status != 0 && status != http.StatusTooManyRequests {
@@ -120,10 +130,17 @@ func carriesPayment(status int) bool {
 func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 	request := g.History.GetRequest(id)
 	w := &g.wallets[request.Wallet]
-	requestID, transaction := g.buildTransaction(id, request)
+	builtAt := g.replacements.getBuildTime(id, request.Sent)
+	requestID, transaction := g.buildTransaction(id, request, builtAt)
+	var query string
+	var validUntil history.Time
+	if request.Defect == "" { // A forged payee is to get its recorded refusal.
+		milliseconds := int64(builtAt.Add(transactionLifetime)) / int64(time.Millisecond)
+		query, validUntil = "?"+api.ValidUntilParameter+"="+strconv.FormatInt(milliseconds, 10), history.ConvertMilliseconds(milliseconds)
+	}
 	return loadclient.Call{
 		Method:  http.MethodPut,
-		Target:  w.path + "/payments/" + requestID,
+		Target:  w.path + "/payments/" + requestID + query,
 		Body:    encodePaymentBody(request, transaction),
 		Key:     &w.agent,
 		Shard:   w.business.shard,
@@ -137,6 +154,15 @@ func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 			if payment := answer.Payment; payment != nil && putStatuses[payment.Status] != response.Status {
 				g.reportError(fmt.Errorf("the PUT of payment %d got HTTP status %d with status %q", id, response.Status, payment.Status))
 			}
+			if problem := answer.Problem; problem != nil && problem.Code == api.ProblemTransactionRejected {
+				if clusterTime := history.ConvertMilliseconds(problem.ClusterTime); clusterTime >= validUntil {
+					g.replacements.replaceTransaction(id, builtAt, clusterTime)
+				}
+			}
+			if response.Status == http.StatusConflict && g.replacements.getBuildTime(id, 0) != 0 {
+				return // The conflict may be with its own other bytes, so Resolve reads the payment.
+			}
+			answer.ValidUntil = validUntil
 			g.History.RecordAnswer(id, answer)
 		},
 	}

@@ -25,7 +25,7 @@ func (g *Generator) openSDKWallets(ctx context.Context) error {
 // submitWithSDK is like await for a payment's PUT. The history gets only the SDK's final answer.
 func (t *paymentTask) submitWithSDK(ctx context.Context) int {
 	request := t.History.GetRequest(t.id)
-	requestID, transaction := t.buildTransaction(t.id, request)
+	requestID, transaction := t.DescribePayment(t.id)
 	intent := api.Intent{Asset: api.AssetUSDC, Payee: request.Payee, Amount: request.Amount}
 	sent := t.getTime()
 	payment, err := t.wallets[request.Wallet].sdkWallet.SubmitPayment(ctx, requestID, api.PaymentRequest{Intent: intent, Transaction: transaction})

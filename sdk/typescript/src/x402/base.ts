@@ -3,7 +3,6 @@ import type { PaymentRequirements } from "@x402/core/types";
 import {
   createAuthorizationBuilder,
   DEFAULT_VALIDITY_SECONDS,
-  getMaxValiditySeconds,
   getSignedAuthorization,
   type TokenDomain,
 } from "../authorization.js";
@@ -64,8 +63,7 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
   checkInteger("the seller's maxTimeoutSeconds", maxTimeoutSeconds, 1, Number.MAX_SAFE_INTEGER);
   const seconds = Math.min(maxTimeoutSeconds, DEFAULT_VALIDITY_SECONDS);
   const build: TransactionBuilder = (request) =>
-    createAuthorizationBuilder(Math.min(seconds, getMaxValiditySeconds(request.wallet.policy)))(request);
-  build.isShortenedBy = (policy) => getMaxValiditySeconds(policy) < seconds;
+    createAuthorizationBuilder(Math.min(seconds, request.maxValiditySeconds ?? seconds))(request);
   return { build };
 }
 

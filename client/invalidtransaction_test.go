@@ -52,7 +52,7 @@ func TestInvalidTransactionLeavesApprovalUnused(t *testing.T) {
 	must(f.wallet.Pay(ctx, "order", pending.Intent, client.PrebuiltTransaction(pending.Transaction)))
 }
 
-func TestRevokedAgentRetriesDespiteDryRun(t *testing.T) {
+func TestRevokedAgentRetriesItsOwnBytes(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	signed := must(f.wallet.Pay(ctx, "order", newIntent(1), transfer))
 	policy := f.newPolicy(2)

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+)
+
+// This file has rule.ReplaceableBytes: neither an outage nor bytes that the caller can replace use up a
+// request ID. journal/replaceable-bytes.md has the design.
+
+// These times are in milliseconds.
+const (
+	// A payment waits for fresh bytes in steps, each of which starts at the entry that ends the previous one. An entry
+	// needs a quorum, so an outage of any length takes only one step.
+	replacementStep      = 5000
+	replacementStepCount = 6
+	// blockhashLifetime is how long a finalized Solana blockhash is certain to stay valid.
+	blockhashLifetime = 45_000
+)
+
+// getValidUntil returns zero if request sets no end for its bytes.
+func (l *Ledger) getValidUntil(request *logformat.Request) int64 {
+	if !l.hasRule(rule.ReplaceableBytes) {
+		return 0
+	}
+	return request.ValidUntil
+}
+
+func (l *Ledger) isLate(request *logformat.Request, now int64) bool {
+	return l.getValidUntil(request) != 0 && request.ValidUntil <= now
+}
+
+// checkReplaceableBytes returns an answer with a problem if the caller must send other bytes. It changes no state.
+func (l *Ledger) checkReplaceableBytes(s *resolvedRequest, request *logformat.Request, now int64) answer {
+	reason := checkBlockhashAge(s.approved, request, now)
+	if l.getValidUntil(request) == 0 {
+		if reason == nil {
+			return answer{}
+		}
+		return answer{problem: api.NewProblem(api.ProblemInvalidRequest, "%s; send fresh bytes with the same request ID", reason.Message)}
+	}
+	w := s.wallet
+	var transfer chain.Transfer
+	var limits chain.Limits
+	if s.withdrawal == nil {
+		transfer, limits = w.MakeTransfer(&request.Intent), w.Policy.GetChainLimits(now)
+	} else {
+		transfer, limits = chain.NewWithdrawalTransfer(w.Address, s.withdrawal), l.getWithdrawalLimits(s.withdrawal, now)
+	}
+	isPermanent := l.isLate(request, now)
+	if refusal := l.checkTransfer(s.makeCandidate(request), transfer, limits).refusal; refusal != nil {
+		reason = refusal.Describe(w.Chain, request.Transaction, transfer)
+		isPermanent = isPermanent || reason.Code == api.ReasonTransactionInvalid || reason.Code == api.ReasonTransactionMismatch
+	} else if isPermanent {
+		reason = &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf("%s %d has passed", api.ValidUntilParameter, request.ValidUntil)}
+	}
+	if reason == nil {
+		return answer{}
+	}
+	problem := api.NewProblem(api.ProblemTransactionRejected, "%s: %s; send other bytes with the same request ID", reason.Code, reason.Message)
+	problem.Reason, problem.ClusterTime, problem.Limits = reason, now, &api.TransactionLimits{
+		MaxFeeLamports: limits.MaxFeeLamports, MaxFeeWei: limits.MaxFeeWei, MaxAuthorizationSeconds: uint32(limits.MaxValidity / time.Second),
+	}
+	return answer{problem: problem, isPermanent: isPermanent}
+}
+
+// checkBlockhashAge returns a reason if request repeats Solana bytes that p has had for too long. p may be nil.
+func checkBlockhashAge(p *Payment, request *logformat.Request, now int64) *api.Reason {
+	if p == nil || p.GetInterruptionTime() == 0 || p.Wallet.ChainID != api.ChainSolana {
+		return nil
+	}
+	//guard:reject I3 TestCopyRestartsTheSigningWhileItsBlockhashIsValid
+	if age := now - p.GetInterruptionTime(); age >= blockhashLifetime && bytes.Equal(p.Transaction, request.Transaction) {
+		return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf("the transaction's blockhash is at least %d ms old", age)}
+	}
+	return nil
+}
+
+// rejectReplaceableBytes is checkReplaceableBytes in Apply. A rejection counts as a refusal, so that the quota bounds its entries.
+func (l *Ledger) rejectReplaceableBytes(s *resolvedRequest, request *logformat.Request) answer {
+	a := l.checkReplaceableBytes(s, request, l.meta.Head.Time)
+	if a.problem != nil {
+		//guard:effect I7 TestRejectedBytesBeyondTheRefusalQuotaStayOutOfTheLog
+		s.wallet.RefusalCount.Add(1, l.meta.Head.Time)
+		l.markWalletDirty(s.wallet)
+	}
+	return a
+}
+
+// awaitFreshBytes makes a detached, signing payment wait for its next PUT, or expires it if it may not.
+// No round of its evaluation can be sealed any more.
+func (l *Ledger) awaitFreshBytes(p *Payment) {
+	r := &p.Record
+	// A withdrawal from before this rule has no deadline.
+	hasDeadline := p.ApprovalDeadline != 0 || r.Withdrawal != nil
+	switch {
+	//guard:reject I1 TestStopDuringSigningPreventsAReturnToApproved only=HasLateStop
+	case p.HasLateStop || hasDeadline && p.ApprovalDeadline <= l.meta.Head.Time:
+		l.refuseAsExpired(p)
+	case !p.RecountApprovals(p.CountRequiredApprovals()):
+		l.awaitApprovals(p)
+	default:
+		if r.Status, r.ExpiresAt = api.StatusApproved, p.ApprovalDeadline; !hasDeadline {
+			l.setReplacementSteps(p, replacementStepCount)
+		}
+		l.enterPhase(p, record.PhaseApproved)
+		l.expireIfOverdue(p)
+	}
+}
+
+func (l *Ledger) setReplacementSteps(p *Payment, count int64) {
+	r := &p.Record
+	r.Fields, r.ExpiresAt = r.Fields.WithUint(record.TagReplacementSteps, uint64(count)), l.meta.Head.Time+count*replacementStep
+}
+
+// countLaterReplacementSteps returns the number of steps that p waits after the current one.
+func countLaterReplacementSteps(p *Payment) int64 {
+	if !p.Phase.IsAwaiting() || p.ApprovalDeadline != 0 {
+		return 0
+	}
+	return max(int64(p.Record.Fields.GetUint(record.TagReplacementSteps))-1, 0)
+}

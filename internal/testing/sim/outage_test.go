@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// Three followers pause just before the leader appends the payment, so it commits with an old stamp.
+// The client repeats one signed request until it has an answer.
+func TestOutageRefusesNoPayment(t *testing.T) {
+	for _, c := range []struct {
+		outage                    time.Duration
+		hasValidUntil, isReplaced bool
+	}{
+		{32 * time.Second, false, false},
+		{32 * time.Second, true, false},
+		{40 * time.Second, true, true},
+		{70 * time.Second, false, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				start, p := s.getTime(), s.newValidPayment()
+				if c.hasValidUntil {
+					p.validUntil = s.getUnixMilli() + transactionLifetime.Milliseconds()
+				}
+				s.putPayment(p, nil)
+				for _, n := range s.nodes[2:] {
+					n.process.pause(c.outage)
+				}
+				s.runFor(c.outage)
+				s.endOutage(cluster.AllOperators, start)
+				s.finish()
+				s.require(len(s.monitor.references[0].evaluations) == 2, "the outage did not interrupt the signing")
+				s.require(p.answer.Status == api.StatusSigned && p.replacementCount > 0 == c.isReplaced,
+					"the payment is %s after %d replacements", p.answer.Status, p.replacementCount)
+			})
+		})
+	}
+}
