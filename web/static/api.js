@@ -5,6 +5,9 @@ const TOKEN_KEY = "token";
 /** Exceeds the 4 s after which the server ends its own calls. */
 const REQUEST_TIMEOUT_MS = 7000;
 
+/** The window gets this event once for each token that the server rejects. */
+export const TOKEN_REJECTED_EVENT = "tokenrejected";
+
 /** A lower bound of the server's clock minus the browser's. They differ if the port is forwarded from another machine. */
 let serverClockOffsetMs = 0;
 
@@ -34,15 +37,20 @@ export function hasToken() {
  * @returns {Promise<unknown>}
  */
 async function sendRequest(path, options, timeoutMs = REQUEST_TIMEOUT_MS) {
-  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` };
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  const headers = { Authorization: `Bearer ${encodeURIComponent(token)}` };
   /** @type {(cause: unknown) => never} */
   const throwConnectionError = (cause) => {
-    throw new Error("cuvane console does not answer. Check that it is still running.", { cause });
+    throw new Error("cuvane console does not answer. Check that it is still running. After a restart, open the address that it printed.", { cause });
   };
   const response = await fetch(`/api/${path}`, { ...options, headers, signal: AbortSignal.timeout(timeoutMs) }).catch(throwConnectionError);
   const date = response.headers.get("Date");
   if (date) serverClockOffsetMs = Date.parse(date) - Date.now();
   const body = await response.json().catch(throwConnectionError);
+  if (body.code === "invalid_token" && token === sessionStorage.getItem(TOKEN_KEY)) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    window.dispatchEvent(new Event(TOKEN_REJECTED_EVENT));
+  }
   if (!response.ok) throw new ProblemError(body);
   return body;
 }

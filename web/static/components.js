@@ -95,11 +95,18 @@ export function createUntrustedText(text) {
 }
 
 /**
+ * Returns an abbreviation that a click expands, because a touch screen has no tooltip.
  * @param {string} text An address or a key.
  * @returns {HTMLElement}
  */
 export function createShortCode(text) {
-  return createElement("code", { title: text }, abbreviateText(text));
+  const code = createElement("code", { title: text }, abbreviateText(text));
+  const button = createElement("button", { className: "expandable", ariaExpanded: "false" }, code);
+  button.onclick = () => {
+    code.textContent = text;
+    button.ariaExpanded = "true";
+  };
+  return button;
 }
 
 /**

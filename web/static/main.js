@@ -1,6 +1,6 @@
 /** @import { Session } from "./types.js" */
 import { installActivationDelay } from "./activation.js";
-import { fetchResource, hasToken, storeToken } from "./api.js";
+import { fetchResource, hasToken, storeToken, TOKEN_REJECTED_EVENT } from "./api.js";
 import { createBrand, createElement, createErrorNotice, createFields, createNotice, createShortCode, openView } from "./components.js";
 import { replaceKeepingFocus } from "./focus.js";
 import { scheduleRefresh } from "./paging.js";
@@ -25,12 +25,13 @@ function renderConsole(session) {
   const links = views.map((view) => createElement("a", { href: `#${view.name}` }, view.title));
   const identity = createFields({
     "Business": session.business,
-    "Your key": createShortCode(session.key),
     "Your role": Object.entries(roles).flatMap(([role, isHeld]) => isHeld ? [role] : []).join(" and ") || "unknown",
+    "Your key": createShortCode(session.key),
     "Cluster": createShortCode(session.cluster_id),
   });
   const main = createElement("main", "stack");
   const renderView = () => {
+    document.querySelector("dialog")?.close();
     const [name, query] = location.hash.slice(1).split("?");
     const view = views.find((candidate) => candidate.name === name) ?? views[0] ?? HEALTH_VIEW;
     for (const link of links) link.ariaCurrent = link.hash === `#${view.name}` ? "page" : null;
@@ -42,11 +43,16 @@ function renderConsole(session) {
     createElement("aside", {}, createBrand(), createElement("nav", {}, ...links), createElement("dl", {}, ...identity)),
     main, createElement("div", { className: "toasts", ariaLive: "polite" }));
   window.onhashchange = renderView;
+  window.addEventListener(TOKEN_REJECTED_EVENT, requestNewToken, { once: true });
   window.onclick = ({ target }) => {
     if (target instanceof HTMLAnchorElement && target.hash === location.hash) openView(target.hash);
   };
   renderView();
   if (session.outage) scheduleRefresh(main, reopenAfterOutage);
+}
+
+function requestNewToken() {
+  renderUnlockForm(createNotice("cuvane console has restarted and has a new token. This page's last call had no effect.", "warning"));
 }
 
 async function reopenAfterOutage() {

@@ -25,6 +25,8 @@ export function scheduleRefresh(element, refresh) {
  */
 export class PagedList {
   element = createElement("div", "stack");
+  /** Whether the latest load ended with an error. */
+  hasFailed = false;
   /** The cursors of the pages up to the displayed one. */
   #cursors = [""];
   /** @type {string[][]} The keys of the items that each of those pages has displayed. */
@@ -34,11 +36,14 @@ export class PagedList {
   /** The displayed page as JSON. An equal page is not rendered again, which keeps focus and selection. */
   #displayed = "";
   /** Says that the displayed page is not the requested one. */
-  #notice = createElement("div", "sticky");
+  #notice = createElement("div");
+  /** Holds the page buttons and the notice. */
+  #header = createElement("div", "sticky stack");
   #options;
 
   /**
    * @param {object} options
+   * @param {string} options.name Unique among the lists of a view.
    * @param {(cursor: string) => Promise<Page<Item>>} options.fetchPage
    * @param {(items: Item[], cursor: string) => HTMLElement[]} options.renderItems
    * @param {string} options.emptyText
@@ -48,18 +53,22 @@ export class PagedList {
     this.#options = options;
     this.element.append(createElement("p", "empty", "Loading…"));
     this.element.onclick = ({ target }) => {
-      if (!(target instanceof HTMLAnchorElement)) return;
-      history.replaceState({ cursors: this.#cursors, keysByPage: this.#keysByPage, scrollY, focus: getFocusPosition(this.element) }, "");
+      if (target instanceof HTMLAnchorElement) this.#savePosition({ scrollY, focus: getFocusPosition(this.element) });
     };
     void this.#loadSavedPosition();
   }
 
-  /** After the browser's Back button, returns to where a link of the list was followed. */
+  /** @param {object} [linkPosition] Where a link of the list is followed. */
+  #savePosition(linkPosition) {
+    history.replaceState({ ...history.state, [this.#options.name]: { cursors: this.#cursors, keysByPage: this.#keysByPage, ...linkPosition } }, "");
+  }
+
+  /** After a reload or the browser's Back button, returns to the saved page, and to the link that was followed. */
   async #loadSavedPosition() {
-    const saved = history.state;
+    const saved = history.state?.[this.#options.name];
     this.#keysByPage = saved?.keysByPage ?? [];
     await this.load(saved?.cursors);
-    if (!saved || !this.element.isConnected) return;
+    if (saved?.scrollY === undefined || !this.element.isConnected) return;
     scrollTo(0, saved.scrollY);
     restoreFocus(this.element, saved.focus);
   }
@@ -79,6 +88,7 @@ export class PagedList {
     const isReload = cursors === this.#cursors;
     this.#cursors = cursors;
     this.#isLoading = true;
+    this.hasFailed = false;
     try {
       let cursor = cursors.at(-1) ?? "";
       let page = await this.#fetchNewItems(cursor);
@@ -92,7 +102,9 @@ export class PagedList {
       if (isReload && page.items.length === 0 && cursors.length > 1) await this.load((this.#cursors = cursors.slice(0, -1)));
       else this.#renderPage(page, cursor);
     } catch (error) {
-      if (loadNumber === this.#latestLoad) this.#showNotice(`${this.#displayed ? "This list is out of date. " : ""}${describeError(error)}`, "bad");
+      if (loadNumber !== this.#latestLoad) return;
+      this.hasFailed = true;
+      this.#showNotice(`${this.#displayed ? "This list is out of date. " : ""}${describeError(error)}`, "bad");
     } finally {
       if (loadNumber === this.#latestLoad) this.#isLoading = false;
     }
@@ -119,16 +131,33 @@ export class PagedList {
     const emptyText = cursors.length > 1 ? "Nothing follows the previous page." : this.#options.emptyText;
     if (getKey) this.#keysByPage[cursors.length - 1] = page.items.map(getKey);
     const content = page.items.length > 0 ? renderItems(page.items, cursor) : [setItemKey(createElement("p", "card empty", emptyText), "")];
-    if (cursors.length > 1 || page.next_cursor) {
-      content.push(setItemKey(createElement("div", "row end",
-        createElement("span", "muted", `Page ${cursors.length}`),
-        createElement("button", { disabled: cursors.length === 1, onclick: () => this.load(cursors.slice(0, -1)) }, "Previous"),
-        createElement("button", { disabled: !page.next_cursor, onclick: () => this.load([...cursors, page.next_cursor ?? ""]) }, "Next")), "page buttons"));
-    }
     const identity = JSON.stringify([cursors, page]);
     this.#notice.remove();
-    if (identity !== this.#displayed) replaceKeepingFocus(this.element, ...content);
+    if (identity === this.#displayed) return;
     this.#displayed = identity;
+    this.#header = createElement("div", "sticky stack", ...this.#createPageButtons(cursors, page.next_cursor));
+    replaceKeepingFocus(this.element, this.#header, ...content);
+    if (this.element.isConnected) this.#savePosition();
+  }
+
+  /**
+   * @param {string[]} cursors
+   * @param {string | undefined} nextCursor
+   * @returns {HTMLElement[]}
+   */
+  #createPageButtons(cursors, nextCursor) {
+    if (cursors.length === 1 && !nextCursor) return [];
+    return [setItemKey(createElement("div", "row end",
+      createElement("span", "muted", `Page ${cursors.length}`),
+      createElement("button", { disabled: cursors.length === 1, onclick: () => this.#openPage(cursors.slice(0, -1)) }, "Previous"),
+      createElement("button", { disabled: !nextCursor, onclick: () => this.#openPage([...cursors, nextCursor ?? ""]) }, "Next")), "page buttons")];
+  }
+
+  /** @param {string[]} cursors */
+  async #openPage(cursors) {
+    this.#showNotice("Loading…", "");
+    await this.load(cursors);
+    if (this.element.getBoundingClientRect().top < 0) this.element.scrollIntoView();
   }
 
   /**
@@ -138,7 +167,7 @@ export class PagedList {
    */
   #showNotice(text, tone) {
     this.#notice.replaceChildren(createNotice(text, tone));
-    if (this.#displayed) this.element.prepend(this.#notice);
-    else this.element.replaceChildren(this.#notice);
+    this.#header.append(this.#notice);
+    if (!this.#displayed) this.element.replaceChildren(this.#header);
   }
 }

@@ -15,6 +15,8 @@ export interface Page<Item> { items: Item[]; next_cursor?: string }
 
 export interface Intent { asset: string; payee: string; amount: string; description?: string }
 
+export interface Reason { code: string; message: string; limit?: string; remaining?: string }
+
 export interface Payment {
   wallet: string;
   request_id: string;
@@ -22,7 +24,7 @@ export interface Payment {
   intent: Intent;
   agent: string;
   withdrawal?: { asset: string; units: string };
-  reason?: { code: string; message: string };
+  reason?: Reason;
   approvals_required?: number;
   approved_by?: string[];
   decision_ids?: Record<string, string>;

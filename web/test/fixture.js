@@ -37,8 +37,20 @@ export class Fixture {
    * @param {string} key
    * @returns {Promise<{ url: string, token: string }>}
    */
-  async startConsole(key) {
-    return JSON.parse(await this.#startProcess(`console --json --key ${key}`, /^{/));
+  async startConsole(key, port = "0") {
+    return JSON.parse(await this.#startProcess(`console --json --key ${key} --port ${port}`, /^{/));
+  }
+
+  /**
+   * Replaces the console that was started last.
+   * @param {string} key
+   * @param {string} port
+   * @returns {Promise<{ url: string, token: string }>}
+   */
+  async restartConsole(key, port) {
+    const previous = this.#processes.pop();
+    if (previous?.kill()) await once(previous, "exit");
+    return this.startConsole(key, port);
   }
 
   /**

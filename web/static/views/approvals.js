@@ -13,6 +13,7 @@ import { PagedList, scheduleRefresh } from "../paging.js";
 export function renderApprovals({ session }) {
   /** @type {(status: string, emptyText: string) => PagedList<Payment>} */
   const createList = (status, emptyText) => new PagedList({
+    name: status,
     fetchPage: (cursor) => fetchResource("payments", { status, cursor }),
     renderItems: (payments) => payments.map(createCard),
     emptyText,

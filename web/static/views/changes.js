@@ -42,6 +42,7 @@ function createChangeList(parameters, emptyText) {
   let elements = new Map();
   /** @type {PagedList<Change>} */
   const list = new PagedList({
+    name: parameters.state ?? "history",
     fetchPage: (cursor) => fetchResource("changes", { ...parameters, cursor }),
     renderItems: (changes, cursor) => {
       elements = new Map(changes.map((change) => {
@@ -78,15 +79,22 @@ function createChange(change, parameters) {
       createBadge(describeSenders(change), canBeSigned ? "warning" : ""),
       createTime(change.time))),
     body, createElement("dl", "fields padded small", ...fields));
+  let hasFailed = false;
   /** @param {unknown} error */
-  const createFailureNotice = (error) => isPending && error instanceof ProblemError && error.code === "not_found"
-    ? createNotice("This change is no longer waiting. It is under History if it took effect.", "")
-    : createErrorNotice(error);
+  const createFailureNotice = (error) => {
+    hasFailed = !(isPending && error instanceof ProblemError && error.code === "not_found");
+    return hasFailed ? createErrorNotice(error) : createNotice("This change is no longer waiting. It is under History if it took effect.", "");
+  };
+  const loadDiff = async () => {
+    hasFailed = false;
+    body.replaceChildren(await fetchResource(`changes/${change.id}/diff`, parameters, DIFF_TIMEOUT_MS).then(({ diff }) => createDiff(diff), createFailureNotice));
+  };
   details.ontoggle = async () => {
     if (!details.open) return;
     body.replaceChildren(createElement("p", "padded muted", "Loading…"));
-    body.replaceChildren(await fetchResource(`changes/${change.id}/diff`, parameters, DIFF_TIMEOUT_MS).then(({ diff }) => createDiff(diff), createFailureNotice));
+    await loadDiff();
   };
+  scheduleRefresh(details, async () => details.open && hasFailed && loadDiff());
   return setItemKey(details, `${change.id}/${change.time}`);
 }
 

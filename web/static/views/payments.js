@@ -7,6 +7,7 @@ import {
 import { createApproverList, FAILURE_HINT } from "../decision.js";
 import { formatChain, formatCode, formatDollars, formatQuantity } from "../format.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
+import { describeReason } from "../reason.js";
 
 const STATUS_TONES = new Map([
   ["signed", "good"], ["refused", "bad"], ["failed", "bad"], ["pending_approval", "warning"], ["approved", ""], ["signing", ""],
@@ -29,8 +30,11 @@ export function renderPayments({ session, parameters }) {
   const { first_day: firstDay, last_day: lastDay, ...query } = parameters;
   let hasOpenPayments = false;
   const payments = new PagedList({
+    name: "payments",
     fetchPage: async (cursor) => {
-      const page = await fetchResource("payments", { ...query, since: formatDayStart(firstDay, 0), until: formatDayStart(lastDay, 1), cursor });
+      const [since, until] = [formatDayStart(firstDay, 0), formatDayStart(lastDay, 1)];
+      if (until && since >= until) throw new RangeError(`The From date ${firstDay} is after the To date ${lastDay}.`);
+      const page = await fetchResource("payments", { ...query, since, until, cursor });
       hasOpenPayments = !page.items.every(isFinal);
       return page;
     },
@@ -38,7 +42,8 @@ export function renderPayments({ session, parameters }) {
     renderItems: (items) => [createPaymentTable(items, session)],
     emptyText: "No payment matches.",
   });
-  scheduleRefresh(payments.element, async () => hasOpenPayments && payments.refresh()); // Final payments never change, and a search is costly.
+  // Final payments never change, and a search is costly.
+  scheduleRefresh(payments.element, async () => (hasOpenPayments || payments.hasFailed) && payments.refresh());
   const status = createElement("select", { name: "status", ariaLabel: "Status" },
     new Option("Any status", ""), ...[...STATUS_TONES.keys()].map((name) => new Option(formatCode(name), name)));
   const filters = createFilters("payments", parameters,
@@ -97,7 +102,7 @@ function createStatus({ status, reason }) {
   if (!reason) return [createBadge(formatCode(status), tone)];
   return [
     createBadge(`${formatCode(status)}: ${reason.code.replaceAll("_", " ")}`, tone),
-    createElement("p", "muted small reason", createUntrustedText(reason.message)),
+    createElement("p", "muted small reason", createUntrustedText(describeReason(reason))),
     ...status === "failed" ? [createElement("p", "small reason", FAILURE_HINT)] : [],
   ];
 }

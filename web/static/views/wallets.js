@@ -16,6 +16,7 @@ const CRITICAL_PERCENT = 95;
 export function renderWallets({ parameters }) {
   const totals = createElement("div", "stack");
   const wallets = new PagedList({
+    name: "wallets",
     fetchPage: async (cursor) => {
       const [page, budget] = await Promise.all([fetchResource("wallets", { ...parameters, cursor }), fetchResource("budget")]);
       totals.replaceChildren(...createTotals(budget));
