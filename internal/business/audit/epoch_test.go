@@ -3,11 +3,13 @@ package audit
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
 // signExportInEpoch returns the export of records, as the operators of epoch would make it.
@@ -64,4 +66,25 @@ func TestVerifyRejectsSignaturesOfEarlierEpoch(t *testing.T) {
 	f.expectInvalidExport(t, lines, `address_proof of wallet "travel": stale key epoch`)
 	lines[0] = encodeLine(f.header) // has the chain, and the attestations of the first epoch
 	f.expectInvalidExport(t, lines, "attestations: the signature of operator")
+}
+
+func TestEventsAreVerifiedInTheirEpochs(t *testing.T) {
+	f := newFixture(t)
+	second := f.cluster.GetFirstEpoch().DraftSuccessor("rrrcc").ReplacePlatformKey()
+	// The first event is the business's creation, by the first epoch's platform key.
+	signWithEpochs := func(creationEpoch, middleEpoch, lastEpoch api.KeyEpoch) [][]byte {
+		records := f.decodeRecords()
+		epochs := slices.Repeat([]api.KeyEpoch{middleEpoch}, len(records))
+		epochs[0], epochs[len(epochs)-1] = creationEpoch, lastEpoch
+		for i := range records {
+			event := must(record.DecodeEvent(records[i]))
+			event.KeyEpoch = epochs[i]
+			records[i] = event.Encode()
+		}
+		return f.signExportInEpoch(second, records)
+	}
+	must(f.verify(signWithEpochs(0, 1, 1)))
+	f.expectInvalidExport(t, signWithEpochs(1, 1, 1), "record 1: 0 authorized keys signed")
+	f.expectInvalidExport(t, signWithEpochs(0, 1, 0), "its key epoch 0 is before")
+	f.expectInvalidExport(t, signWithEpochs(0, 1, 2), "unknown key epoch 2")
 }

@@ -246,9 +246,23 @@ func (v *verifier) readWallet(wallet *walletLine) error {
 	return nil
 }
 
+// enterEpoch selects the manifest for the next event. Epochs never decrease, so a removed key cannot act again.
+func (v *verifier) enterEpoch(epoch api.KeyEpoch) (err error) {
+	//guard:reject K3 TestEventsAreVerifiedInTheirEpochs
+	if epoch < v.eventManifest.Epoch {
+		return fmt.Errorf("its key epoch %d is before that of the previous record, %d", epoch, v.eventManifest.Epoch)
+	}
+	//guard:effect K3 TestEventsAreVerifiedInTheirEpochs
+	v.eventManifest, err = v.manifests.GetManifest(epoch)
+	return err
+}
+
 func (v *verifier) readRecord(encoded []byte) error {
 	stored, err := record.DecodeEvent(encoded)
 	if err != nil {
+		return err
+	}
+	if err := v.enterEpoch(stored.KeyEpoch); err != nil {
 		return err
 	}
 	event := &api.Event{Sequence: stored.SequenceOffset + v.head.Count, Time: time.UnixMilli(stored.Time).UTC()}

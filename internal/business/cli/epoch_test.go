@@ -57,6 +57,9 @@ func TestProfilePinsNewestManifest(t *testing.T) {
 	expectMatch(t, runCommand(9, "wallet list"), "lacks the pinned manifest.*--manifest-hash")
 	runCommand(0, "profile set dev --manifest-hash", competitor.Manifest.ComputeHash().String())
 	runCommand(0, "wallet list")
+	runCommand(0, "profile set dev --manifest-hash", "")
+	expectNoPin()
+	runCommand(0, "wallet list")
 	runCommand(0, "profile set dev --cluster-id", api.Hash{1}.String())
 	expectNoPin()
 }

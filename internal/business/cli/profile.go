@@ -96,7 +96,9 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 		case "cluster-id":
 			flagError = settings.ClusterID.UnmarshalText([]byte(value))
 		case "manifest-hash":
-			flagError = settings.ManifestHash.UnmarshalText([]byte(value))
+			if settings.ManifestHash = (api.Hash{}); value != "" {
+				flagError = settings.ManifestHash.UnmarshalText([]byte(value))
+			}
 		case "ca-file":
 			settings.CAFile, flagError = resolveCAFile(value)
 		case "key":

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cuvane/cuvane/api"
 )
@@ -116,6 +117,15 @@ func (d *Decoder) ReadUvarint() uint64 {
 	}
 	d.data = d.data[size:]
 	return value
+}
+
+// ReadKeyEpoch reads a key epoch after the first, which encodings omit.
+func (d *Decoder) ReadKeyEpoch() api.KeyEpoch {
+	epoch := d.ReadUvarint()
+	if epoch == 0 || epoch > math.MaxUint32 {
+		d.Fail("key epoch is not in the range 1 to 2^32-1")
+	}
+	return api.KeyEpoch(epoch)
 }
 
 // ReadVarint reads what binary.AppendVarint wrote.

@@ -99,6 +99,10 @@ func (r *Releaser) updateRelation(h *trackedHead) relation {
 
 func (r *Releaser) verifyHead(h *trackedHead) bool {
 	scope := &r.config.Scope
+	//guard:reject K3 TestHeadCountsOnlyInTheEpochThatItNames
+	if h.KeyEpoch != scope.Manifest.Epoch {
+		return false
+	}
 	h.isVerified = h.isVerified || scope.Manifest.VerifyStatement(h.Operator, h.AppendStatement(nil, scope.Cluster, scope.Shard), h.Signature)
 	return h.isVerified
 }

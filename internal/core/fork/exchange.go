@@ -1,7 +1,6 @@
 package fork
 
 import (
-	"crypto/ed25519"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -105,8 +104,9 @@ func (r *Releaser) signHead() {
 	// A head that is not on the log is that of the operator's previous replica, and must not be retracted.
 	if index, hash := r.config.Log.GetComparableHead(); index > r.own.Index && r.own.relation == relationOnLog {
 		r.own.Index, r.own.Hash, r.nextSignTick = index, hash, r.tickCount+1
-		statement := r.own.AppendStatement(nil, r.config.Scope.Cluster, r.config.Scope.Shard)
-		r.own.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(r.config.Identity, statement))
+		scope := &r.config.Scope
+		r.own.KeyEpoch = scope.Manifest.Epoch
+		r.own.Signature = scope.Manifest.SignStatement(r.config.Identity, r.own.AppendStatement(nil, scope.Cluster, scope.Shard))
 		r.isBroadcastDue = isAwaited
 	}
 	r.isBroadcastDue, r.isAnnouncementDue = r.isBroadcastDue || r.isAnnouncementDue, false

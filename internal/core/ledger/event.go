@@ -9,7 +9,7 @@ import (
 
 // appendEvent stores event at the current log time, with the sequence b.EventCount+1.
 func (l *Ledger) appendEvent(b *state.Business, event record.Event) {
-	event.Time, event.SequenceOffset = l.meta.Head.Time, l.meta.SequenceOffset
+	event.Time, event.SequenceOffset, event.KeyEpoch = l.meta.Head.Time, l.meta.SequenceOffset, l.store.Manifest.Epoch
 	l.indexIfDelayed(b, &event)
 	l.buffer = event.Append(l.buffer[:0])
 	b.EventCount++

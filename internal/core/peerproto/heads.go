@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
@@ -13,6 +14,8 @@ import (
 // Index zero stands for no head, and has no signature.
 type SignedHead struct {
 	Operator cluster.Operator
+	// KeyEpoch selects the manifest that verifies Signature.
+	KeyEpoch api.KeyEpoch
 	// RecoveryIndex is the index of the shard's latest offline recovery, or zero.
 	RecoveryIndex, Index uint64
 	// RecoveryTime is the Time of that recovery's RecoveryID.
@@ -36,8 +39,11 @@ func (e RecoveryID) Compare(other RecoveryID) int {
 // GetRecoveryID returns the recovery after which h was signed.
 func (h *SignedHead) GetRecoveryID() RecoveryID { return RecoveryID{h.RecoveryTime, h.RecoveryIndex} }
 
-// flagRecoveryTime is set in the operator's byte of an encoded head if a RecoveryTime follows.
-const flagRecoveryTime = 0x80
+// These are set in the operator's byte of an encoded head if a RecoveryTime or a KeyEpoch follows.
+const (
+	flagRecoveryTime = 0x80
+	flagKeyEpoch     = 0x40
+)
 
 // AppendStatement appends the bytes that h.Signature signs.
 func (h *SignedHead) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
@@ -53,10 +59,15 @@ func (h *SignedHead) AppendStatement(statement []byte, clusterID cluster.ID, sha
 
 // Append appends the encoding of h.
 func (h *SignedHead) Append(data []byte) []byte {
-	if h.RecoveryTime == 0 {
-		data = append(data, byte(h.Operator))
-	} else {
-		data = binary.AppendUvarint(append(data, byte(h.Operator)|flagRecoveryTime), h.RecoveryTime)
+	start := len(data)
+	data = append(data, byte(h.Operator))
+	if h.RecoveryTime != 0 {
+		data[start] |= flagRecoveryTime
+		data = binary.AppendUvarint(data, h.RecoveryTime)
+	}
+	if h.KeyEpoch != 0 {
+		data[start] |= flagKeyEpoch
+		data = binary.AppendUvarint(data, uint64(h.KeyEpoch))
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, h.RecoveryIndex), h.Index)
 	return append(append(data, h.Hash[:]...), h.Signature[:]...)
@@ -65,11 +76,14 @@ func (h *SignedHead) Append(data []byte) []byte {
 // ReadSignedHead reads what SignedHead.Append wrote.
 func ReadSignedHead(d *codec.Decoder) SignedHead {
 	operatorByte := d.ReadUint8()
-	head := SignedHead{Operator: cluster.Operator(operatorByte &^ flagRecoveryTime)}
+	head := SignedHead{Operator: cluster.Operator(operatorByte &^ (flagRecoveryTime | flagKeyEpoch))}
 	if operatorByte&flagRecoveryTime != 0 {
 		if head.RecoveryTime = d.ReadUvarint(); head.RecoveryTime == 0 {
 			d.Fail("head has recovery time 0")
 		}
+	}
+	if operatorByte&flagKeyEpoch != 0 {
+		head.KeyEpoch = d.ReadKeyEpoch()
 	}
 	head.RecoveryIndex, head.Index = d.ReadUvarint(), d.ReadUvarint()
 	d.ReadFixed(head.Hash[:])

@@ -21,7 +21,9 @@ type Event struct {
 	Pending *api.Change
 	// SequenceOffset is added to the event's position in the history to give the API's sequence number.
 	SequenceOffset uint64
-	Links          EventLinks
+	// KeyEpoch selects the manifest with the platform and operator keys that the event names.
+	KeyEpoch api.KeyEpoch
+	Links    EventLinks
 }
 
 // EventLinks holds the sequences of earlier events of the same class, or zero. They form linked
@@ -44,10 +46,13 @@ const (
 
 // Append appends the stored form of e.
 func (e *Event) Append(data []byte) []byte {
-	if e.SequenceOffset == 0 {
-		data = append(data, eventVersion)
-	} else {
+	switch {
+	case e.KeyEpoch != 0:
+		data = codec.AppendUvarints(append(data, eventVersionWithEpoch), uint64(e.KeyEpoch), e.SequenceOffset)
+	case e.SequenceOffset != 0:
 		data = codec.AppendUvarints(append(data, eventVersionWithOffset), e.SequenceOffset)
+	default:
+		data = append(data, eventVersion)
 	}
 	data = codec.AppendUvarints(data, uint64(e.Time), e.Links.InWallet, e.Links.InBusiness, e.Links.InSubset)
 	if e.Payment != nil {
@@ -61,7 +66,10 @@ func (e *Event) Append(data []byte) []byte {
 }
 
 func (e *Event) Read(d *codec.Decoder) {
-	if d.ReadVersion(eventVersionWithOffset) == eventVersionWithOffset {
+	switch d.ReadVersion(eventVersionWithEpoch) {
+	case eventVersionWithEpoch:
+		e.KeyEpoch, e.SequenceOffset = d.ReadKeyEpoch(), d.ReadUvarint()
+	case eventVersionWithOffset:
 		if e.SequenceOffset = d.ReadUvarint(); e.SequenceOffset == 0 {
 			d.Fail("event has sequence offset 0")
 		}
@@ -116,6 +124,8 @@ const (
 	eventVersion = 1
 	// eventVersionWithOffset replaces it in an event that has a SequenceOffset, which follows it.
 	eventVersionWithOffset = 2
+	// eventVersionWithEpoch replaces both after the first key epoch. KeyEpoch and SequenceOffset follow it.
+	eventVersionWithEpoch = 3
 )
 
 // These are in milliseconds.
