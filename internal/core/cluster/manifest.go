@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// ManifestVersion is the format of a cluster's first manifest, and SuccessorVersion that of all later ones.
-	ManifestVersion  = 1
+	// ManifestVersion is the format of a cluster's first manifest.
+	ManifestVersion = 1
+	// SuccessorVersion is the format of all later manifests.
 	SuccessorVersion = 2
 	// DefaultShardCount keeps the busiest shard's part of skewed traffic small.
 	DefaultShardCount = 32
