@@ -115,7 +115,12 @@ paths:
         The body is empty. Lifting the freeze is a policy change, and needs the admin quorum. A platform
         key gets only the policy's `version` and `frozen`.
       responses:
-        "200": {$ref: "#/components/responses/BusinessPolicy"}
+        "200":
+          description: The policy in force, or the part of it that a platform key gets.
+          headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/BusinessPolicy", $ref: "#/components/schemas/BusinessFreeze"]}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -749,7 +754,7 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [node, cluster_id, version, uptime_seconds, ready, draining, signatures, rounds, hedged_rounds, abstentions, peers, replicas, banned_operators, alarms]
+      required: [node, cluster_id, version, uptime_seconds, ready, draining, shares, signatures, rounds, hedged_rounds, abstentions, peers, replicas, banned_operators, alarms]
       description: One node's report on itself. It holds nothing about a business.
       properties:
         node: {type: string, description: "The operator's number, a dot, and the node's number.", example: "2.1"}
@@ -763,6 +768,7 @@ components:
         cpu_seconds: {type: number, description: CPU time since the process started.}
         rss_bytes: {type: integer, format: int64, description: Peak resident memory.}
         disk_bytes: {type: integer, format: int64, description: "The size of the data directory, up to 2 s old."}
+        shares: {type: integer, format: int64, description: Signature shares that the node has sent since it started.}
         signatures: {type: integer, format: int64, description: Signatures that the node has coordinated since it started.}
         rounds: {type: integer, format: int64}
         base_stock:
@@ -835,6 +841,13 @@ components:
       description: >-
         No part of the policy. A read of a frozen policy has it, and each later freeze changes it. An edit with it lifts
         only that freeze, and one without lifts no repeated freeze. Otherwise the edit gets 409 `version_conflict`.
+    BusinessFreeze:
+      type: object
+      additionalProperties: false
+      required: [version, frozen]
+      properties:
+        version: {type: integer, format: int64}
+        frozen: {type: boolean}
     BusinessPolicy:
       type: object
       additionalProperties: false
@@ -1094,6 +1107,12 @@ components:
         approvals_required: {type: integer}
         reason: {$ref: "#/components/schemas/Reason"}
         policy_version: {$ref: "#/components/schemas/PolicyVersion"}
+        denied_by:
+          type: array
+          items: {type: integer}
+          description: >
+            The operators whose deny rules match. `allowed` is then false unless three others answer, and even so the
+            payment is refused if one of these is among its signers.
     DecisionRequest:
       type: object
       additionalProperties: false

@@ -181,10 +181,13 @@ func (r *DecisionRequest) Validate() error {
 	return nil
 }
 
-// CheckResult is what the policy would say to a payment now. Nothing is reserved.
+// CheckResult is what the policy and the operators would say to a payment now. Nothing is reserved.
 type CheckResult struct {
 	Allowed           bool          `json:"allowed"`
 	ApprovalsRequired int           `json:"approvals_required"`
 	Reason            *Reason       `json:"reason,omitzero"`
 	PolicyVersion     PolicyVersion `json:"policy_version"`
+	// DeniedBy lists the operators whose deny rules match. An allowed payment is still refused if one of them is among its
+	// three signers.
+	DeniedBy []int `json:"denied_by,omitempty"`
 }

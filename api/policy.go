@@ -26,6 +26,12 @@ type BusinessPolicy struct {
 	FreezeID *Hash `json:"freeze_id,omitzero"`
 }
 
+// BusinessFreeze is the answer to a freeze by a platform key, which cannot read the rest of the policy.
+type BusinessFreeze struct {
+	Version uint64 `json:"version"`
+	Frozen  bool   `json:"frozen"`
+}
+
 // WalletPolicy governs one wallet. A nil cap means no cap, and any other nil field its default.
 type WalletPolicy struct {
 	Version         uint64         `json:"version"`

@@ -25,6 +25,8 @@ type NodeStatus struct {
 	RSSBytes   *int64   `json:"rss_bytes,omitempty"`
 	DiskBytes  *int64   `json:"disk_bytes,omitempty"`
 
+	// Shares counts the signature shares that the node has sent since it started.
+	Shares uint64 `json:"shares"`
 	// These count what the node has coordinated since it started.
 	Signatures   uint64 `json:"signatures"`
 	Rounds       uint64 `json:"rounds"`

@@ -32,6 +32,7 @@ func (c *Client) GetBusiness(ctx context.Context, business string) (*api.Busines
 
 // FreezeBusiness stops all of a business's payments. One admin or a platform key suffices; lifting
 // the freeze is a PutBusiness by the admin quorum, with the FreezeID of the policy that they read.
+// A platform key gets only Version and Frozen.
 func (c *Client) FreezeBusiness(ctx context.Context, business string) (*api.BusinessPolicy, error) {
 	return fetch[api.BusinessPolicy](ctx, c, c.newCall(http.MethodPost, businessPath+"/freeze", business), nil)
 }

@@ -68,8 +68,9 @@ type Node struct {
 	failure context.Context
 	fail    func(error)
 
-	clock clock
-	bans  *peers.Bans
+	clock     clock
+	bans      *peers.Bans
+	denyRules *config.DenyRules
 	// isDraining says that the drain marker exists.
 	isDraining  atomic.Bool
 	status      cache[*api.NodeStatus]
@@ -163,8 +164,7 @@ func (n *Node) buildCore(options Options) error {
 	if err != nil {
 		return err
 	}
-	rules, err := n.settings.Deny.Compile()
-	if err != nil {
+	if n.denyRules, err = n.settings.Deny.Compile(); err != nil {
 		return err
 	}
 	if n.bans, err = loadBans(n.settings.KeyFile, n.settings.AnchorFile, n.fail); err != nil {
@@ -183,7 +183,7 @@ func (n *Node) buildCore(options Options) error {
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: n.manifest, Rules: rules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
+		Self: n.id, Manifest: n.manifest, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
 		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
 		Chains:  NewChains(n.manifest),
 		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},

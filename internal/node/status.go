@@ -60,8 +60,8 @@ func (n *Node) buildStatus() *api.NodeStatus {
 		UptimeSeconds: int64(n.clock.GetMonotonicTime().Seconds()),
 		IsReady:       true, IsDraining: n.isDraining.Load(),
 		CPUSeconds: process.CPUSeconds, RSSBytes: process.RSSBytes,
-		DiskBytes:  n.diskBytes.getOrCompute(diskBytesLifetime, func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
-		Signatures: counters.Signatures.Load(), Rounds: counters.Rounds.Load(),
+		DiskBytes: n.diskBytes.getOrCompute(diskBytesLifetime, func() *int64 { return usage.MeasureDirectory(n.settings.DataDir) }),
+		Shares:    n.set.CountShares(), Signatures: counters.Signatures.Load(), Rounds: counters.Rounds.Load(),
 		HedgedRounds: counters.Hedges.Load(), Abstentions: counters.Abstentions.Load(),
 		Peers: n.listPeers(), Replicas: n.listReplicas(), BannedOperators: n.bans.Get().ListNumbers(), Alarms: []api.Alarm{},
 	}

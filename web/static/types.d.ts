@@ -68,7 +68,7 @@ export interface NodeStatus {
   draining: boolean;
   version: string;
   clock_offset_ms?: number;
-  signatures: number;
+  shares: number;
   peers: { node: string; responsive: boolean }[];
   replicas: { shard: number; state: string; leader?: string; unready?: boolean }[];
   banned_operators: number[];
@@ -77,7 +77,16 @@ export interface NodeStatus {
 
 export interface NodeHealth { operator: number; number: number; url: string; status?: NodeStatus; error?: string }
 
-export interface Health { threshold: number; state: "healthy" | "degraded" | "unavailable"; problems: string[]; nodes: NodeHealth[] }
+export interface Health {
+  threshold: number;
+  state: "healthy" | "degraded" | "unavailable";
+  problems: string[];
+  nodes: NodeHealth[];
+  /** The shard of the session's business. */
+  shard: number;
+  shard_count: number;
+  unavailable_shards?: number[];
+}
 
 /** Routes maps each path that takes GET to its body. */
 export interface Routes {

@@ -236,9 +236,14 @@ test("the health view counts no operator whose replica cannot sign, and reports 
   }, { times: 1 });
   await loadPage("#health");
   assert.doesNotMatch(await page.getByText("operators can sign").innerText(), /5 of 5/);
-  await page.route("**/api/health?*", async (route) => route.fulfill({ json: { ...await (await route.fetch()).json(), state: "unavailable" } }), { times: 1 });
-  await loadPage("#health");
-  assert.match(await page.locator(".notice").first().innerText(), /Payments cannot be signed/);
+  for (const { shard, expectedText } of [
+    { shard: 0, expectedText: /^No payment of this business can be signed/ }, { shard: 1, expectedText: /^This business's payments can be signed/ },
+  ]) {
+    const outage = { state: "unavailable", unavailable_shards: [0], shard };
+    await page.route("**/api/health?*", async (route) => route.fulfill({ json: { ...await (await route.fetch()).json(), ...outage } }), { times: 1 });
+    await loadPage("#health");
+    assert.match(await page.locator(".notice").first().innerText(), expectedText);
+  }
 });
 
 test("a suspended console is reported, and signs no decision that the page has given up", async () => {

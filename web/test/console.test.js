@@ -319,6 +319,7 @@ test("with three nodes down, the console starts, says so in plain words and reco
     await openConsole("admin");
     await page.getByText("The cluster is not answering").waitFor();
     await page.getByText("Unreachable", { exact: true }).nth(2).waitFor();
+    await page.getByText("No payment can be signed.").waitFor();
     await saveScreenshot("outage");
   } finally {
     fixture.signalNodes("SIGCONT", 2, 3, 4);
@@ -353,4 +354,14 @@ test("the console has no address for a wallet that only three operators have con
   const { address } = JSON.parse(fixture.run("wallet show unconfirmed-wallet --json"));
   assert.deepEqual(await page.locator(".address code").allTextContents(), [address]);
   await saveScreenshot("withheld-address");
+});
+
+test("a payment raises the count of each of its three signers", async () => {
+  await loadPage("#health");
+  await page.locator("tbody").waitFor();
+  const previousCounts = (await page.locator("td:last-child").allTextContents()).slice(0, 3);
+  sendPayment("purchasing", "counted", "1", "Signed by operators 1 to 3");
+  for (const [index, count] of previousCounts.entries()) {
+    await page.locator("td:last-child").nth(index).filter({ hasText: new RegExp(`^(?!${count}$)\\d+$`) }).waitFor();
+  }
 });

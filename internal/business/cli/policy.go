@@ -77,6 +77,9 @@ func newPolicyCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if result.Allowed && len(result.DeniedBy) > 0 {
+			s.printMessage("WARNING: the local rules of operators %v deny this payment. It is refused if one of them is among its three signers.", result.DeniedBy)
+		}
 		var verdict error
 		text := "Allowed.\n"
 		if !result.Allowed {

@@ -144,9 +144,15 @@ func (s *Server) decidePayment(request *http.Request) (any, error) {
 type healthReport struct {
 	*health.Report
 	Threshold int `json:"threshold"`
+	// Shard holds the console's business.
+	Shard cluster.Shard `json:"shard"`
 }
 
 func (s *Server) getHealth(request *http.Request) (any, error) {
+	manifests, err := s.fetchManifestChain(request.Context())
+	if err != nil {
+		return nil, err
+	}
 	report, err := health.Collect(request.Context(), s.Client)
-	return healthReport{report, cluster.Threshold}, err
+	return healthReport{report, cluster.Threshold, manifests.GetFirst().LocateShard(s.Business)}, err
 }

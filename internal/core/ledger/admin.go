@@ -118,7 +118,7 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 	switch request.Kind {
 	case logformat.PutBusiness, logformat.FreezeBusiness:
 		if request.Kind == logformat.FreezeBusiness && !b.Policy.IsAdmin(request.Key) { // A platform key cannot read the policy.
-			return Outcome{BusinessPolicy: &api.BusinessPolicy{Version: b.Policy.Version, Frozen: true}}
+			return Outcome{Freeze: &api.BusinessFreeze{Version: b.Policy.Version, Frozen: true}}
 		}
 		return Outcome{BusinessPolicy: l.store.DescribeBusinessPolicy(b)}
 	case logformat.PutWithdrawal:

@@ -65,6 +65,7 @@ type Outcome struct {
 	// Open is set for a PUT of a payment that is signing or sealed.
 	Open           *Payment
 	BusinessPolicy *api.BusinessPolicy
+	Freeze         *api.BusinessFreeze
 	WalletPolicy   *api.WalletPolicy
 	Withdrawal     *api.Withdrawal
 	Rotation       *api.AgentRotation

@@ -11,7 +11,7 @@ func TestPlatformOnlyFreezes(t *testing.T) {
 	f.expect(f.call(roleless, "POST", "/freeze", nil), "forbidden")
 	f.expect(f.call(platform, "POST", "/wallets/w/freeze", nil), "forbidden")
 	freeze := f.sign(platform, "POST", "/freeze", nil)
-	expectEqual(t, "answer", f.submit(freeze).BusinessPolicy, &api.BusinessPolicy{Version: 2, Frozen: true})
+	expectEqual(t, "answer", f.submit(freeze).Freeze, &api.BusinessFreeze{Version: 2, Frozen: true})
 	f.expect(f.reserve("frozen", 1), "business_frozen")
 	lifted.Version = 3
 	f.expect(f.call(platform, "PUT", "", lifted), "forbidden")

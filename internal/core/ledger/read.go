@@ -69,11 +69,18 @@ func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, request
 	return describeOutcome(p), nil
 }
 
+// DryRun is the policy's verdict on a payment, before the operators' deny rules.
+type DryRun struct {
+	api.CheckResult
+	// Intent is what those rules would be applied to. It is nil if the payment is past that step.
+	Intent *api.Intent
+}
+
 // CheckPayment tells a wallet's agents and the admins what a new payment would get, and reserves
 // nothing. If request has no transaction, the rules about its bytes are skipped.
 func (l *Ledger) CheckPayment(
 	caller api.Key, businessID, walletID string, request api.PaymentRequest, now int64,
-) (*api.CheckResult, error) {
+) (*DryRun, error) {
 	now = l.startRead(now)
 	b, w, problem := l.store.AuthorizeWallet(caller, state.RoleAdmin|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {
@@ -86,11 +93,11 @@ func (l *Ledger) CheckPayment(
 		business: b, wallet: w, intent: &request.Intent,
 		transaction: request.Transaction, skipsTransaction: request.Transaction == nil,
 	}, now)
-	result := &api.CheckResult{Allowed: v.refusal == nil, ApprovalsRequired: v.approvalsRequired, PolicyVersion: state.GetPolicyVersion(b, w)}
+	result := api.CheckResult{Allowed: v.refusal == nil, ApprovalsRequired: v.approvalsRequired, PolicyVersion: state.GetPolicyVersion(b, w)}
 	if v.refusal != nil {
 		result.Reason = v.refusal.Describe(w.Chain, request.Transaction, w.MakeTransfer(&request.Intent))
 	}
-	return result, l.store.Err
+	return &DryRun{result, &request.Intent}, l.store.Err
 }
 
 // GetAuditHead returns the head of a business's history, or the zero value if the business does not

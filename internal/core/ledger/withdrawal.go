@@ -139,15 +139,16 @@ func (l *Ledger) evaluateWithdrawal(s *resolvedRequest, request *logformat.Reque
 
 // CheckWithdrawalTransaction tells an admin whether a logformat.SignWithdrawal with request's fields would be
 // refused, and changes nothing. A withdrawal that is signing or final is not evaluated again: it keeps that verdict.
-func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int64) (*api.CheckResult, error) {
+func (l *Ledger) CheckWithdrawalTransaction(request *logformat.Request, now int64) (*DryRun, error) {
 	now = l.startRead(now)
 	defer l.useClusterTime(now)()
 	s, a := l.resolveWithdrawal(request)
 	if err := l.store.CheckRead(a.problem); err != nil {
 		return nil, err
 	}
-	result := &api.CheckResult{Allowed: true, PolicyVersion: state.GetPolicyVersion(s.business, s.wallet)}
+	result := &DryRun{CheckResult: api.CheckResult{Allowed: true, PolicyVersion: state.GetPolicyVersion(s.business, s.wallet)}}
 	if s.withdrawal != nil {
+		result.Intent = new(s.withdrawal.GetIntent())
 		if v := l.evaluateWithdrawal(&s, request, now); v.refusal != nil {
 			transfer := chain.NewWithdrawalTransfer(s.wallet.Address, s.withdrawal)
 			result.Allowed, result.Reason = false, v.refusal.Describe(s.wallet.Chain, request.Transaction, transfer)

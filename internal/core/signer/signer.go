@@ -106,6 +106,8 @@ type Signer struct {
 	Keyring *keygen.Keyring
 	// ObjectionCounts holds, at index i-1, the aborts of operator i that the node's caught-up replicas have applied.
 	ObjectionCounts [cluster.OperatorCount]atomic.Uint64
+	// ShareCount counts the replies with a share.
+	ShareCount atomic.Uint64
 
 	config    Config
 	nonces    *nonceStore
@@ -216,5 +218,8 @@ func (s *Signer) object(round *Round, message string) {
 
 func (s *Signer) reply(round *Round, reply *peerproto.SignReply) {
 	reply.Payment, reply.Round = round.Request.Payment, round.Request.Round
+	if len(reply.R) > 0 {
+		s.ShareCount.Add(1)
+	}
 	s.config.Network.Send(round.Link.Peer, round.Shard, reply)
 }

@@ -118,6 +118,8 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 		return s.newJSONResponse(http.StatusAccepted, outcome.Pending)
 	case outcome.BusinessPolicy != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.BusinessPolicy)
+	case outcome.Freeze != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.Freeze)
 	case outcome.WalletPolicy != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.WalletPolicy)
 	case outcome.Withdrawal != nil:

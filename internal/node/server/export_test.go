@@ -48,7 +48,7 @@ func (s *Server) CountHeldPolls() int { return s.queues.heldPolls.GetStatus().Ru
 
 // ListSeedMessages returns a reply, and a forwarded call for each route.
 func ListSeedMessages() [][]byte {
-	messages := [][]byte{appendReply(nil, 1, &overloadedResponse)}
+	messages := [][]byte{appendReply(nil, 1, &overloadedResponse), appendRuleQuery(nil, 1, &ruleQuery{business: "acme", wallet: "travel"})}
 	for i := range routes {
 		target := strings.NewReplacer("{", "", "}", "").Replace(routes[i].path)
 		messages = append(messages, appendCall(nil, 1, true, callTimeout, &call{method: routes[i].method, target: target}))

@@ -138,7 +138,7 @@ func (f *forward) awaitReply(timeout time.Duration) (response, bool) {
 // HandlePeerDisconnect makes the calls that wait for peer look for another path.
 func (s *Server) HandlePeerDisconnect(peer cluster.NodeID) { s.forwards.disconnectCounts[peer].Add(1) }
 
-// HandlePeerMessage takes a forwarded call or a reply to one. It does not block, it retains message,
+// HandlePeerMessage takes a forwarded call, a ruleQuery or a reply. It does not block, it retains message,
 // and it drops a malformed message.
 func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 	decoder := codec.NewDecoder(message)
@@ -152,6 +152,12 @@ func (s *Server) HandlePeerMessage(from cluster.NodeID, message []byte) {
 		if kind, id = readMessageHeader(&decoder); kind != messageReply {
 			return
 		}
+	}
+	if kind == messageRuleQuery {
+		if query := readRuleQuery(&decoder); decoder.Finish() == nil {
+			s.config.Peers.Send(from, appendReply(nil, id, s.answerRuleQuery(query)))
+		}
+		return
 	}
 	if kind == messageReply {
 		if answer := readReply(&decoder); decoder.Finish() == nil {

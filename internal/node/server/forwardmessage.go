@@ -12,13 +12,14 @@ import (
 )
 
 // A message between servers is a version, a kind, the ID that the sender gave the call, and the
-// fields of a call, a reply or a fragment. Durations are relative, because the nodes' clocks differ.
+// fields of a call, a reply, a fragment or a ruleQuery. Durations are relative, because the nodes' clocks differ.
 const (
 	messageVersion = 3
 
-	messageCall     = 1
-	messageReply    = 2
-	messageFragment = 3
+	messageCall      = 1
+	messageReply     = 2
+	messageFragment  = 3
+	messageRuleQuery = 4
 )
 
 func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
@@ -27,7 +28,7 @@ func appendMessageHeader(message []byte, kind uint8, id uint64) []byte {
 
 func readMessageHeader(d *codec.Decoder) (kind uint8, id uint64) {
 	version, kind := d.ReadUint8(), d.ReadUint8()
-	if version != messageVersion || kind < messageCall || kind > messageFragment {
+	if version != messageVersion || kind < messageCall || kind > messageRuleQuery {
 		d.Fail("unknown message version or kind")
 	}
 	return kind, d.ReadUvarint()

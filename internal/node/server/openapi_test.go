@@ -32,7 +32,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 	for _, value := range []any{
 		api.Problem{}, api.Cluster{}, api.Node{}, api.BusinessPolicy{}, api.WalletPolicy{}, api.ApprovalTier{}, api.PolicyVersion{},
 		api.Change{}, api.Event{}, api.NewWallet{}, api.CreateWalletsRequest{}, api.CreateWalletsResponse{}, api.Wallet{}, api.Budget{}, api.FeeBudget{},
-		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{},
+		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{}, api.BusinessFreeze{},
 		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
 		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
 	} {
@@ -117,6 +117,7 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(3))
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil, `"frozen":true`)
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)
+	decode[api.BusinessFreeze](f.expect(200, f.PlatformKey, "POST", businessPath+"/freeze", nil, `"frozen":true`)) // It rejects any other key.
 	f.expect(200, admin, "GET", businessPath, nil, `"version":3`)
 	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=tra", nil, f.address.String())
 	f.expect(200, admin, "GET", businessPath+"/history?wallet=travel", nil, `"version":4`)

@@ -79,6 +79,9 @@ func (s *Server) describeResult(c *call, r *reader, result any) response {
 			return s.attachReceipt(c, &outcome, s.newJSONResponse(http.StatusOK, result))
 		}
 	}
+	if dryRun, isDryRun := result.(*ledger.DryRun); isDryRun {
+		result = s.applyDenyRules(c, dryRun)
+	}
 	if r.attested != nil {
 		result = s.config.Backend.SignAuditHead(c.business, *r.attested)
 	}

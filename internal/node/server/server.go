@@ -69,6 +69,8 @@ type Backend interface {
 	// Watch returns a channel that is closed at the topic's next change or at a loss of
 	// leadership. The server calls it only after a caller has proved a role in its business.
 	Watch(shard cluster.Shard, topic ledger.Topic) <-chan struct{}
+	// IsDenied reports whether one of this node's deny rules matches a payment.
+	IsDenied(business, wallet string, intent *api.Intent) bool
 	// CheckReady returns nil if the node is a caught-up voter that can sign, and otherwise the reason.
 	CheckReady() error
 	// GetStatus returns the body of GET /v1/status.

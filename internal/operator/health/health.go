@@ -39,6 +39,8 @@ type Report struct {
 	State      State    `json:"state"`
 	Problems   []string `json:"problems"`
 	Nodes      []Node   `json:"nodes"`
+	// UnavailableShards lists the shards that cannot sign.
+	UnavailableShards []int `json:"unavailable_shards,omitempty"`
 }
 
 // Node holds one node's report, or the error that prevented it.
@@ -139,12 +141,13 @@ func (r *Report) checkShards() {
 			}
 		}
 	}
-	if shards := r.selectShards(func(id int) bool { return !health[id].hasQuorum() }); len(shards) > 0 {
+	if r.UnavailableShards = r.selectShards(func(id int) bool { return !health[id].hasQuorum() || !health[id].canSign() }); len(r.UnavailableShards) > 0 {
 		r.State = Unavailable
+	}
+	if shards := r.selectShards(func(id int) bool { return !health[id].hasQuorum() }); len(shards) > 0 {
 		r.addProblem("no leader, or fewer than %d caught-up voters, in %s", cluster.Threshold, formatShards(shards))
 	}
 	if shards := r.selectShards(func(id int) bool { return health[id].hasQuorum() && !health[id].canSign() }); len(shards) > 0 {
-		r.State = Unavailable
 		r.addProblem("fewer than %d voters are ready and free of bans in %s", cluster.Threshold, formatShards(shards))
 	}
 	for operator := range cluster.AllOperators.All() {

@@ -101,7 +101,10 @@ export class Client {
     return this.#connection.request("GET", [business], { ...options });
   }
 
-  /** Stops all of a business's payments. One admin or a platform key suffices; lifting the freeze is a policy change. */
+  /**
+   * Stops all of a business's payments. One admin or a platform key suffices; lifting the freeze is a policy change.
+   * A platform key gets only `version` and `frozen`.
+   */
   freezeBusiness(business: string, options?: CallOptions): Promise<BusinessPolicy> {
     return this.#connection.request("POST", [business], { ...options, suffix: "/freeze" });
   }

@@ -133,6 +133,8 @@ export interface CheckResult {
   approvals_required: number;
   reason?: Reason;
   policy_version: PolicyVersion;
+  /** The operators whose deny rules match. An allowed payment is still refused if one of them is among its three signers. */
+  denied_by?: number[];
 }
 
 export interface BusinessPolicy {

@@ -37,16 +37,26 @@ function countSigningOperators(nodes) {
 
 /**
  * @param {Health} health
+ * @returns {HTMLElement}
+ */
+function createSummary({ threshold, state, nodes, shard, shard_count: shardCount, unavailable_shards: unavailableShards }) {
+  // Only the server considers who has banned whom, and whether each shard has a leader.
+  if (!unavailableShards) {
+    return createNotice(`${Math.max(countSigningOperators(nodes), threshold)} of ${OPERATOR_COUNT} operators can sign. A payment needs ${threshold}.`,
+      state === "healthy" ? "good" : "warning");
+  }
+  if (!unavailableShards.includes(shard)) return createNotice("This business's payments can be signed, but those of some others cannot.", "warning");
+  return createNotice(`No payment${unavailableShards.length < shardCount ? " of this business" : ""} can be signed. A payment needs ${threshold} operators.`, "bad");
+}
+
+/**
+ * @param {Health} health
  * @returns {HTMLElement[]}
  */
-function createReport({ threshold, state: clusterState, problems, nodes }) {
-  // Only the server's state considers who has banned whom, and whether each shard has a leader.
-  const summary = clusterState === "unavailable"
-    ? createNotice(`Payments cannot be signed in at least one shard. A payment needs ${threshold} operators.`, "bad")
-    : createNotice(`${Math.max(countSigningOperators(nodes), threshold)} of ${OPERATOR_COUNT} operators can sign. A payment needs ${threshold}.`,
-      clusterState === "healthy" ? "good" : "warning");
+function createReport(health) {
+  const { nodes, problems } = health;
   return [
-    summary,
+    createSummary(health),
     createTable(nodes, (node) => node.url, [
       { title: "Node", className: "wide", render: (node) => [`Operator ${node.operator}, node ${node.number}`, createElement("p", "muted small", node.url)] },
       { title: "State", render: createNodeState },
@@ -54,7 +64,7 @@ function createReport({ threshold, state: clusterState, problems, nodes }) {
       createNumberColumn("Shards led", ({ node, replicas }) => replicas.filter(({ leader }) => leader === node).length),
       createNumberColumn("Nodes reached", ({ peers }) => peers.filter(({ responsive }) => responsive).length),
       createNumberColumn("Clock offset", ({ clock_offset_ms: offset }) => offset === undefined ? "Unknown" : `${offset} ms`),
-      createNumberColumn("Signatures since start", ({ signatures }) => signatures),
+      createNumberColumn("Co-signatures since start", ({ shares }) => shares),
     ]),
     ...problems.map((problem) => createNotice(problem.charAt(0).toUpperCase() + problem.slice(1), "bad")),
   ];

@@ -282,6 +282,9 @@ func (n *Node) Watch(_ cluster.Shard, topic ledger.Topic) <-chan struct{} {
 	return n.cluster.shard.watch(topic)
 }
 
+// IsDenied implements server.Backend. These nodes have no deny rules.
+func (*Node) IsDenied(string, string, *api.Intent) bool { return false }
+
 // CheckReady implements server.Backend.
 func (n *Node) CheckReady() error {
 	if n.leader.Load() == 0 {
