@@ -1,0 +1,67 @@
+# The chain of manifests
+
+## Problem
+
+Clients pin the cluster ID, which was the hash of the only manifest. No operator's key could change without a new cluster
+and new addresses. Verifiers must understand a change of keys before any node makes one, so the formats and all verifiers
+come first. A released SDK fixes these formats for good. Nodes do not switch yet.
+
+The plan was: a successor manifest with its epoch, its predecessor's hash and slot states; rotated keys signed by the old
+and the new key; approvals by three operators and the platform; three attestations; and answers that name their epoch.
+
+## Flaws in that plan, and what was built instead
+
+| Flaw | How it shows | Decision |
+| --- | --- | --- |
+| Naming an epoch does not keep quorums apart. A carried key's old signature verifies in the new epoch, and two competing successors can share their rotated keys. | With the prefix disabled, `TestSignatureCountsUnderOneManifest` fails. | After epoch 0, the manifest's hash precedes every statement. The number alone would not separate competitors. |
+| Nodes verify by ZIP 215, and the TypeScript SDK used OpenSSL. One dishonest attester could make a certificate that nodes accept and that SDK rejects for ever. The same held for receipts. | The vector "signatures that only ZIP 215 accepts" | The SDK applies ZIP 215 to what OpenSSL rejects. The `zip215` option of @noble/curves 1.9 is not enough: its source hashes the re-encoded `R`. |
+| Stolen old keys can do more than truncate a chain. Three with that epoch's platform key, or four, certify a competing successor of any length. | The vector "longer competing chain" | Length never decides. Connecting fails on a conflict unless a pinned hash decides it. |
+| The proposal was to list abandoned wallets. Certificates are public, and one manifest could have had two lists. | Reading | The manifest holds the list's hash. So its own hash identifies all terms, and certificates of one manifest are equivalent. |
+| A vacancy was to be a replacement by hash-derived keys. In the next epoch it would be "carried", and count as a continuing operator. | Reading | A fourth state, `vacant`, whose keys every verifier derives. |
+| Nothing kept a removed key from returning, or a rotation from keeping its encryption key, which makes a refresh useless. | Two vectors | New keys must be in no earlier manifest. This catches mistakes only: X25519 has equivalent encodings. |
+| "Four operators if the platform keys are lost" did not say which. | Reading | Three rotating ones, and any fourth of the predecessor. |
+| An export's attested head does not cover addresses, so old keys could forge a wallet line in a new export. | `TestVerifyRejectsSignaturesOfEarlierEpoch` | Address proofs must be of the attesting epoch. |
+
+## Other choices
+
+**The cluster ID is in each successor.** Otherwise every package that has a manifest needs the chain too. Verification by
+epoch is `chain.GetManifest(epoch)` and then the manifest's `VerifyStatement`, which adds the prefix itself. A signer that
+forgets `SignStatement` makes invalid signatures after epoch 0, so that mistake is safe.
+
+**Certificates are binary,** around the manifest's canonical JSON. JSON throughout would need two parsers to agree on
+duplicate keys, numbers and letter case. With five rotations one has 2,769 bytes and verifies in 1.5 ms on a loaded EPYC
+core. So clients verify the whole chain at each read, and cache nothing.
+
+**The prefix is computed for each signature:** 15 µs after epoch 0, and nothing in it. A cached hash in the manifest would go
+stale in a drafted successor. Cache it in the receipt service if that shows in a profile.
+
+**A later epoch is fetched in the background,** from the node that named it, while the call goes to other nodes. Fetching
+within the call would let one node stall it with an invented epoch (`TestInventedEpochMovesCallToAnotherNode`).
+
+**Connecting waits for three chains,** or about one hedge delay. Waiting for all would cost that delay whenever one node
+hangs. Medians of 30 alternating runs of `cuvane wallet list` on a loaded loopback cluster, release 6de847a against this
+one, were 56.1 and 59.0 ms, 48.3 and 51.7, and 36.8 and 37.4. On a real network it adds a handshake and a request.
+With fewer than three configured URLs, a hostile first node can list only its own aliases.
+
+**An auditor's pin accepts successors,** with a notice. Rejecting them protects nothing, since whoever can forge a
+successor can forge an export under the pinned manifest.
+
+**Receipt verification moved to package `cluster`.** The Go SDK no longer links `core/receipt`, `core/peers` or `core/work`.
+
+## Open for the switch
+
+- A client rejects earlier epochs as soon as it knows a certificate. So a node must serve one only when it can collect
+  receipts and address proofs in the new epoch, for every shard, switched or not. Otherwise `OpenWallet` fails
+  meanwhile. One dishonest node can publish the certificate early, so the others must activate within a call's timeout.
+- The fork check verifies a head under its one manifest, and ignores a head of another epoch. Counting both epochs' heads as
+  dissent needs the chain there. `VerifyState` and `audit replay` also know only epoch 0.
+- Only receipts, heads and audit attestations are signed with the prefix. Key messages, aborts, mask shares, promotions,
+  announcements, checkpoint offers and recovery statements must follow.
+- A rotation names no manifest, because the two key files must suffice to sign it. An abandoned one stays usable until its
+  previous key is replaced. Only the approvers' comparison of fingerprints stops that.
+- Three attestations make a certificate unique only if honest attesters see one log. After a conflict, clients that pinned
+  the losing manifest need a new pin by hand.
+- Encryption keys have no proof of possession. An operator that takes the derived encryption key of another slot prevents
+  that slot's vacancy until it rotates again or is replaced.
+- A new encoding or manifest version makes released SDKs reject the whole chain.
+- The load generator and the black-box checker verify only under the first manifest.
