@@ -102,6 +102,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 	result := r.stagedChange.result
 	r.stagedChange = nil
 	r.notifyOutgoingVoter(result.membership.changedAt)
+	r.retainLogForBackfill(&result.membership)
 	r.reconfigureLibrary(&r.membership, &result.membership)
 	r.membership = result.membership
 	r.isReplaced = result.isReplaced
@@ -115,7 +116,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 func (r *Replica) stageChange(entry *raftpb.Entry, next membership) {
 	result := metadata{id: r.id, isReplaced: r.isReplaced, membership: next, hostState: r.hostState}
 	if r.membership.hasVoter(r.id) && !next.hasVoter(r.id) {
-		if result.isReplaced = r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isReplaced {
+		if result.isReplaced = r.isRemoved || r.isOnOtherNode(next.voters[r.id.getSlot()]); !result.isReplaced {
 			result.id = 0
 		}
 	}

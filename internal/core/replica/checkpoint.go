@@ -57,6 +57,9 @@ func BuildCheckpointWrite(encoded []byte, index, term uint64, predecessor Predec
 // to which the host may archive them. A follower that lacks one of them then needs a checkpoint.
 func (r *Replica) ReleaseLog(index uint64) (releasedIndex uint64) {
 	defer r.recoverPanic()
+	if r.isLogRetainedForBackfill() {
+		index = min(index, r.log.baseIndex)
+	}
 	// The replica can apply entries ahead of the library, which still reads them afterwards.
 	if index = min(index, r.applied, r.node.BasicStatus().Applied); index > r.log.baseIndex {
 		r.log.baseIndex, r.log.baseTerm = index, r.log.getTerm(index)

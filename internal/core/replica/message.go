@@ -52,6 +52,8 @@ const (
 	kindPeerAck
 	// kindVotePending says that the sender is syncing its vote for the receiver. It is not a vote.
 	kindVotePending
+	// kindBackfill asks a voter for the entries after commit. The answer is a kindAppend with flagBackfill.
+	kindBackfill
 	kindCount
 )
 
@@ -74,7 +76,7 @@ type messageFlags uint8
 
 const (
 	flagReject messageFlags = 1 << iota
-	// flagCommitOnly is set on an empty append that needs no acknowledgement.
+	// flagCommitOnly is set on an append that needs no acknowledgement.
 	flagCommitOnly
 	// flagMarked is set on the vote of a replica whose disk may have been rolled back.
 	flagMarked
@@ -89,6 +91,8 @@ const (
 	allFlags = flagRestored<<1 - 1
 	// flagLargeEntry is set on heartbeats until the leader has applied its latest large entry. It reuses a bit of reports.
 	flagLargeEntry = flagLeader
+	// flagBackfill is set on an append that answers a kindBackfill. It reuses a bit of polls.
+	flagBackfill = flagJoin
 )
 
 // transferContext is the library's context for a vote request that overrides the leader's lease.

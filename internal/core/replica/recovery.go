@@ -119,6 +119,7 @@ type recoveryState struct {
 	isMoveDeferred bool
 	// isRemoved is set once peers confirm that a replica on another node has taken over.
 	isRemoved bool
+	backfill  backfillState
 }
 
 // report is a peer's answer to a poll.
@@ -443,7 +444,9 @@ func (r *Replica) detectReplacement() {
 	r.logger.Info("replica was replaced", "id", r.id, "successor", successor)
 	//guard:require I8 sim.TestReplicaFromBeforeARecoveryIsNotRetired only=hasMissedRecovery
 	r.isRemoved = r.isOnOtherNode(successor) && !r.hasMissedRecovery()
-	r.needsNewID = !r.isRemoved
+	if r.needsNewID = !r.isRemoved; r.isRemoved {
+		r.startBackfill(successor)
+	}
 }
 
 // hasMissedRecovery reports whether two operators report a later offline recovery than the replica knows. Its log may then

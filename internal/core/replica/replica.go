@@ -98,8 +98,8 @@ type Status struct {
 	RecoveryTime uint64
 	// IsRecoveryUnknown means that RecoveryIndex is zero although the applied entries may include a recovery.
 	IsRecoveryUnknown bool
-	// IsRemoved means that another node of this operator has taken over, and that three operators
-	// have recorded it. The host may then delete the data.
+	// IsRemoved means that another node of this operator has taken over, that three operators have recorded it, and
+	// that the replica has applied the entries up to then or cannot obtain them. The host may then delete the data.
 	IsRemoved bool
 	// NeedsRebuild means that the leader's log starts after this replica's log ends, or cannot be matched with it.
 	// The host obtains a checkpoint, sets the data aside and calls New again. The flag is one peer's word,
@@ -152,6 +152,7 @@ type Replica struct {
 
 	// unfinishedLargeEntry is kept across changes of the term and the role.
 	unfinishedLargeEntry largeEntryAttempt
+	removedVoters        [cluster.OperatorCount]removedVoter
 
 	writeQueue
 	followerState
@@ -269,7 +270,9 @@ func (r *Replica) isActive() bool { return r.failure == nil && !r.isRemoved && !
 // so a process that was paused does not conclude that its leader or its disk has failed.
 func (r *Replica) Tick(now time.Duration) {
 	defer r.recoverPanic()
-	r.now = now
+	if r.now = now; r.failure == nil {
+		r.tickBackfill()
+	}
 	if now < r.nextTickAt || !r.isActive() {
 		return
 	}
@@ -331,7 +334,7 @@ func (r *Replica) GetStatus() Status {
 		IsReplaced:    r.isReplaced || r.isRemoved,
 		RecoveryIndex: r.membership.recoveryIndex,
 		RecoveryTime:  r.membership.recoveryTime,
-		IsRemoved:     r.isRemoved,
+		IsRemoved:     r.isRemoved && !r.isBackfilling(),
 		NeedsRebuild:  r.leaderBaseIndex > r.log.hardState.Commit || r.mismatchedCommit != 0 && r.mismatchedCommit == r.log.hardState.Commit,
 		Commit:        r.log.hardState.Commit,
 		Applied:       r.applied,

@@ -56,9 +56,13 @@ func (r *Replica) Step(now time.Duration, from cluster.NodeID, encoded []byte) e
 		return err
 	}
 	switch {
+	case m.kind == kindAppend && m.hasFlag(flagBackfill) && r.failure == nil:
+		return r.handleBackfillAnswer(&m)
 	case !r.isActive():
 	case m.kind == kindPoll:
 		r.handlePoll(&m)
+	case m.kind == kindBackfill:
+		r.handleBackfillRequest(&m)
 	case m.to != r.id: // Addressed to an earlier replica on this node.
 	case m.kind == kindReport:
 		return r.handleReport(&m)
