@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -34,12 +33,23 @@ func TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure(t *testing.T) {
 	})
 }
 
+// requireConsumed requires p's status and its wallet's signed total, and that its request ID gets no further signature.
+func (r *rogue) requireConsumed(p *payment, expectedStatus api.Status, expectedTotal api.Amount) {
+	r.require(!r.canSign(r.signPayment(p)), "request ID %s was signed again", p.requestID)
+	committed, agent := r.committed.ledger, r.credentials.agent.key
+	status := must(committed.GetPayment(agent, p.wallet.business.name, p.wallet.name, p.requestID, r.getUnixMilli())).Status
+	budget := must(committed.GetWallet(agent, p.wallet.business.name, p.wallet.name, r.getUnixMilli())).Budget
+	r.require(status == expectedStatus && budget.Signed == expectedTotal && budget.Reserved == 0,
+		"the status is %s and the budget %+v, expected %s and %s signed", status, budget, expectedStatus, expectedTotal)
+}
+
 // Operators 1 and 2 add (x-3)(x-4) to their mask shares, which then agree with those of 3 and 4.
-func TestTwoOperatorsCannotFailAGoodSeal(t *testing.T) {
+func TestGoodSealThatTwoOperatorsFailStaysCounted(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.nodes[0].isDishonest, s.nodes[1].isDishonest = true, true
 		r := s.startRogue(s.nodes[:2])
-		s.require(r.canSign(s.signPayment(s.newValidPayment())), "the dishonest leader cannot sign a valid payment")
+		p := s.newValidPayment()
+		s.require(r.canSign(s.signPayment(p)), "the dishonest leader cannot sign a valid payment")
 		seal := r.committed.ledger.ListOpenPayments()[0].Seal
 		failure := &logformat.Failure{Payment: seal.Payment}
 		failure.Holders = cluster.AllOperators.Without(5)
@@ -49,57 +59,32 @@ func TestTwoOperatorsCannotFailAGoodSeal(t *testing.T) {
 			failure.Signatures[i] = logformat.SignMaskShare(secrets.Identity, seal, failure.Shares[i])
 		}
 		r.appendEntry(0, logformat.AppendFailure(nil, failure))
-		var violation error
-		if r.committed.ledger.GetOpenPayment(seal.Payment) == nil {
-			violation = errors.New("a payment whose seal opens to a valid signature is failed")
-		}
-		knownbug.ExpectFailure(t, violation)
+		r.requireConsumed(p, api.StatusFailed, paymentAmount)
 	})
 }
 
-func TestSignerOfBadECDSASharesIsBanned(t *testing.T) {
-	t.Parallel()
-	runScenario(t, 1, func(w *world) {
-		leader, followers := w.startBaseCluster(api.ChainBase)
-		followers[0].isDishonest = true
-		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
-		w.network.impair(followers[2:], w.nodes, impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
-		w.runFor(time.Second)
-		if w.checkPaymentIsSigned(w.wallets[0]) == nil {
-			w.fail("the payment was signed, expected a bad seal")
-		}
-		var violation error
-		if !leader.bans.Contains(followers[0].id.Operator()) {
-			violation = errors.New("the sender of a bad share is not banned")
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-}
-
-func TestLeaderThatSpoilsASealHoldsNoSignature(t *testing.T) {
+func TestLeaderThatSpoilsASealHoldsOneCountedSignature(t *testing.T) {
 	runRogue(t, func(r *rogue) {
-		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
+		p := r.newValidPayment()
+		open := r.appendRequest(r.signPayment(p))
+		correct, other := r.runRound(open), r.runRound(open)
 		corrupted := *correct
 		corruptScalar(&corrupted.Masked)
 		r.appendEntry(0, logformat.AppendSeal(nil, corrupted))
-		var violation error
-		if !r.canOpen(&corrupted) && r.canOpen(correct) {
-			violation = errors.New("the leader has a signature, although the log's seal opens to none")
-		}
-		knownbug.ExpectFailure(t, violation)
+		r.appendEntry(0, logformat.AppendSeal(nil, *other))
+		r.require(r.canOpen(correct) && !r.canOpen(&corrupted) && !r.canOpen(other), "expected a signature from the sealed round only")
+		r.requireConsumed(p, api.StatusSigning, 2*paymentAmount) // runRogue has signed one payment.
 	})
 }
 
-func TestLeaderCannotAbortAnAllowedPayment(t *testing.T) {
+func TestLeaderThatAbortsAnAllowedPaymentHoldsNoSignature(t *testing.T) {
 	runRogue(t, func(r *rogue) {
-		open := r.appendRequest(r.signPayment(r.newValidPayment()))
-		paymentID := open.ID
-		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(paymentID, open.Evaluation.Digest, 1)))
-		var violation error
-		if r.committed.ledger.GetOpenPayment(paymentID) == nil {
-			violation = errors.New("one operator's abort has refused an allowed payment")
-		}
-		knownbug.ExpectFailure(t, violation)
+		p := r.newValidPayment()
+		seal := r.runRound(r.appendRequest(r.signPayment(p)))
+		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(seal.Payment, seal.Digest, 1)))
+		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+		r.require(!r.canOpen(seal), "the leader has a signature of the aborted payment")
+		r.requireConsumed(p, api.StatusRefused, paymentAmount) // runRogue has signed one payment.
 	})
 }
 

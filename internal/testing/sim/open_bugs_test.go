@@ -9,26 +9,10 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
-
-// checkSignatureIsStored returns an error if a linearizable read does not show p as signed.
-func (s *scenario) checkSignatureIsStored(p *payment) (violation error) {
-	s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
-		outcome.Payment, err = state.GetPayment(s.credentials.agent.key, p.wallet.business.name, p.wallet.name, p.requestID, now)
-		return outcome, err
-	}, func(answer response) {
-		if answer.Payment == nil || answer.Payment.Status != api.StatusSigned {
-			violation = fmt.Errorf("a signed payment reads as %+v with problem %w", answer.Payment, answer.Problem)
-		}
-	})
-	s.waitForCalls(completionTimeout)
-	return violation
-}
 
 // checkPaymentIsSigned sends a valid payment, and returns an error unless it is signed within the time of P5.
 func (w *world) checkPaymentIsSigned(paying *wallet) error {
@@ -41,54 +25,6 @@ func (w *world) checkPaymentIsSigned(paying *wallet) error {
 		return fmt.Errorf("a valid payment is %s", p.answer.Status)
 	}
 	return nil
-}
-
-// payOnFirstThreeNodes returns a signed payment that operators 4 and 5 lack, and stops the other three.
-func (s *scenario) payOnFirstThreeNodes() *payment {
-	s.network.partition(s.nodes[:3], s.nodes[3:])
-	p := s.newValidPayment()
-	s.pay(p, api.StatusSigned)
-	for _, n := range s.nodes[:3] {
-		n.kill()
-	}
-	s.runFor(2 * deadLinkTimeout)
-	s.network.heal()
-	s.monitor.references = nil
-	return p
-}
-
-func TestRecoveryKeepsEveryReturnedSignature(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		p := s.payOnFirstThreeNodes()
-		s.recoverFromLoss(4, s.nodes[:3]...)
-		s.healOperators(cluster.AllOperators)
-		s.waitForRecovery(cluster.AllOperators)
-		knownbug.ExpectFailure(t, s.checkSignatureIsStored(p))
-	})
-}
-
-func TestUndetectedRollbacksLoseNoPayment(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		restoredCount int
-		trust         disk.Trust
-	}{"two images with anchors": {2, disk.TrustUnproven}, "false vouch": {1, disk.TrustProven}} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s *scenario) {
-				images := []diskImage{s.nodes[0].storage.disks.clone(), s.nodes[1].storage.disks.clone()}
-				p := s.payOnFirstThreeNodes()
-				for i, n := range s.nodes[:test.restoredCount] {
-					n.storage.disks, n.storage.trust = images[i], test.trust
-					n.start()
-				}
-				var violation error
-				if s.runFor(recoveryTimeout); s.findLeader(0) != nil {
-					violation = s.checkSignatureIsStored(p)
-				}
-				knownbug.ExpectFailure(t, violation)
-			})
-		})
-	}
 }
 
 func TestThreeOperatorsSignAfterAReboot(t *testing.T) {

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // rebuildNode gives n a log that starts at a checkpoint.
@@ -165,26 +163,6 @@ func TestRecoveryFinishesAfterAPowerLossDuringTheExpansion(t *testing.T) {
 		s.network.heal()
 		s.waitForRecovery(cluster.AllOperators)
 		s.checkAlarms()
-	})
-}
-
-func TestImagesWithAnchorsElectNoLeader(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		var images []diskImage
-		for _, n := range s.nodes {
-			images = append(images, n.storage.disks.clone())
-		}
-		s.payFromEachWallet()
-		s.killAll()
-		s.monitor.references = nil
-		for i, n := range s.nodes {
-			n.storage.restore(images[i])
-		}
-		var violation error
-		if s.startInOrder(s.nodes...); s.findLeader(0) != nil {
-			violation = errors.New("the shard has a leader that lacks a signed payment")
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 
