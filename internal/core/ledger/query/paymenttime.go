@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math/bits"
 	"sort"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -12,13 +11,9 @@ import (
 // The time filters of a list apply to a payment's DecidedAt, but events are ordered by the time at which its
 // signature was recorded. That is less than MaxUnindexedDelay later, unless an outage fell between the two. For
 // each minute with such a payment, the ledger stores the time of the last record, so a list knows where to start.
-// Entries before version 3 have no such index. An outage is a gap in the events, so a list also skips gaps.
 
-// maxSkippedGapCount is the number of equal parts of MaxUnindexedDelay. Each part starts at an event.
-const maxSkippedGapCount = 3
-
-// getFilterTime returns the time of a final payment's event for the filters. A delayed payment that no list would
-// find by its DecidedAt keeps the event's time. Adjacent periods then still hold it once.
+// getFilterTime returns the time of a final payment's event for the filters. A delayed payment from before entry version 3
+// is not in that index, so it keeps the event's time. Adjacent periods then still hold it once.
 func (q *paymentQuery) getFilterTime(b *state.Business, event *record.Event) int64 {
 	decidedAt := event.Payment.DecidedAt
 	if !event.IsDelayedPayment() || q.isTooOld(decidedAt) == q.isTooOld(event.Time) && q.isTooNew(decidedAt) == q.isTooNew(event.Time) {
@@ -27,27 +22,10 @@ func (q *paymentQuery) getFilterTime(b *state.Business, event *record.Event) int
 	if _, isIndexed := q.store.Get(q.store.MakeDelayKey(b, event.Payment)); isIndexed {
 		return decidedAt
 	}
-	q.spend(maxSkippedGapCount*bits.Len64(b.EventCount)*pointReadCost, 0)
-	if event.Time > addUnindexedDelay(&q.store, b, decidedAt) {
-		return event.Time
-	}
-	return decidedAt
+	return event.Time
 }
 
-// addUnindexedDelay returns LogTime plus MaxUnindexedDelay and the skipped gaps in b's events. It is monotonic in LogTime.
-func addUnindexedDelay(s *state.Store, b *state.Business, logTime int64) int64 {
-	for range maxSkippedGapCount {
-		if count := countEventsUntil(s, b, logTime); count < b.EventCount {
-			if next, _ := s.LoadEvent(b, count+1); next != nil {
-				logTime = next.Time
-			}
-		}
-		logTime += record.MaxUnindexedDelay / maxSkippedGapCount
-	}
-	return logTime
-}
-
-// countEventsUntil returns the number of b's events whose time is at most LogTime.
+// countEventsUntil returns the number of b's events whose time is at most logTime.
 func countEventsUntil(s *state.Store, b *state.Business, logTime int64) uint64 {
 	return uint64(sort.Search(int(b.EventCount), func(index int) bool {
 		event, _ := s.LoadEvent(b, uint64(index+1))
@@ -57,7 +35,7 @@ func countEventsUntil(s *state.Store, b *state.Business, logTime int64) uint64 {
 
 // findLastRecordTime returns an upper bound on the event times of b's payments whose filter time is at most until.
 func findLastRecordTime(s *state.Store, b *state.Business, until int64) int64 {
-	bound := addUnindexedDelay(s, b, until)
+	bound := until + record.MaxUnindexedDelay
 	s.Scan(s.MakeBusinessKey(state.PrefixDelayedRecord, b.Number), nil, false, func(key, value []byte) bool {
 		return int64(state.ReadSerial(key))*record.DelayIndexInterval <= until &&
 			s.DecodeValue(key, value, func(d *codec.Decoder) { bound = max(bound, int64(d.ReadUvarint())) })
