@@ -45,6 +45,7 @@ var requestItemLimits = map[string]itemLimit{
 	"approvers":    {maxLength: MaxApprovers},
 	"approvals":    {maxLength: MaxApprovalTiers},
 	"wallets":      {maxLength: MaxWalletsPerRequest},
+	"payments":     {maxLength: MaxLostPayments},
 	"agents":       {maxLength: MaxAgents, total: creationLimit},
 	"agent_expiry": {maxLength: MaxAgents, total: creationLimit},
 	"payees":       {maxLength: MaxPayees, total: creationLimit},

@@ -197,7 +197,7 @@ paths:
         - name: kind
           in: query
           description: Only changes of this kind. It cannot be combined with `wallet`.
-          schema: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent]}
+          schema: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation]}
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -356,6 +356,28 @@ paths:
       description: The body is empty. Lifting the freeze is a policy change, and needs the quorum.
       responses:
         "200": {$ref: "#/components/responses/WalletPolicy"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/reconciliations:
+    parameters:
+      - $ref: "#/components/parameters/business"
+    post:
+      operationId: reconcile
+      tags: [businesses]
+      summary: List the payments that a recovery has lost (admins)
+      description: >
+        The business must be frozen. Each payment counts against the caps, once for each `transaction_id`, and its request ID
+        is never signed again. A recovery's freeze can be lifted once a list without `has_more` has taken effect.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
+      responses:
+        "200":
+          description: The list is in effect.
+          headers: {Cuvane-Receipt: {$ref: "#/components/headers/Receipt"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReconciliationResult"}}}
+        "202": {$ref: "#/components/responses/PendingChange"}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -919,11 +941,12 @@ components:
       required: [id, kind, sent_by, required, time]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
-        kind: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent]}
+        kind: {type: string, enum: [business_policy, wallet_policy, create_wallets, withdrawal, close_wallet, rotate_agent, reconciliation]}
         wallet: {$ref: "#/components/schemas/ID"}
         business_policy: {$ref: "#/components/schemas/BusinessPolicy"}
         wallet_policy: {$ref: "#/components/schemas/WalletPolicy"}
         wallets: {type: array, items: {$ref: "#/components/schemas/NewWallet"}}
+        reconciliation: {$ref: "#/components/schemas/Reconciliation"}
         rotation: {$ref: "#/components/schemas/AgentRotation"}
         request_id: {$ref: "#/components/schemas/ID"}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
@@ -932,7 +955,7 @@ components:
           description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` is then empty.
         lost_since:
           $ref: "#/components/schemas/Time"
-          description: On a recovery's freeze. Payments and changes from then on may be missing. It is in 1970 if the start of the loss is unknown.
+          description: On a recovery's freeze. The operators' estimate of when the loss began, or in 1970 if they have none.
         obsolete: {type: boolean, description: "In the list of pending changes, a rotation that takes no vote under its wallets' current policies."}
         sent_by: {$ref: "#/components/schemas/Keys"}
         required: {type: integer}
@@ -957,6 +980,41 @@ components:
       properties:
         id: {$ref: "#/components/schemas/ID"}
         frozen: {type: boolean}
+    Reconciliation:
+      type: object
+      additionalProperties: false
+      required: [policy_version, payments]
+      properties:
+        policy_version:
+          $ref: "#/components/schemas/Version"
+          description: The current version of the business policy.
+        payments: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/LostPayment"}}
+        has_more: {type: boolean, description: The list continues in another part.}
+        previous:
+          $ref: "#/components/schemas/Hash"
+          description: The change ID of the previous part, which must be in effect or have the caller's vote.
+        count_only_listed: {type: boolean, description: "In the last part, waives the budget's `unreconciled`."}
+    ReconciliationResult:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/Hash"}
+    LostPayment:
+      type: object
+      additionalProperties: false
+      required: [wallet, request_id, payee, amount]
+      description: A withdrawal has an `amount` of zero and no `fee`.
+      properties:
+        wallet: {$ref: "#/components/schemas/ID"}
+        request_id: {$ref: "#/components/schemas/ID"}
+        payee: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        fee: {type: integer, minimum: 0, description: In lamports or wei.}
+        transaction_id: {$ref: "#/components/schemas/TransactionID"}
+    TransactionID:
+      type: string
+      description: The chain's ID of a transaction, or the wallet's signature of it. It is base58 on Solana, and `0x` and hex on Base.
     AgentRotation:
       type: object
       additionalProperties: false
@@ -1033,6 +1091,11 @@ components:
         daily_cap: {$ref: "#/components/schemas/Amount"}
         signed: {$ref: "#/components/schemas/Amount"}
         reserved: {$ref: "#/components/schemas/Amount"}
+        unreconciled:
+          $ref: "#/components/schemas/Amount"
+          description: >
+            For a business, from a recovery until its reconciliation. It sums the payments that were open at the recovery
+            or that a dropped log sealed, which the reconciliation will count whether or not it lists them.
         business_frozen: {type: boolean, description: "No payment is signed, whatever the caps leave."}
         remaining:
           $ref: "#/components/schemas/Amount"
@@ -1144,6 +1207,11 @@ components:
           type: object
           description: For an open payment, outside events. The ID of each current approver's latest decision, by its key.
           additionalProperties: {$ref: "#/components/schemas/Hash"}
+        before_recovery: {type: boolean, description: "On a refusal. A log that a later recovery lost may have signed this request ID, so it has no receipt. Treat it like `failed`."}
+        lost_transaction_ids:
+          type: array
+          description: Only in lists of payments. What reconciliations have listed for this request ID.
+          items: {$ref: "#/components/schemas/TransactionID"}
         may_have_other_signature: {type: boolean, description: Only in lists of payments. A log that a recovery dropped may have signed this request ID too.}
         latest_timestamp: {type: integer, format: int64, description: "For an `approved` payment, outside lists and events. The timestamp of the `PUT` that completes it must exceed this."}
         created_at: {$ref: "#/components/schemas/Time"}

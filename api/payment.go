@@ -102,6 +102,11 @@ type Payment struct {
 	// MayHaveOtherSignature is set only in lists of payments. It says that a log which a recovery has dropped may have
 	// signed this request ID too.
 	MayHaveOtherSignature bool `json:"may_have_other_signature,omitzero"`
+	// IsBeforeRecovery is set in StatusRefused. It says that a log which a later recovery has lost may have signed this
+	// request ID, so the refusal has no receipt.
+	IsBeforeRecovery bool `json:"before_recovery,omitzero"`
+	// LostTransactionIDs is set only in lists of payments. It holds what reconciliations have listed for this request ID.
+	LostTransactionIDs []TransactionID `json:"lost_transaction_ids,omitempty"`
 	// LatestTimestamp is set in StatusApproved, except in lists and events. Only a PUT whose HeaderTimestamp
 	// exceeds it completes the payment.
 	LatestTimestamp int64 `json:"latest_timestamp,omitzero"`

@@ -95,11 +95,12 @@ const (
 	ChangeWithdrawal     ChangeKind = "withdrawal"
 	ChangeCloseWallet    ChangeKind = "close_wallet"
 	ChangeRotateAgent    ChangeKind = "rotate_agent"
+	ChangeReconciliation ChangeKind = "reconciliation"
 )
 
 // Change is an admin change that is pending or has taken effect. It is also the body of a 202
 // response to an admin call. Kind selects at most one of BusinessPolicy, WalletPolicy, Wallets, Rotation,
-// and Withdrawal with its RequestID.
+// Reconciliation, and Withdrawal with its RequestID.
 type Change struct {
 	ID             Hash            `json:"id"`
 	Kind           ChangeKind      `json:"kind"`
@@ -108,6 +109,7 @@ type Change struct {
 	WalletPolicy   *WalletPolicy   `json:"wallet_policy,omitzero"`
 	Wallets        []NewWallet     `json:"wallets,omitempty"`
 	Rotation       *AgentRotation  `json:"rotation,omitzero"`
+	Reconciliation *Reconciliation `json:"reconciliation,omitzero"`
 	RequestID      string          `json:"request_id,omitzero"`
 	Withdrawal     *Withdrawal     `json:"withdrawal,omitzero"`
 	SentBy         []Key           `json:"sent_by"`
@@ -116,8 +118,8 @@ type Change struct {
 	Cause Hash `json:"cause,omitzero"`
 	// IsObsolete marks, in the list of pending changes, a rotation that takes no vote under its wallets' current policies.
 	IsObsolete bool `json:"obsolete,omitzero"`
-	// LostSince is set on a recovery's freeze. Payments and changes from then on may be missing. It is in 1970 if the
-	// start of the loss is unknown.
+	// LostSince is set on a recovery's freeze. It is the operators' estimate of when the loss began, or in 1970 if
+	// they have none.
 	LostSince time.Time `json:"lost_since,omitzero"`
 	// Time is when the change was first sent, if it is pending, or else when it took effect.
 	Time time.Time `json:"time"`

@@ -75,6 +75,9 @@ type Budget struct {
 	Reserved Amount  `json:"reserved"`
 	// IsBusinessFrozen says that no payment is signed, whatever the caps leave.
 	IsBusinessFrozen bool `json:"business_frozen,omitzero"`
+	// Unreconciled is set for a business from a recovery until its reconciliation. It sums the payments that were open at
+	// the recovery or that a dropped log sealed, which the reconciliation will count whether or not it lists them.
+	Unreconciled *Amount `json:"unreconciled,omitzero"`
 
 	// The fields below are set only for a wallet.
 

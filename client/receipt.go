@@ -18,6 +18,9 @@ var errInvalidReceipt = errors.New("the answer has no valid receipt")
 // return a payment counts as an admin change.
 func (c *Client) verifyReceipt(request *call, answer *response, result any) (err error) {
 	switch payment, isPayment := result.(*api.Payment); {
+	case isPayment && payment.Status == api.StatusRefused && payment.IsBeforeRecovery:
+		//guard:effect I1 TestRefusalBeforeARecoveryIsAnUnknownOutcome
+		convertRefusalBeforeRecovery(payment)
 	case isPayment && payment.Status == api.StatusRefused:
 		err = c.verifyPaymentLeaf(request, answer, payment, api.HashRefusalLeaf)
 	case isPayment && payment.Status == api.StatusSigned && request.needsSealReceipt:

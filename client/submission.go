@@ -38,17 +38,12 @@ type submission struct {
 // matchesPayment reports whether payment makes the transfer that s asks for, with any bytes.
 func (s *submission) matchesPayment(payment *api.Payment) bool {
 	switch {
-	case isLostPayment(payment):
+	case payment.HasUnknownOutcome():
 		return true
 	case s.withdrawal == nil || payment.Withdrawal == nil:
 		return payment.Intent == s.Intent && payment.Withdrawal == s.withdrawal
 	}
 	return payment.Intent == s.Intent && payment.Withdrawal.Units == s.withdrawal.Units
-}
-
-// isLostPayment reports whether payment stands for one that the cluster has lost, and so may lack its intent.
-func isLostPayment(payment *api.Payment) bool {
-	return payment.Status == api.StatusFailed && payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown
 }
 
 // repetition says why fresh bytes may avoid a submission's error.

@@ -93,7 +93,7 @@ func (w *Wallet) ResumePayment(ctx context.Context, requestID string, intent api
 // checkAgentPayment returns a request_id_conflict problem unless payment is an agent's and has intent.
 func checkAgentPayment(payment *api.Payment, intent api.Intent) error {
 	switch {
-	case isLostPayment(payment):
+	case payment.HasUnknownOutcome():
 	case payment.Withdrawal != nil:
 		return api.NewProblem(api.ProblemRequestIDConflict, "request ID %q belongs to a withdrawal", payment.RequestID)
 	case payment.Intent != intent:

@@ -81,6 +81,7 @@ func newRecoverApproveCommand() *cobra.Command {
 	outputFile := command.Flags().StringP("output", "o", "", "the approval's `file`")
 	bannedNumbers := command.Flags().IntSlice("ban", nil, "the `operator` that forked the log; its reports must be left out")
 	previousFiles := command.Flags().StringArray("previous", nil, "an approval `file` of an earlier recovery that no report shows; repeatable")
+	allowedFiles := command.Flags().StringArray("allow-out-of-range", nil, "a report `file` whose term above 2^32 or future recovery time is true; repeatable")
 	requireFlags(command, "output")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
 		var banned cluster.OperatorSet
@@ -93,6 +94,13 @@ func newRecoverApproveCommand() *cobra.Command {
 		reports, err := recovery.ReadFiles[recovery.Report](paths)
 		if err != nil {
 			return err
+		}
+		for _, path := range *allowedFiles {
+			index := slices.Index(paths, path)
+			if index < 0 {
+				return fmt.Errorf("--allow-out-of-range is %q: expected one of the reports %q", path, paths)
+			}
+			reports[index].AllowsOutOfRange = true
 		}
 		previous, err := recovery.ReadFiles[recovery.SignedPlan](*previousFiles)
 		if err != nil {
@@ -119,10 +127,13 @@ func newRecoverApproveCommand() *cobra.Command {
 
 func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
-	var unknownStartShards, missedRecoveryShards []cluster.Shard
+	var unknownStartShards, missedRecoveryShards, holdingShards []cluster.Shard
 	for _, plan := range approval.Plans {
 		if plan.HasMissedRecovery {
 			missedRecoveryShards = append(missedRecoveryShards, plan.Shard)
+		}
+		if plan.HoldsSeals && len(plan.Seals.Committed) > 0 {
+			holdingShards = append(holdingShards, plan.Shard)
 		}
 		if plan.HasUnknownStart() {
 			unknownStartShards = append(unknownStartShards, plan.Shard)
@@ -144,8 +155,11 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 		fmt.Fprintf(output, "The logs of shards %v lack an earlier recovery, so their loss starts no later than that recovery's.\n", missedRecoveryShards)
 	}
 	if len(unknownStartShards) > 0 {
-		fmt.Fprintf(output, "The start of the loss is unknown in shards %v: every earlier refusal becomes outcome_unknown and counts against the caps.\n", unknownStartShards)
+		fmt.Fprintf(output, "The start of the loss is unknown in shards %v: their admins must compare all earlier payments with the chain.\n", unknownStartShards)
 		fmt.Fprintln(output, "  Include a report from each side of a fork, and pass --ban only for an operator that may have forked the log.")
+	}
+	if len(holdingShards) > 0 {
+		fmt.Fprintf(output, "A log without a report may have signed payments in shards %v, so their unrecorded signatures are withheld until the admins reconcile.\n", holdingShards)
 	}
 	if len(approval.LaggingNodes) > 0 {
 		fmt.Fprintf(output, "The data of nodes %v ends before a source's log begins, or is incomplete. Like empty nodes, they cannot join without --copy-from.\n", approval.LaggingNodes)
@@ -161,7 +175,7 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 func printForkPlan(output io.Writer, plan recovery.Plan) {
 	fmt.Fprintf(output, "Shard %d has forked, and continues from the log of node %s. Nodes %v keep their replicas.\n", plan.Shard, plan.GetSourceNode(), plan.Fork.Kept)
 	if plan.Fork.MayLosePayments {
-		fmt.Fprintln(output, "  A dropped side may have signed payments, so the shard's businesses are frozen.")
+		fmt.Fprintf(output, "  A dropped side may have signed payments, so the shard's businesses are frozen. The plan lists %d of its payments.\n", len(plan.Seals.Dropped))
 	} else {
 		fmt.Fprintln(output, "  No dropped side can have signed a payment.")
 	}
@@ -190,10 +204,10 @@ func newRecoverApplyCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), "Start the node once all nodes with data have run apply.")
 		}
 		for _, path := range result.DroppedPaymentFiles {
-			fmt.Fprintf(command.OutOrStdout(), "Tell the businesses to treat the payments in %s as paid.\n", path)
+			fmt.Fprintf(command.OutOrStdout(), "Send each business its lines of %s, for `cuvane business reconcile`.\n", path)
 		}
 		if len(result.PartlyListedShards) > 0 {
-			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v was damaged, so the lists of dropped payments can lack signed ones. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
+			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v is damaged or has too many payments, so the plan lacks some that were signed. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
 		}
 		return nil
 	})

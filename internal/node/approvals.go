@@ -78,19 +78,22 @@ func ReadStoredApproval(path string, manifest *cluster.Manifest) (approval Store
 	if approval.ClusterID == (api.Hash{}) || len(approval.Plans) == 0 {
 		return approval, false, errors.New("cluster_id or plans is missing")
 	}
-	// The signed statement is the compact file with a null signature. With the own ID in it, a valid signature
-	// distinguishes a damaged cluster_id from that of another cluster.
+	// With the own ID in the statement, a valid signature distinguishes a damaged cluster_id from that of another cluster.
 	ownID := api.Hash(manifest.ComputeClusterID())
-	statement := strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1)
-	statement = strings.Replace(statement, `"signature":"`+base64.StdEncoding.EncodeToString(approval.Signature)+`"`, `"signature":null`, 1)
+	statement := ExtractApprovalStatement(strings.Replace(compact.String(), approval.ClusterID.String(), ownID.String(), 1), approval.Signature)
 	isValid := len(approval.Signature) == ed25519.SignatureSize &&
-		manifest.VerifyStatement(approval.Operator, []byte(statement), [ed25519.SignatureSize]byte(approval.Signature))
+		manifest.VerifyStatement(approval.Operator, statement, [ed25519.SignatureSize]byte(approval.Signature))
 	isOwn = approval.ClusterID == ownID
 	//guard:reject I8 TestAppliedRecoveryTimesAreTheLatestOfTheOwnCluster
 	if isOwn != isValid {
 		return approval, false, fmt.Errorf("the signature on the file is invalid for its cluster_id %s", approval.ClusterID)
 	}
 	return approval, isOwn, nil
+}
+
+// ExtractApprovalStatement returns the signed bytes of an approval: its compact JSON with a null signature.
+func ExtractApprovalStatement(compactText string, signature []byte) []byte {
+	return []byte(strings.Replace(compactText, `"signature":"`+base64.StdEncoding.EncodeToString(signature)+`"`, `"signature":null`, 1))
 }
 
 // ListApprovalFiles returns the paths that start with file and infix. ignoredPaths holds those that do not end in .json,

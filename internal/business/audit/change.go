@@ -51,6 +51,8 @@ func (v *versions[T]) add(next *T, number uint64, logTime int64) error {
 type policyHistory struct {
 	business versions[policy.Business]
 	wallets  map[string]*walletHistory
+	// consumedVersions holds, for each request ID that a recovery or a reconciliation has consumed, the business's version then.
+	consumedVersions map[requestName]uint64
 }
 
 type walletHistory struct {
@@ -181,6 +183,8 @@ func (h *policyHistory) deriveChange(request *logformat.Request) *api.Change {
 		return &api.Change{Kind: api.ChangeWithdrawal, Wallet: request.Wallet, RequestID: request.RequestID, Withdrawal: request.Withdrawal}
 	case logformat.CloseWallet:
 		return &api.Change{Kind: api.ChangeCloseWallet, Wallet: request.Wallet}
+	case logformat.ReconcileBusiness:
+		return &api.Change{Kind: api.ChangeReconciliation, Reconciliation: request.Reconciliation}
 	case logformat.RotateAgent:
 		return &api.Change{Kind: api.ChangeRotateAgent, Rotation: request.Rotation}
 	case logformat.FreezeBusiness, logformat.FreezeWallet:
@@ -214,6 +218,8 @@ func (h *policyHistory) apply(change *api.Change, logTime int64) error {
 		return h.business.add(policy.NewBusiness(change.BusinessPolicy), change.BusinessPolicy.Version, logTime)
 	case len(h.business) == 0:
 		return errors.New("the first change does not create the business")
+	case change.Kind == api.ChangeReconciliation:
+		return h.applyReconciliation(change.Reconciliation)
 	case change.Kind != api.ChangeCreateWallets && h.wallets[change.Wallet] == nil:
 		return fmt.Errorf("wallet %q was never created", change.Wallet)
 	case change.Kind == api.ChangeWithdrawal:

@@ -14,6 +14,9 @@ import (
 )
 
 func (v *verifier) checkPayment(record *record.Payment) (*api.Payment, error) {
+	if record.IsLost() {
+		return v.checkLostPayment(record)
+	}
 	wallet, address := v.policies.wallets[record.Wallet], v.addresses[record.Wallet]
 	if wallet == nil || address.Chain != wallet.chain {
 		return nil, fmt.Errorf("wallet %.160q was never created, or has no address on its chain in the export", record.Wallet)
@@ -92,6 +95,9 @@ func (v *verifier) checkSealedPayment(record *record.Payment, payment *api.Payme
 	}
 	if !record.Signers.IsQuorum() {
 		return fmt.Errorf("its signers are %v, expected three operators", payment.Signers)
+	}
+	if err := v.policies.checkNotConsumed(record); err != nil {
+		return err
 	}
 	if record.Withdrawal != nil {
 		return v.checkWithdrawal(record, payment.Transaction, business, address)

@@ -27,7 +27,7 @@ type exportedAddress struct {
 // each other on a slow link, so the sizes of the previous responses limit the concurrency.
 type addressCache struct {
 	getWallet func(ctx context.Context, walletID string) (*api.Wallet, error)
-	// addresses has the zero address for an approver, who may not read wallets.
+	// addresses has the zero address for an approver, who may not read wallets, and for a wallet that a recovery has lost.
 	addresses   map[string]exportedAddress
 	concurrency int
 }
@@ -67,7 +67,7 @@ func (c *addressCache) fetchAddresses(ctx context.Context, walletIDs []string) (
 	for i, walletID := range walletIDs {
 		readers.Go(func() (err error) {
 			wallets[i], err = c.getWallet(ctx, walletID)
-			if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemForbidden {
+			if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.ProblemForbidden || problem.Code == api.ProblemNotFound) {
 				wallets[i], err = &api.Wallet{}, nil
 			}
 			return err

@@ -75,6 +75,9 @@ func newListCommand() *cobra.Command {
 }
 
 func formatStatus(payment *api.Payment) string {
+	if payment.Status == api.StatusRefused && payment.IsBeforeRecovery {
+		return "refused before a recovery: may be paid"
+	}
 	if payment.Reason != nil {
 		return string(payment.Status) + ": " + string(payment.Reason.Code)
 	}

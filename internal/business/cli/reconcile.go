@@ -1,56 +1,93 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 )
 
-func newReconcileCommand() *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
-		Use: "reconcile", Short: "After a recovery, state that the lost payments are known; it needs the admin quorum",
-		Long: `After a recovery, state that the agents' records have been compared with the chain. Until the
-admin quorum has done so, the business takes no payment and no other business policy.
+type reconcileOptions struct{ isConfirmed, countsOnlyListed bool }
 
-The command sends the frozen policy unchanged, as the next version. The business stays frozen.`,
-		Args: cobra.NoArgs,
+func newReconcileCommand() *cobra.Command {
+	var options reconcileOptions
+	command := &cobra.Command{
+		Use: "reconcile [FILE...]", Short: "After a recovery, list the payments that it has lost; it needs the admin quorum",
+		Long: `After a recovery, list the payments and withdrawals that it has lost. Each counts against the caps, and
+its request ID is never signed again. The freeze can be lifted once the admin quorum has sent a list,
+which may be empty. Further lists can follow while the business is frozen.
+
+A FILE is an operator's dropped-payments file, or has one JSON object for each transaction:
+
+  {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID"}
+
+fee, in lamports or wei, and transaction_id are optional. The amount of a withdrawal is "0".`,
+		Example: "  cuvane business reconcile lost.jsonl dropped-payments-3-1200.jsonl",
+		Args:    cobra.ArbitraryArgs,
 	}
-	addYesFlag(command, &isConfirmed)
-	return defineRemote(command, func(s *session, _ []string) error { return s.reconcileBusiness(isConfirmed) })
+	addYesFlag(command, &options.isConfirmed)
+	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
+		"do not count the unlisted payments that were open at the recovery, or that operators reported")
+	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
-func (s *session) reconcileBusiness(isConfirmed bool) error {
+func (s *session) reconcileBusiness(paths []string, options reconcileOptions) error {
+	payments, otherCount, err := readLostPayments(s.business, paths)
+	if err != nil {
+		return err
+	}
 	current, err := s.client.GetBusiness(s.ctx, s.business)
 	if err != nil {
 		return err
 	}
-	freeze, err := review.FindRecoveryFreeze(s.ctx, s.client, s.business)
+	budget, err := s.client.GetBusinessBudget(s.ctx, s.business)
 	if err != nil {
 		return err
 	}
-	if freeze == nil || freeze.BusinessPolicy.Version != current.Version {
+	if budget.Unreconciled == nil && len(payments) == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
 	}
-	// The admin signs the whole policy, and one node supplied it.
-	text, err := policyfile.Format(current)
-	if err != nil {
+	list := api.Reconciliation{PolicyVersion: current.Version, Payments: payments, CountsOnlyListed: options.countsOnlyListed}
+	s.printContext(review.FormatReconciliation(&list) + "\n")
+	if otherCount > 0 {
+		s.printContext(fmt.Sprintf("%d lines of other businesses are left out.\n", otherCount))
+	}
+	if budget.Unreconciled != nil && *budget.Unreconciled > 0 {
+		s.printContext(fmt.Sprintf("Payments of %s were open at the recovery, or sealed in a dropped log. Their request IDs are consumed.\n"+
+			"They count against the caps whether or not they are listed, except with --count-only-listed.\n\n", formatDollars(*budget.Unreconciled)))
+	}
+	if err := s.warnOfRecovery(); err != nil {
 		return err
 	}
-	s.printContext(text + review.FormatRecoveryWarning(freeze))
-	if err := s.warnOfChangedAddresses(); err != nil {
+	if err := s.confirm(options.isConfirmed, fmt.Sprintf("Are these %d payments all that the agents' records and the chain show as lost?", len(payments))); err != nil {
 		return err
 	}
-	if err := s.confirm(isConfirmed, "Are the agents stopped, and their records compared with the chain?"); err != nil {
-		return err
+	return s.printOutcome(s.sendReconciliation(list), current,
+		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
+}
+
+// sendReconciliation sends list in parts of at most api.MaxLostPayments, and returns the result of the last one. It sorts
+// the payments, so that admins whose files differ in order send the same parts.
+func (s *session) sendReconciliation(list api.Reconciliation) error {
+	slices.SortFunc(list.Payments, api.CompareLostPayments)
+	for len(list.Payments) > api.MaxLostPayments {
+		part := api.Reconciliation{PolicyVersion: list.PolicyVersion, Payments: list.Payments[:api.MaxLostPayments], HasMore: true, Previous: list.Previous}
+		id, err := s.client.Reconcile(s.ctx, s.business, part)
+		if pending, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
+			id = pending.Change.ID
+			s.printMessage("The list has several parts, which other admins sign in order: %v", err)
+		} else if err != nil {
+			return err
+		}
+		list.Payments, list.Previous = list.Payments[api.MaxLostPayments:], id
 	}
-	current.Version++
-	applied, err := s.client.PutBusiness(s.ctx, s.business, *current)
-	return s.printOutcome(err, applied, "Business %s is reconciled and still frozen. "+
-		"Send each lost payment and withdrawal once more, so that its request ID is never signed again, and then run `cuvane unfreeze --all`.", s.business)
+	_, err := s.client.Reconcile(s.ctx, s.business, list)
+	return err
 }
 
 // warnOfRecovery prints a warning if the business is frozen because its operators lost data.

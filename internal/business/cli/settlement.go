@@ -47,7 +47,7 @@ func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL str
 	}
 	var unknownCount atomic.Int64
 	err = export.write(settlementHeader, func(ctx context.Context, transfer *settlement.Transfer) ([]string, error) {
-		if transfer.Wallet == (api.Address{}) {
+		if transfer.Wallet == (api.Address{}) && !transfer.Payment.HasUnknownOutcome() {
 			return nil, &exitError{exitForbidden, errors.New("settlement needs the wallets' addresses: use an admin's or an agent's key")}
 		}
 		result, err := checker.CheckTransfer(ctx, transfer)

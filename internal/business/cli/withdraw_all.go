@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
-	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -19,22 +17,16 @@ import (
 // payment's quantity, so that a repeated command resumes it.
 func (s *session) resolveAllUnits(wallet *client.Wallet, walletID, requestID string, options *withdrawOptions) (api.Units, error) {
 	payment, err := wallet.GetPayment(s.ctx, requestID, 0)
+	if err == nil && payment.HasUnknownOutcome() {
+		return api.Units{}, getVerdict(payment)
+	}
 	if err == nil && payment.Withdrawal != nil {
 		return payment.Withdrawal.Units, nil
 	}
 	if problem, ok := errors.AsType[*api.Problem](err); err != nil && (!ok || problem.Code != api.ProblemNotFound) {
 		return api.Units{}, err
 	}
-	units, err := s.fetchWithdrawableUnits(walletID, wallet.Address(), options)
-	if err == nil {
-		return units, nil
-	}
-	freeze, freezeErr := review.FindRecoveryFreeze(s.ctx, s.client, s.business)
-	if freeze == nil {
-		return api.Units{}, cmp.Or(freezeErr, err)
-	}
-	s.printMessage("During a recovery's freeze a withdrawal only uses up its request ID, so --all stands for 1 unit: %v", err)
-	return api.NewUnits(1), nil
+	return s.fetchWithdrawableUnits(walletID, wallet.Address(), options)
 }
 
 // fetchWithdrawableUnits returns the wallet's balance less the fee, or an error if that is not positive.

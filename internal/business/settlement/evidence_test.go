@@ -169,6 +169,10 @@ func (c constantChecker) checkTransfer(context.Context, *Transfer) (Result, erro
 	return Result{Outcome: Outcome(c)}, nil
 }
 
+func (constantChecker) isTransactionSettled(context.Context, api.TransactionID) (bool, error) {
+	return true, nil
+}
+
 func TestPaymentThatMayHaveAnotherSignatureIsSettledOrUnknown(t *testing.T) {
 	payment := newPayment(solanaTransfer, must(solanachain.BuildTransfer(solanaTransfer, solanachain.BuildOptions{})), 0)
 	payment.MayHaveOtherSignature = true

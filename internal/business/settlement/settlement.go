@@ -56,6 +56,8 @@ func newExecutionResult(transactionID string, hasSucceeded bool) Result {
 
 type chainChecker interface {
 	checkTransfer(ctx context.Context, transfer *Transfer) (Result, error)
+	// isTransactionSettled reports whether the transaction id has succeeded in a finalized block.
+	isTransactionSettled(ctx context.Context, id api.TransactionID) (bool, error)
 }
 
 // Checker holds the caches of one run. Payments with different [GroupKey] values may be checked concurrently.
@@ -83,12 +85,20 @@ func NewChecker(ctx context.Context, manifest *cluster.Manifest, solanaURL, base
 
 // CheckTransfer returns an error if the server does not answer. An error in its answer gives Unknown.
 func (c *Checker) CheckTransfer(ctx context.Context, transfer *Transfer) (Result, error) {
+	stored, err := c.checkStoredTransfer(ctx, transfer)
+	if err != nil {
+		return stored, err
+	}
+	return c.addLostTransactions(ctx, transfer.Payment, stored)
+}
+
+func (c *Checker) checkStoredTransfer(ctx context.Context, transfer *Transfer) (Result, error) {
 	checker := c.chains[transfer.Wallet.Chain]
 	switch {
 	case transfer.Payment.Status == api.StatusSigning:
 		return newResult(Open, "the cluster is signing the payment"), nil
-	case hasLostOutcome(transfer.Payment):
-		return newResult(Unknown, "the cluster lost data, and may have signed other bytes than the stored ones; compare the agent's record with the chain"), nil
+	case transfer.Payment.HasUnknownOutcome():
+		return newResult(Unknown, "the cluster lost data, and may have signed this request ID with other bytes; compare the agent's record with the chain"), nil
 	case !mayHaveSignature(transfer.Payment):
 		return Result{Outcome: Unsigned}, nil
 	case checker == nil:

@@ -42,16 +42,10 @@ func mayHaveSignature(payment *api.Payment) bool {
 	return payment.Status == api.StatusSigned || payment.Status == api.StatusFailed
 }
 
-// hasLostOutcome reports whether payment may have been signed, with any bytes, in a part of the log that a recovery lost.
-// Its stored bytes may be invalid.
-func hasLostOutcome(payment *api.Payment) bool {
-	return payment.Reason != nil && payment.Reason.Code == api.ReasonOutcomeUnknown
-}
-
 // DecodeTransfer describes a payment of wallet, which may be zero if the result is not for a Checker.
 func DecodeTransfer(payment *api.Payment, wallet api.Address) (*Transfer, error) {
 	transfer := &Transfer{Payment: payment, Wallet: wallet}
-	if !mayHaveSignature(payment) || hasLostOutcome(payment) {
+	if !mayHaveSignature(payment) || payment.HasUnknownOutcome() { // The latter's stored bytes may be invalid.
 		return transfer, nil
 	}
 	decode := transfer.decodeSolana

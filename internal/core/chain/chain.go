@@ -69,6 +69,8 @@ type Chain interface {
 	DerivePayload(transaction []byte) ([]byte, error)
 	// VerifySignature reports whether the chain accepts signature for transaction from address.
 	VerifySignature(address api.Address, transaction, signature []byte) bool
+	// DeriveTransactionID returns the ID of a signed transaction whose fee the wallet pays. For any other, the result is no ID.
+	DeriveTransactionID(transaction, signature []byte) api.TransactionID
 	// Compact appends a lossless short form of any byte string to destination, leaving out what
 	// transfer and requestID determine. The result is a stored format.
 	Compact(destination, transaction []byte, transfer Transfer, requestID string) []byte

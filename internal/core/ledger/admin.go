@@ -78,6 +78,8 @@ func newChange(request *logformat.Request) *record.Change {
 		return record.NewChange(api.ChangeCloseWallet, request.Business, request.Wallet, nil)
 	case logformat.RotateAgent:
 		return record.NewRotationChange(request.Business, request.Rotation)
+	case logformat.ReconcileBusiness:
+		return record.NewReconciliationChange(request.Business, request.Reconciliation)
 	default:
 		return record.NewCreationChange(request.Business, request.Wallets)
 	}
@@ -108,7 +110,7 @@ func (l *Ledger) applyFreezeAll(freeze logformat.FreezeAll) {
 	}
 	if l.hasRule(rule.UnknownOutcomes) {
 		//guard:effect I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.endReservationsAfterLoss()
+		l.endReservations()
 		l.markUnfinishedWallets()
 	}
 }
@@ -125,6 +127,8 @@ func (l *Ledger) describeChangeInEffect(b *state.Business, request *logformat.Re
 		return Outcome{Withdrawal: request.Withdrawal}
 	case logformat.RotateAgent:
 		return Outcome{Rotation: request.Rotation}
+	case logformat.ReconcileBusiness:
+		return Outcome{Reconciliation: &api.ReconciliationResult{ID: newChange(request).ID}}
 	case logformat.CreateWallets:
 		return l.describeCreation(b, request)
 	default:

@@ -188,8 +188,8 @@ func TestFreezeAll(t *testing.T) {
 	f.apply(f.signFreezeAll(1, 2, 7))
 	f.expect(f.reserve("a", 1), "signing")
 	f.apply(f.signFreezeAll(2, 2, 7))
-	f.expect(f.reserve("b", 1), "outcome_unknown")
-	f.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false })
+	f.expect(f.reserve("b", 1), reconciliationRequired)
+	f.reconcileAndUnfreeze()
 	f.apply(f.signFreezeAll(2, 2, 7))
 	f.expect(f.reserve("c", 1), "signing")
 }

@@ -76,6 +76,8 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 		l.applyFreezeAll(*command)
 	case *logformat.Renumbering:
 		l.acceptRecoveryNonce(logformat.FreezeAll(*command), command.AppendStatement(nil, l.store.ClusterID, l.store.Shard))
+	case *logformat.Recovery:
+		l.applyRecovery(command)
 	case *logformat.Divergence:
 		l.applyDivergence(command)
 	case *logformat.Checkpoint:

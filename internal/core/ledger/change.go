@@ -28,6 +28,8 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 		l.grantWithdrawal(b, w, l.store.DescribeChange(c, l.meta.Head.Time))
 	case api.ChangeCloseWallet:
 		l.closeWallet(b, w, c.ID)
+	case api.ChangeReconciliation:
+		l.reconcileBusiness(b, l.store.DescribeChange(c, l.meta.Head.Time))
 	case api.ChangeRotateAgent:
 		l.rotateAgent(b, l.store.DescribeChange(c, l.meta.Head.Time))
 	}
@@ -35,7 +37,7 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 	// name.
 	isPolicy := c.Kind == api.ChangeBusinessPolicy || c.Kind == api.ChangeWalletPolicy
 	l.removeProposals(b, func(p *record.Proposal) bool {
-		return p.ID == c.ID || isPolicy && p.Kind == c.Kind && p.Wallet == c.Wallet
+		return p.ID == c.ID || isPolicy && p.Kind == c.Kind && p.Wallet == c.Wallet || c.Kind == api.ChangeBusinessPolicy && p.Kind == api.ChangeReconciliation
 	})
 	l.store.SaveAdminState(b)
 }

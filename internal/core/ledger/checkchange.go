@@ -37,6 +37,8 @@ func (l *Ledger) checkChangeByKind(request *logformat.Request) state.ChangeCheck
 		return l.checkWithdrawal(request)
 	case logformat.CloseWallet:
 		return l.checkClosure(request)
+	case logformat.ReconcileBusiness:
+		return l.checkReconciliation(request)
 	case logformat.RotateAgent:
 		return l.checkRotation(request)
 	default:
@@ -98,7 +100,7 @@ func (l *Ledger) checkBusinessPolicy(request *logformat.Request) state.ChangeChe
 	if problem := l.store.CheckNoPendingRefusals(b); problem != nil && !document.Frozen {
 		return state.ChangeCheck{Problem: problem, Business: b}
 	}
-	return state.ChangeCheck{Problem: cmp.Or(checkDependencies(&b.AdminState, document), l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen)), Business: b}
+	return state.ChangeCheck{Problem: cmp.Or(l.checkReconciled(b, document), checkDependencies(&b.AdminState, document), l.checkFreezeOrder(b, request, b.Policy.Version, b.Policy.Frozen)), Business: b}
 }
 
 func (l *Ledger) checkWalletPolicy(request *logformat.Request) state.ChangeCheck {

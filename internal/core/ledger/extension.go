@@ -46,7 +46,7 @@ func (l *Ledger) NewExtensionCheck() (*ExtensionCheck, error) {
 	}
 	c.missingHead.Index, c.missingHead.Hash = l.GetComparableHead()
 	for p := range l.index.byID.All() {
-		if p.Phase == record.PhaseSealed {
+		if p.Phase.HasSeal() {
 			c.missingSeals[hashSeal(p.Business.Number, p.Record)] = true
 		}
 	}

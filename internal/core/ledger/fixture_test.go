@@ -138,6 +138,8 @@ type fixture struct {
 	entries    [][]byte
 	now        int64
 	timestamp  int64
+	// entryVersion, unless it is zero, replaces the version of each entry.
+	entryVersion logformat.EntryVersion
 }
 
 func openLedger(diskState disk.State, observer Observer, cacheSize int) *Ledger {
@@ -184,6 +186,9 @@ func (f *fixture) apply(commands []byte) { f.applyEntry(logformat.EncodeEntry(f.
 
 func (f *fixture) applyEntry(entry []byte) {
 	f.t.Helper()
+	if f.entryVersion != 0 && len(entry) > 0 {
+		entry[0] = byte(f.entryVersion)
+	}
 	f.recorder, f.entries = recorder{outcomes: make(map[[64]byte]Outcome)}, append(f.entries, entry)
 	f.check(f.Apply(uint64(len(f.entries)), entry))
 	if f.mirror == nil {

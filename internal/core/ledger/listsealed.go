@@ -1,53 +1,103 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // SealedPayment is a payment for which a signature may exist.
 type SealedPayment struct {
-	Business  string     `json:"business"`
-	Wallet    string     `json:"wallet"`
-	RequestID string     `json:"request_id"`
-	Intent    api.Intent `json:"intent"`
-	SealedAt  time.Time  `json:"sealed_at"`
+	Business     string     `json:"business"`
+	Wallet       string     `json:"wallet"`
+	RequestID    string     `json:"request_id"`
+	Intent       api.Intent `json:"intent"`
+	SealedAt     time.Time  `json:"sealed_at"`
+	SealID       api.Hash   `json:"seal_id"`
+	Fee          uint64     `json:"fee,omitzero"`
+	IsWithdrawal bool       `json:"withdrawal,omitzero"`
+}
+
+// MakeDroppedSeal returns p as a logformat.Recovery lists it.
+func (p *SealedPayment) MakeDroppedSeal() logformat.DroppedSeal {
+	seal := logformat.DroppedSeal{ID: p.SealID, Business: p.Business, Wallet: p.Wallet, RequestID: p.RequestID, Payee: p.Intent.Payee}
+	if !p.IsWithdrawal {
+		seal.Amount, seal.Fee = p.Intent.Amount, p.Fee
+	}
+	return seal
+}
+
+func describeSealedPayment(p *Payment) SealedPayment {
+	r := &p.Record
+	return SealedPayment{p.Business.ID, r.Wallet, r.RequestID, r.Intent, record.ConvertTime(r.DecidedAt), getSealID(p), readFee(p, r.EvaluatedAt), !r.UsesBudget()}
+}
+
+// readFee reads the fee, which a final record lacks, from p's transaction as of logTime. It returns zero for an invalid one.
+func readFee(p *Payment, logTime int64) uint64 {
+	if accepted, reason := p.Wallet.Chain.Check(p.Transaction, p.Wallet.MakeTransfer(&p.Record.Intent), getWidestLimits(logTime)); reason == nil {
+		return accepted.Fee
+	}
+	return 0
+}
+
+// getWidestLimits accepts each transaction that any policy can have accepted at now.
+func getWidestLimits(now int64) chain.Limits {
+	return chain.Limits{MaxFeeLamports: math.MaxUint64, MaxFeeWei: math.MaxUint64, MaxValidity: math.MaxInt64, Now: now}
+}
+
+// ListOpenSeals returns the IDs of the seals whose signature is not recorded.
+func (l *Ledger) ListOpenSeals() (ids []api.Hash) {
+	for _, p := range l.ListOpenPayments() {
+		if p.Phase.HasSeal() {
+			ids = append(ids, getSealID(p))
+		}
+	}
+	return ids
 }
 
 // ListSealedPayments flushes, and returns every payment that was sealed after the entry at index, oldest
 // first. A seal records its time and not its index, so the list can start with a few earlier payments.
-func (l *Ledger) ListSealedPayments(index uint64) ([]SealedPayment, error) {
+// It stops once it has more than maxCount that were evaluated after index.
+func (l *Ledger) ListSealedPayments(index uint64, maxCount int) ([]SealedPayment, error) {
 	if err := l.Flush(); err != nil {
 		return nil, err
 	}
 	var payments []SealedPayment
 	// StartTime is the latest known log time that is not after that of index.
 	var startTime int64
-	addRecord := func(b *state.Business, record *record.Payment) {
-		if record.EvaluationIndex <= index {
-			startTime = max(startTime, record.EvaluatedAt)
+	laterCount := 0
+	addRecord := func(r *record.Payment, restorePayment func() *Payment) {
+		if r.EvaluationIndex <= index {
+			startTime = max(startTime, r.EvaluatedAt)
+		} else if r.Signers != 0 {
+			laterCount++
 		}
-		if record.Signers != 0 {
-			payments = append(payments, SealedPayment{b.ID, record.Wallet, record.RequestID, record.Intent, time.UnixMilli(record.DecidedAt).UTC()})
+		if r.Signers != 0 {
+			payments = append(payments, describeSealedPayment(restorePayment()))
 		}
 	}
 	for _, open := range l.ListOpenPayments() {
-		addRecord(open.Business, &open.Record)
+		addRecord(&open.Record, func() *Payment { return open })
 	}
 	for number := uint32(1); number <= l.meta.BusinessCount && l.store.Err == nil; number++ {
 		l.TrimCaches()
 		b := l.store.LoadBusinessByNumber(number)
 		l.store.Scan(l.store.MakeBusinessKey(state.PrefixEvent, number), nil, true, func(key, value []byte) bool {
 			var event record.Event
-			if b == nil || !l.store.DecodeValue(key, value, event.Read) || event.Time < startTime {
+			if b == nil || !l.store.DecodeValue(key, value, event.Read) || event.Time < startTime || laterCount > maxCount {
 				return false
 			}
-			if event.Payment != nil {
-				addRecord(b, event.Payment)
+			if event.Payment == nil {
+				return true
+			}
+			if w := l.store.LoadWallet(b, event.Payment.Wallet); w != nil {
+				addRecord(event.Payment, func() *Payment { return l.store.RestorePayment(b, w, event.Payment) })
 			}
 			return true
 		})
@@ -96,36 +146,4 @@ func (l *Ledger) FindLastEvaluationTime(index uint64) (logTime int64) {
 		}
 	}
 	return logTime
-}
-
-// FindFirstRefusalTime returns a lower bound on the log time of each refusal, and of each open payment's seal, in an
-// entry after index. minTime must be at most the log time at index. GetError reports a failed read.
-func (l *Ledger) FindFirstRefusalTime(index, minTime uint64) uint64 {
-	logTime := l.meta.Head.Time + 1
-	for p := range l.index.byID.All() {
-		if p.Phase == record.PhaseSealed && uint64(p.Record.DecidedAt) >= minTime {
-			//guard:effect I3 TestFirstRefusalTimeExcludesOnlyEarlierEvaluations
-			logTime = min(logTime, p.Record.DecidedAt)
-		}
-	}
-	for number := uint32(1); number <= l.meta.BusinessCount; number++ {
-		l.TrimCaches()
-		b := l.store.LoadBusinessByNumber(number)
-		if b == nil {
-			break
-		}
-		for event := l.loadUnsignedSince(b, b.LastUnsigned, minTime); event != nil; event = l.loadUnsignedSince(b, event.Links.InBusiness, minTime) {
-			if event.IsRefusal() && mayBeRefusedAfter(event.Payment, index) {
-				logTime = min(logTime, event.Time)
-			}
-		}
-	}
-	return uint64(logTime)
-}
-
-// mayBeRefusedAfter reports whether r's refusal can be in an entry after index. Only an evaluation stores its index.
-func mayBeRefusedAfter(r *record.Payment, index uint64) bool {
-	laterCodes := []api.ReasonCode{api.ReasonApprovalRejected, api.ReasonCanceled, api.ReasonExpired, api.ReasonSignerDisagreement}
-	//guard:reject I10 TestFirstRefusalTimeExcludesOnlyEarlierEvaluations
-	return r.EvaluationIndex > index || slices.Contains(laterCodes, r.Refusal.Code)
 }

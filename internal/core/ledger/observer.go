@@ -69,6 +69,7 @@ type Outcome struct {
 	WalletPolicy   *api.WalletPolicy
 	Withdrawal     *api.Withdrawal
 	Rotation       *api.AgentRotation
+	Reconciliation *api.ReconciliationResult
 	// Pending is a change that waits for more admins.
 	Pending *api.Change
 	Wallets []api.Wallet

@@ -85,7 +85,7 @@ func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored
 		RequestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, stored.RequestID),
 	}
 	l.store.SetEvaluation(p, request, payload)
-	if stored.Phase == record.PhaseSealed {
+	if stored.Phase.HasSeal() {
 		p.Seal = &logformat.Seal{
 			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.Seal.R, Masked: stored.Seal.Masked,
 		}

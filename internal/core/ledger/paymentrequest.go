@@ -45,8 +45,14 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 		return s, answer{problem: state.NewForbidden(request.Key, request.Business)}, true
 	}
 	if p == nil {
+		if problem := l.checkNoDataLoss(b, request.RequestID); problem != nil {
+			return s, answer{problem: problem}, true
+		}
 		problem := checkPayable(w, &request.Intent)
 		return s, answer{problem: problem, isPermanent: true}, problem != nil
+	}
+	if a = l.resolveAfterRecovery(p); a != (answer{}) {
+		return s, a, true
 	}
 	if mayExpire {
 		l.expireIfOverdue(p)

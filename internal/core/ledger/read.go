@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
@@ -35,9 +36,13 @@ func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64)
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
-	return &api.Budget{
+	budget := &api.Budget{
 		Day: policy.FormatDay(now), DailyCap: b.Policy.DailyCap, Signed: b.Signed.Get(now), Reserved: b.Reserved, IsBusinessFrozen: b.Policy.Frozen,
-	}, nil
+	}
+	if l.awaitsReconciliation(b) {
+		budget.Unreconciled = new(api.Amount(b.Fields.GetUint(record.TagDoubtfulAmount)))
+	}
+	return budget, l.store.Err
 }
 
 // GetWallet returns a wallet to its agents and the admins.

@@ -32,6 +32,10 @@ func (l *Ledger) LookUpVerdict(key *peerproto.VerdictKey) (leaf api.Hash, found 
 	if p.Record.Status != api.StatusRefused {
 		return leaf, false, nil
 	}
+	//guard:reject I3 TestRefusalBeforeARecoveryIsNoProof
+	if p.IsBeforeRecovery {
+		return leaf, false, nil
+	}
 	return api.HashRefusalLeaf(b.ID, p.Describe()), true, nil
 }
 

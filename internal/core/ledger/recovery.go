@@ -1,54 +1,24 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
-	"github.com/cuvane/cuvane/internal/core/policy"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
-// awaitsReconciliation reports whether b's policy is the freeze of a recovery, which is the only
-// policy without a sender.
-func awaitsReconciliation(b *state.Business) bool { return b != nil && len(b.Senders) == 0 }
+// A recovery's entry has a FreezeAll, which ends the reservations, and a Recovery, which decides the unrecorded seals.
+// It has no stamp, so it charges nothing: each request ID that another log may have signed is doubtful until the admins'
+// reconciliation. journal/reconciliation-list.md has the design.
 
-// checkReconciliation returns a problem if request must stay out of the log because a recovery may
-// have lost payments of its business. Each payment of an agent that still runs would end with an unknown
-// outcome, and a policy could lift the freeze without any admin knowing of the loss. The admins end this
-// state by sending the frozen policy unchanged, as the next version.
-//
-// Apply does not make this check, so the verdict on a log entry does not depend on it.
-func (l *Ledger) checkReconciliation(request *logformat.Request) *api.Problem {
-	b := l.store.LoadBusiness(request.Business)
-	switch {
-	case !awaitsReconciliation(b):
-		return nil
-	case request.Kind == logformat.PutPayment || request.Kind == logformat.PutWithdrawal:
-		return api.NewProblem(api.ProblemReconciliationRequired,
-			"business %q is frozen after a loss of data, and request ID %q may have been signed before it: "+
-				"check the chain before you send this payment again, under any request ID", b.ID, request.RequestID)
-	case request.Kind == logformat.PutBusiness && !isReconciliation(b, request.BusinessPolicy):
-		return api.NewProblem(api.ProblemReconciliationRequired,
-			"business %q is frozen after a loss of data, and lost payments can be paid twice: compare the agents' records "+
-				"with the chain, then run `cuvane business reconcile` or send the current policy unchanged as version %d",
-			b.ID, b.Policy.Version+1)
-	}
-	return nil
-}
-
-func isReconciliation(b *state.Business, document *api.BusinessPolicy) bool {
-	expected := *b.Policy.BusinessPolicy
-	expected.Version++
-	return policy.HashBusiness(document) == policy.HashBusiness(&expected)
-}
-
-// mayHaveLostPayments reports whether b has been frozen ever since a recovery. Any of its unsealed request IDs
-// may then have a signature that only the lost entries held, so none is signed or refused.
+// mayHaveLostPayments reports whether b has been frozen ever since a recovery. Any of its unused request IDs may then have
+// a signature that only a lost log held.
 func (l *Ledger) mayHaveLostPayments(b *state.Business) bool {
 	if !b.Policy.Frozen {
 		return false
@@ -61,6 +31,8 @@ func (l *Ledger) mayHaveLostPayments(b *state.Business) bool {
 func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.BusinessPolicy) {
 	if c.FreezeAll != nil && l.hasRule(rule.UnknownOutcomes) {
 		l.store.Set(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number), nil)
+		//guard:effect I3 TestEachRecoveryNeedsItsOwnReconciliation
+		l.setBusinessField(b, record.TagIsReconciled, 0)
 	} else if !next.Frozen && b.Policy != nil && l.mayHaveLostPayments(b) {
 		l.store.Delete(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number))
 		// These votes may belong to a lost withdrawal, so they must not count toward one that is signed.
@@ -69,93 +41,144 @@ func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.B
 	}
 }
 
-// deriveDataLosses runs at the switch to entry version 3, and puts the freezes of earlier recoveries under its rules.
-func (l *Ledger) deriveDataLosses() {
-	for number := range l.meta.BusinessCount {
-		b := l.store.LoadBusinessByNumber(number + 1)
-		if b == nil || !b.Policy.Frozen {
-			continue
-		}
-		if freeze := l.findFirstRecoveryFreeze(b); freeze != nil {
-			l.store.Set(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number), nil)
-			l.scheduleSupersession(b, uint64(freeze.Time))
-			l.meta.Losses = []record.DataLoss{{StartTime: uint64(l.meta.Head.Time)}} // Each such freeze gets its own time as LostSince.
-		}
-	}
-	l.endReservationsAfterLoss()
+func (l *Ledger) setBusinessField(b *state.Business, tag codec.FieldTag, value uint64) {
+	b.Fields = b.Fields.WithUint(tag, value)
+	l.markBusinessDirty(b)
 }
 
-// findFirstRecoveryFreeze returns the earliest freeze of a recovery since b was last unfrozen, or nil.
-func (l *Ledger) findFirstRecoveryFreeze(b *state.Business) (freeze *record.Event) {
-	for sequence := b.LastChangeByKind[slices.Index(record.ChangeKinds[:], api.ChangeBusinessPolicy)]; sequence != 0; {
-		event, _ := l.store.LoadEvent(b, sequence)
-		if event == nil {
-			break
-		}
-		if change := l.store.DescribeChange(event.Change, event.Time); change == nil || !change.BusinessPolicy.Frozen {
-			break
-		}
-		if sequence = event.Links.InSubset; event.Change.FreezeAll != nil {
-			freeze = event
-		}
+// checkNoDataLoss returns a problem if a lost log may have signed requestID, which has no payment in this one.
+func (l *Ledger) checkNoDataLoss(b *state.Business, requestID string) *api.Problem {
+	//guard:reject I3 TestAgentsLeaveNoRecordUntilTheUnfreeze
+	if l.hasRule(rule.Reconciliations) && l.mayHaveLostPayments(b) {
+		return newReconciliationRequired(b, requestID)
 	}
-	return freeze
+	return nil
 }
 
-// endReservationsAfterLoss makes each reserved payment of a business with mayHaveLostPayments overdue, so that the next
-// entry with a stamp ends it before any command. A recovery's own entry has no stamp, and would charge the payments
-// to the day of the last surviving entry.
-func (l *Ledger) endReservationsAfterLoss() {
-	for _, entry := range l.deadlines {
-		if p := entry.payment; l.mayHaveLostPayments(p.Business) {
-			p.Record.ExpiresAt, p.ApprovalDeadline = l.meta.Head.Time, l.meta.Head.Time
-			l.markPaymentDirty(p)
-		}
-	}
-	l.updateDeadlines(nil)
+func newReconciliationRequired(b *state.Business, requestID string) *api.Problem {
+	return api.NewProblem(api.ProblemReconciliationRequired,
+		"business %q is frozen after a loss of data, and request ID %q may have been signed before it: "+
+			"repeat it once the admins have lifted the freeze, and check the chain before you use another request ID", b.ID, requestID)
 }
 
-// markOutcomeUnknown treats a detached, unsealed payment as one whose signature is not known, so that no other
-// request ID can have its bytes.
-func (l *Ledger) markOutcomeUnknown(p *Payment) {
-	r, w, now := &p.Record, p.Wallet, l.meta.Head.Time
-	r.Status, r.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
-	r.PolicyVersion = state.GetPolicyVersion(p.Business, w)
-	if p.ID == 0 { // No evaluation has reached its bytes.
-		c := candidate{business: p.Business, wallet: w, intent: &r.Intent, requestID: r.RequestID, transaction: p.Transaction}
-		transfer := w.MakeTransfer(&r.Intent)
-		if r.Withdrawal != nil {
-			transfer = chain.NewWithdrawalTransfer(w.Address, r.Withdrawal)
-		}
-		v := l.checkTransfer(c, transfer, getWidestLimits(now))
-		if p.PayloadKey, p.TransactionTerms = v.payloadKey, v.TransactionTerms; p.PayloadKey != (state.IndexKey{}) {
-			recordPayloadKey(&l.store, w)
+// resolveAfterRecovery returns the answer to every PUT of p's request ID, whatever its intent and bytes, or else the zero
+// answer. The request may repeat what another log signed, so a conflict would wrongly deny it.
+func (l *Ledger) resolveAfterRecovery(p *Payment) answer {
+	switch {
+	case p.Phase == record.PhaseHeld:
+		return answer{problem: newReconciliationRequired(p.Business, p.Record.RequestID), isPermanent: true}
+	case p.IsBeforeRecovery || p.Record.HasUnknownOutcome() && l.hasRule(rule.Reconciliations):
+		return answer{payment: p}
+	}
+	return answer{}
+}
+
+// endReservations follows a FreezeAll. A lost log may have signed any reserved payment.
+func (l *Ledger) endReservations() {
+	if !l.hasRule(rule.Reconciliations) {
+		l.endReservationsAfterLoss()
+		return
+	}
+	for _, p := range l.ListOpenPayments() {
+		if p.Phase.IsReserved() {
+			p.Record.Fields = p.Record.Fields.WithUint(record.TagIsChargedLater, 1)
+			l.endDoubtfulPayment(p)
 		}
 	}
 }
 
-// getWidestLimits accepts each transaction that any policy of the lost entries can have accepted at now.
-func getWidestLimits(now int64) chain.Limits {
-	return chain.Limits{MaxFeeLamports: math.MaxUint64, MaxFeeWei: math.MaxUint64, MaxValidity: math.MaxInt64, Now: now}
-}
-
-// chargeUnknownOutcome counts a payment of markOutcomeUnknown in full against the caps of its wallet and its business,
-// because the lost entries may have raised any limit.
-func (l *Ledger) chargeUnknownOutcome(p *Payment) {
+// endDoubtfulPayment ends an open payment whose signature only another log can have.
+func (l *Ledger) endDoubtfulPayment(p *Payment) {
+	r := l.loadLostRequest(p.Business, p.Record.Wallet, p.Record.RequestID, p.Record.Intent.Payee)
 	if p.Record.UsesBudget() {
+		r.Open, r.SealedAt = record.Cost{Amount: uint64(p.Record.Intent.Amount), Fee: p.Fee}, p.Record.DecidedAt
 		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.chargePayment(p)
+		l.saveDoubtfulRequest(r, 0)
+	}
+	l.endWithUnknownOutcome(p)
+}
+
+// isSignedForThisEntry reports whether index is that of the entry being applied, and cluster.Threshold operators signed statement.
+func (l *Ledger) isSignedForThisEntry(index uint64, statement []byte, signatures *[cluster.OperatorCount][64]byte) bool {
+	signerCount := 0
+	for operator := range cluster.AllOperators.All() {
+		if l.store.Manifest.VerifyStatement(operator, statement, signatures[operator-1]) {
+			signerCount++
+		}
+	}
+	//guard:require I1 TestRecoveryNeedsThreeSignaturesAndItsIndex
+	return index == l.meta.Head.Index && signerCount >= cluster.Threshold
+}
+
+func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
+	if !l.isSignedForThisEntry(recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures) {
+		return
+	}
+	l.meta.Losses = append(l.meta.Losses, record.DataLoss{StartTime: recovery.LossTime, SequenceOffset: l.meta.SequenceOffset})
+	for number := range l.meta.BusinessCount {
+		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
+			l.setBusinessField(b, record.TagRecoveryIndex, recovery.Index)
+			//guard:effect I3 TestRefusalBeforeARecoveryIsNoProof
+			l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
+		}
+	}
+	isCommitted := make(map[api.Hash]bool)
+	for _, id := range recovery.CommittedSeals {
+		isCommitted[id] = true
+	}
+	for _, seal := range recovery.DroppedSeals {
+		isCommitted[seal.ID] = true
+	}
+	for _, p := range l.ListOpenPayments() {
+		switch {
+		case p.Phase != record.PhaseSealed:
+		//guard:reject I3 TestUncommittedSealIsNeverOpened
+		case !isCommitted[getSealID(p)]:
+			l.endDoubtfulPayment(p)
+		//guard:reject I3 TestHeldSealOpensUnlessTheListNamesIt
+		case recovery.HoldsSeals:
+			l.releasePayment(p)
+			l.enterPhase(p, record.PhaseHeld)
+		}
+	}
+	for i := range recovery.DroppedSeals {
+		//guard:effect I3 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
+		l.applyDroppedSeal(&recovery.DroppedSeals[i])
 	}
 }
 
-// failLostWithdrawal uses up the request ID of a withdrawal that is authorized while mayHaveLostPayments. It takes
-// no transaction, because a client may be unable to build one once the lost transaction has moved the funds.
-func (l *Ledger) failLostWithdrawal(b *state.Business, w *state.Wallet, change *api.Change) {
-	request := &logformat.Request{Key: change.SentBy[len(change.SentBy)-1], RequestID: change.RequestID}
-	l.applyVerdict(l.newWithdrawalPayment(b, w, change.Withdrawal, request), request, &verdict{})
+func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
+	b := l.store.LoadBusiness(seal.Business)
+	if b == nil {
+		return
+	}
+	r := l.loadLostRequest(b, seal.Wallet, seal.RequestID, seal.Payee)
+	if r.isOwnTransaction(seal.ID[:]) || slices.Contains(r.SealIDs, seal.ID) {
+		return
+	}
+	if r.payment == nil {
+		l.consumeRequestID(r, seal.Amount, codec.Fields("").WithUint(record.TagIsChargedLater, 1))
+	} else if r.payment.Phase != record.PhaseFinal {
+		//guard:effect I3 TestSealOfARequestIDThatADroppedLogSealedIsNeverOpened
+		l.endRivalPayment(r)
+	}
+	previousAmount := r.ComputeUncharged().Amount
+	r.Dropped, r.SealIDs = r.Dropped.Add(record.Cost{Amount: uint64(seal.Amount), Fee: seal.Fee}), appendWithinLimit(r.SealIDs, seal.ID)
+	l.saveDoubtfulRequest(r, previousAmount)
 }
 
-// isLostWithdrawal reports whether failLostWithdrawal made p.
-func isLostWithdrawal(p *Payment) bool {
-	return p.Record.Status == api.StatusFailed && len(p.Transaction) == 0
+// getSealID returns the first 32 bytes of the signature that p's seal gives. A failed payment's record lacks them, so
+// it has a hash of that record instead.
+func getSealID(p *Payment) (id api.Hash) {
+	switch {
+	case p.Seal != nil:
+		// An ECDSA signature lacks the point's first byte.
+		point := scheme.GetByChain(p.Wallet.ChainID).GetNoncePoint(p.Seal.R)
+		copy(id[:], point[max(0, len(point)-len(id)):])
+	case len(p.Record.Signature) > 0:
+		copy(id[:], p.Record.Signature)
+	default:
+		id = hashSeal(p.Business.Number, p.Record)
+	}
+	return id
 }

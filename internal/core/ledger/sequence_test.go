@@ -2,9 +2,13 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +30,7 @@ func (f *fixture) readEventsAfter(cursor uint64) (events []api.Event, next uint6
 // followRecoveries returns the cursor of a consumer of several ledgers, each of which continues the same backup and is then lost.
 func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64) {
 	t.Helper()
-	for recoveryCount, paymentCount := range []int{5, 3, 1} {
+	for recoveryCount, editCount := range []int{5, 3, 1} {
 		f := newFixture(t)
 		prepareBackup(f)
 		survivingCount := f.GetAuditHead("acme").Count
@@ -35,14 +39,13 @@ func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64
 		} else {
 			f.apply(f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now).Add(time.Duration(recoveryCount)*time.Second))))
 		}
-		for i := range paymentCount {
-			requestID := fmt.Sprint("above-limit-", i)
-			f.call(agent1, "PUT", "/wallets/w/payments/"+requestID, f.newPayment("w", requestID, 0, 1_000_000))
+		for range editCount {
+			f.expect(f.editWallet(func(*api.WalletPolicy) {}), "ok")
 		}
-		expectedCount := paymentCount
+		expectedCount := editCount
 		if recoveryCount > 0 {
 			f.expectCursorConflict(cursor)
-			cursor, expectedCount = 0, int(survivingCount)+1+paymentCount
+			cursor, expectedCount = 0, int(survivingCount)+1+editCount
 		}
 		var events []api.Event
 		events, cursor = f.readEventsAfter(cursor)
@@ -104,4 +107,98 @@ func TestCursorAfterALostLargeNonceIsAConflict(t *testing.T) {
 	_, cursor := lost.readEventsAfter(0)
 	recovered.apply(recovered.signFreezeAll(2, 2, recovered.ChooseFreezeNonce(2, time.UnixMilli(recovered.now))))
 	recovered.expectCursorConflict(cursor)
+}
+
+func (f *fixture) expectCursorConflict(cursor uint64) {
+	f.t.Helper()
+	_, err := f.openLister(admin1.key).ListEvents(cursor, 1)
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if !isProblem || problem.Code != api.ProblemVersionConflict || !strings.Contains(problem.Detail, "after=0,") {
+		f.t.Errorf("ListEvents(%d) = %v, expected a conflict that names after=0", cursor, err)
+	}
+}
+
+func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
+	f := newFixture(t)
+	var earlier []api.Event
+	for i := range 3 {
+		f.reserve(fmt.Sprint("refused-", i), 1_000_000)
+		events, _ := f.readEventsAfter(0)
+		for position, event := range events {
+			later, _ := f.readEventsAfter(event.Sequence)
+			expectEqual(t, "later events", len(later), len(events)-position-1)
+		}
+		earlier = append(earlier, events...)
+		f.recoverShard(logformat.Recovery{LossTime: uint64(f.now)})
+		for _, event := range earlier {
+			f.expectCursorConflict(event.Sequence)
+			f.expectCursorConflict(event.Sequence + 100)
+		}
+		// This cursor is from a recovery that the log does not have.
+		f.expectCursorConflict(f.meta.SequenceOffset - 1000)
+	}
+}
+
+func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
+	f := newFixture(t)
+	for _, lossTime := range []uint64{2000, 1000, 3000} {
+		f.recoverShard(logformat.Recovery{LossTime: lossTime})
+	}
+	var lossTimes []int64
+	events, _ := f.readEventsAfter(0)
+	for _, event := range events {
+		if event.Change != nil && !event.Change.LostSince.IsZero() {
+			lossTimes = append(lossTimes, event.Change.LostSince.UnixMilli())
+		}
+	}
+	expectEqual(t, "lost_since", fmt.Sprint(lossTimes), "[2000 1000 3000]")
+}
+
+func TestOnlySurvivingEventsRepeatAfterARecovery(t *testing.T) {
+	encodeEvents := func(f *fixture) (encoded []string) {
+		events, _ := f.readEventsAfter(0)
+		for _, event := range events {
+			encoded = append(encoded, encodeDeduplicationKey(event))
+		}
+		return encoded
+	}
+	lost, recovered := newFixture(t), newFixture(t)
+	surviving := encodeEvents(recovered)
+	lost.expect(lost.finish(lost.reserve("order", 1)), "signed")
+	lost.expect(lost.call(admin1, "POST", "/freeze", nil), "ok")
+	handled := slices.Concat(surviving, encodeEvents(lost)[len(surviving):])
+
+	recovered.recoverShard(logformat.Recovery{})
+	recovered.reconcileAndUnfreeze()
+	recovered.expect(recovered.finish(recovered.reserve("order", 1)), "signed")
+	for index, event := range encodeEvents(recovered) {
+		expectEqual(t, "is skipped: "+event, slices.Contains(handled, event), index < len(surviving))
+	}
+}
+
+func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {
+	var keys []string
+	for _, isRecovered := range []bool{false, true} {
+		f := newFixture(t)
+		seal := newSeal(f.expect(f.reserve("order", 1), "signing").Open)
+		f.apply(logformat.AppendSeal(nil, seal))
+		if isRecovered {
+			f.recoverShard(logformat.Recovery{CommittedSeals: listSealIDs(seal)})
+		}
+		f.apply(logformat.AppendRecord(nil, newRecord(seal)))
+		events, _ := f.readEventsAfter(0)
+		last := events[len(events)-1]
+		expectEqual(t, "status", last.Payment.Status, api.StatusSigned)
+		keys = append(keys, encodeDeduplicationKey(last))
+	}
+	expectEqual(t, "deduplication key after the recovery", keys[1], keys[0])
+}
+
+// encodeDeduplicationKey returns the part of event that docs/api.md tells consumers to compare after a recovery.
+func encodeDeduplicationKey(event api.Event) string {
+	if event.Payment != nil {
+		return string(must(json.Marshal(event.Payment)))
+	}
+	event.Sequence = 0
+	return string(must(json.Marshal(event)))
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
@@ -17,7 +19,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
-	"github.com/klauspost/compress/zstd"
 )
 
 // storedLog is one line of testdata/version-3-logs.jsonl.zst, which testdata/README.md describes.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -14,10 +15,11 @@ type StoredRetry struct {
 	request    *logformat.Request
 	requestKey state.IndexKey
 	// These are copies of the immutable fields that RestorePayment reads.
-	environment  *state.Environment
-	reader       disk.Reader
-	walletKey    state.WalletKey
-	walletRecord state.WalletRecord
+	environment    *state.Environment
+	reader         disk.Reader
+	walletKey      state.WalletKey
+	walletRecord   state.WalletRecord
+	businessFields codec.Fields
 }
 
 // FindStoredRetry returns nil unless the disk may hold a payment with the request ID of request. It reads no
@@ -26,7 +28,8 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 	if request.Kind != logformat.PutPayment {
 		return nil
 	}
-	w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet)
+	b := l.store.LoadBusiness(request.Business)
+	w := l.store.LoadWallet(b, request.Wallet)
 	if w == nil {
 		return nil
 	}
@@ -36,6 +39,7 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 	}
 	return &StoredRetry{
 		request: request, requestKey: key, environment: &l.store.Environment, reader: l.state, walletKey: w.WalletKey, walletRecord: w.WalletRecord,
+		businessFields: b.Fields,
 	}
 }
 
@@ -48,7 +52,7 @@ func (r *StoredRetry) ReadOutcome() (outcome Outcome, isFound bool) {
 	if sequence == 0 {
 		return Outcome{}, false
 	}
-	b := &state.Business{ID: r.request.Business, Number: r.walletKey.BusinessNumber}
+	b := &state.Business{ID: r.request.Business, Number: r.walletKey.BusinessNumber, Fields: r.businessFields}
 	p := s.LoadFinalPayment(b, &state.Wallet{WalletKey: r.walletKey, WalletRecord: r.walletRecord}, r.requestKey, sequence)
 	if s.Err != nil {
 		return Outcome{}, false

@@ -72,8 +72,13 @@ func (l *Ledger) checkWithdrawal(request *logformat.Request) state.ChangeCheck {
 	}
 	existing, _ := l.findGrantedWithdrawal(b, w, request)
 	p := l.findPayment(b, w, state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID))
+	if p != nil && p.Record.IsLost() { // Its transaction gets that payment.
+		return state.ChangeCheck{Business: b, IsInEffect: true}
+	}
 	if p != nil {
 		existing = p.Record.Withdrawal
+	} else if problem := l.checkNoDataLoss(b, request.RequestID); problem != nil {
+		return state.ChangeCheck{Problem: problem}
 	}
 	isSame := existing != nil && slices.ContainsFunc(l.listEquivalentWithdrawals(request), func(equivalent *api.Withdrawal) bool {
 		return bytes.Equal(policy.AppendWithdrawal(nil, existing), policy.AppendWithdrawal(nil, equivalent))
@@ -108,6 +113,9 @@ func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest,
 	}
 	s := resolvedRequest{business: b, wallet: w, requestKey: state.MakeWalletIndexKey(state.PrefixRequestID, w.WalletKey, request.RequestID)}
 	if p := l.findPayment(b, w, s.requestKey); p != nil {
+		if a := l.resolveAfterRecovery(p); a != (answer{}) {
+			return s, a
+		}
 		if p.Record.Withdrawal != nil && p.Phase == record.PhaseApproved && request.Timestamp > p.GetLatestTimestamp() {
 			s.approved, s.withdrawal = p, p.Record.Withdrawal
 			return s, answer{}

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// Divergence follows the FreezeAll or Renumbering of a recovery. It says from when on the recovered log may
+// Divergence follows the FreezeAll or Renumbering of a recovery in entry version 3. It says from when on the recovered log may
 // differ from a lost or dropped one that clients have followed. Its times are log times, and zero means never.
 type Divergence struct {
 	// Index is that of the only entry in which the command is valid.

@@ -61,6 +61,7 @@ const (
 	tagReshare
 	tagClearedMaskShare
 	tagPasskeyRequest
+	tagRecovery
 )
 
 // EncodeEntry returns the log entry for concatenated commands. stamp is the leader's Unix time in
@@ -96,7 +97,7 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, Failure, KeyMessage, FreezeAll,
-// Checkpoint, Rejection, Renumbering or Divergence.
+// Checkpoint, Rejection, Renumbering, Divergence or Recovery.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -166,8 +167,12 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 			return new(Renumbering(ReadFreezeAll(d)))
 		}
 	case tagDivergence:
-		if version.Has(rule.Divergences) {
+		if version.Has(rule.Divergences) && !version.Has(rule.Reconciliations) {
 			return readDivergence(d)
+		}
+	case tagRecovery:
+		if version.Has(rule.Reconciliations) {
+			return readRecovery(d)
 		}
 	case tagFailure:
 		if version.Has(rule.VerifiedRecords) {

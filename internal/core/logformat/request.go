@@ -35,7 +35,7 @@ const (
 	ResumeBusiness
 	PutDeniedPayees
 
-	lastRequestKind = RotateAgent
+	lastRequestKind = ReconcileBusiness
 )
 
 // IsKnownAt reports whether entries of the given version can hold a request of kind k.
@@ -52,18 +52,19 @@ const MaxTargetSize = 2048
 // routes gives the method and the path of each RequestKind. The placeholders stand for the
 // business, the wallet and the request ID, in that order.
 var routes = [...]struct{ method, path string }{
-	PutBusiness:     {"PUT", "/v1/businesses/*"},
-	FreezeBusiness:  {"POST", "/v1/businesses/*/freeze"},
-	CreateWallets:   {"POST", "/v1/businesses/*/wallets"},
-	PutWalletPolicy: {"PUT", "/v1/businesses/*/wallets/*/policy"},
-	FreezeWallet:    {"POST", "/v1/businesses/*/wallets/*/freeze"},
-	PutPayment:      {"PUT", "/v1/businesses/*/wallets/*/payments/*"},
-	DecidePayment:   {"POST", "/v1/businesses/*/wallets/*/payments/*/approvals"},
-	CancelPayment:   {"DELETE", "/v1/businesses/*/wallets/*/payments/*"},
-	PutWithdrawal:   {"PUT", "/v1/businesses/*/wallets/*/withdrawals/*"},
-	SignWithdrawal:  {"PUT", "/v1/businesses/*/wallets/*/withdrawals/*/transaction"},
-	CloseWallet:     {"POST", "/v1/businesses/*/wallets/*/close"},
-	RotateAgent:     {"POST", "/v1/businesses/*/agent-rotations"},
+	PutBusiness:       {"PUT", "/v1/businesses/*"},
+	FreezeBusiness:    {"POST", "/v1/businesses/*/freeze"},
+	CreateWallets:     {"POST", "/v1/businesses/*/wallets"},
+	PutWalletPolicy:   {"PUT", "/v1/businesses/*/wallets/*/policy"},
+	FreezeWallet:      {"POST", "/v1/businesses/*/wallets/*/freeze"},
+	PutPayment:        {"PUT", "/v1/businesses/*/wallets/*/payments/*"},
+	DecidePayment:     {"POST", "/v1/businesses/*/wallets/*/payments/*/approvals"},
+	CancelPayment:     {"DELETE", "/v1/businesses/*/wallets/*/payments/*"},
+	PutWithdrawal:     {"PUT", "/v1/businesses/*/wallets/*/withdrawals/*"},
+	SignWithdrawal:    {"PUT", "/v1/businesses/*/wallets/*/withdrawals/*/transaction"},
+	CloseWallet:       {"POST", "/v1/businesses/*/wallets/*/close"},
+	RotateAgent:       {"POST", "/v1/businesses/*/agent-rotations"},
+	ReconcileBusiness: {"POST", "/v1/businesses/*/reconciliations"},
 }
 
 var idFields = [...]string{"business", "wallet", "request_id"}
@@ -88,6 +89,7 @@ type Request struct {
 	Wallets        []api.NewWallet     // CreateWallets
 	Withdrawal     *api.Withdrawal     // PutWithdrawal
 	Rotation       *api.AgentRotation  // RotateAgent
+	Reconciliation *api.Reconciliation // ReconcileBusiness
 
 	// target and body are as sent, except in a canonical payment, whose fields determine them.
 	target         string
@@ -244,6 +246,9 @@ func (r *Request) decodeBody(decode decodeFunc) error {
 	case RotateAgent:
 		r.Rotation = new(api.AgentRotation)
 		return decode(r.body, r.Rotation)
+	case ReconcileBusiness:
+		r.Reconciliation = new(api.Reconciliation)
+		return decode(r.body, r.Reconciliation)
 	case DecidePayment:
 		var body api.DecisionRequest
 		err := decode(r.body, &body)

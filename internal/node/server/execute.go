@@ -126,6 +126,8 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 		return s.newJSONResponse(http.StatusOK, outcome.Withdrawal)
 	case outcome.Rotation != nil:
 		return s.newJSONResponse(http.StatusOK, outcome.Rotation)
+	case outcome.Reconciliation != nil:
+		return s.newJSONResponse(http.StatusOK, outcome.Reconciliation)
 	case outcome.Wallets != nil && !outcome.AwaitsKeys:
 		return s.newJSONResponse(http.StatusOK, api.CreateWalletsResponse{Wallets: outcome.Wallets})
 	}

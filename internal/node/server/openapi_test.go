@@ -35,6 +35,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.AddressProof{}, api.OperatorSignature{}, api.Intent{}, api.PaymentRequest{}, api.CheckRequest{}, api.CheckResult{}, api.BusinessFreeze{},
 		api.DecisionRequest{}, api.Payment{}, api.Reason{}, api.NodeStatus{}, api.PeerStatus{}, api.ReplicaStatus{}, api.Alarm{},
 		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
+		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{},
 	} {
 		var names, required []string
 		for field := range reflect.TypeOf(value).Fields() {
@@ -119,6 +120,10 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)
 	decode[api.BusinessFreeze](f.expect(200, f.PlatformKey, "POST", businessPath+"/freeze", nil, `"frozen":true`)) // It rejects any other key.
 	f.expect(200, admin, "GET", businessPath, nil, `"version":3`)
+	list := api.Reconciliation{PolicyVersion: 3, Payments: []api.LostPayment{{Wallet: "missing", RequestID: "lost", Payee: payee, TransactionID: make([]byte, 64)}}}
+	f.expect(202, admin, "POST", businessPath+"/reconciliations", list, `"kind":"reconciliation"`)
+	f.expect(200, secondAdmin, "POST", businessPath+"/reconciliations", list)
+	f.expect(200, admin, "GET", businessPath+"/payments?status=failed", nil, `"lost_transaction_ids"`)
 	f.expect(200, admin, "GET", businessPath+"/wallets?prefix=tra", nil, f.address.String())
 	f.expect(200, admin, "GET", businessPath+"/history?wallet=travel", nil, `"version":4`)
 	f.expect(200, admin, "GET", businessPath+"/history?kind=create_wallets&limit=1", nil, `"kind":"create_wallets"`)

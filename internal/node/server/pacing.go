@@ -60,7 +60,8 @@ func (s *Server) submitPaced(c *call, request *logformat.Request) (ledger.Outcom
 // size of request's body accounts for its work.
 func (s *Server) estimateChangeCost(c *call, request *logformat.Request) (int, error) {
 	switch request.Kind {
-	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent:
+	case logformat.PutBusiness, logformat.PutWalletPolicy, logformat.CreateWallets, logformat.PutWithdrawal, logformat.CloseWallet, logformat.RotateAgent,
+		logformat.ReconcileBusiness:
 	default:
 		return 0, nil
 	}
@@ -71,6 +72,8 @@ func (s *Server) estimateChangeCost(c *call, request *logformat.Request) (int, e
 		cost := l.EstimateVoteCost(&change)
 		if change.Rotation != nil {
 			cost += l.EstimateRotationCost(change.Key, change.Business, change.Rotation.Wallets, rotationShare)
+		} else if change.Reconciliation != nil {
+			cost += len(change.Reconciliation.Payments)
 		} else if cost > 0 { // admitChange releases the ticket that the body was charged for.
 			cost += bodySize / bodyBytesPerCostUnit
 		}

@@ -16,7 +16,7 @@ const maxReceiptSize = 2048
 func (s *Server) attachReceipt(c *call, outcome *ledger.Outcome, answer response) response {
 	var verdict receipt.VerdictLeaf
 	switch {
-	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused:
+	case outcome.Payment != nil && outcome.Payment.Status == api.StatusRefused && !outcome.Payment.IsBeforeRecovery:
 		verdict = receipt.NewRefusalLeaf(c.business, outcome.Payment)
 	case outcome.Payment != nil && outcome.Payment.Status == api.StatusSigned && (c.method == http.MethodGet || c.requiresReceipt):
 		verdict = receipt.NewSealLeaf(c.business, outcome.Payment)

@@ -51,6 +51,7 @@ var routes = [...]route{
 	{method: "PUT", path: withdrawalPath, maxBodySize: api.MaxPaymentBodySize},
 	{method: "PUT", path: withdrawalTransactionPath, maxBodySize: api.MaxPaymentBodySize},
 	{method: "POST", path: businessPath + "/agent-rotations", maxBodySize: api.MaxBodySize},
+	{method: "POST", path: businessPath + "/reconciliations", maxBodySize: api.MaxBodySize},
 
 	{method: "GET", path: paymentPath, prepareRead: prepareGetPayment},
 	{method: "GET", path: walletPath, prepareRead: prepareGetWallet},

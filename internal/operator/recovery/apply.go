@@ -26,7 +26,7 @@ type Result struct {
 	SetAsideCount int
 	// DroppedPaymentFiles list the payments that were sealed on a dropped side, and may have been signed.
 	DroppedPaymentFiles []string
-	// PartlyListedShards are the shards whose lists of dropped payments may be short, because a log has lost entries.
+	// PartlyListedShards are the shards whose plans have HasUnlistedSeals.
 	PartlyListedShards []cluster.Shard
 	// MissingShards are the planned shards that the node cannot join without a copy, until four others have.
 	MissingShards []cluster.Shard
@@ -75,7 +75,7 @@ func (p *Participant) ApplyToStore(store, copied Store, approvals []*SignedPlan)
 		if plans[plan.Shard] != nil && plan.GetSourceNode() == p.node {
 			return result, fmt.Errorf("this node is the source of shard %d, but data_dir = %q has no log of it", plan.Shard, p.settings.DataDir)
 		}
-		if plan.Fork != nil && plan.Fork.MayLosePayments && plan.Fork.HasIncompleteLog {
+		if plan.HasUnlistedSeals {
 			result.PartlyListedShards = append(result.PartlyListedShards, plan.Shard)
 		}
 		if plan.BaseIndex > 0 {
@@ -200,15 +200,16 @@ func (p *Participant) buildFreezeEntry(store Store, plan *approvedPlan) (disk.En
 		return disk.Entry{}, err
 	}
 	freeze := logformat.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
-	var command []byte
-	if renumbering := logformat.Renumbering(freeze); plan.Fork != nil && !plan.Fork.MayLosePayments {
-		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
-		command = logformat.AppendRenumbering(nil, renumbering)
-	} else {
+	var commands []byte
+	if plan.MayLosePayments() {
 		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-		command = logformat.AppendFreezeAll(nil, freeze)
+		recovery := plan.buildCommand()
+		recovery.Signatures = plan.commandSignatures
+		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(nil, freeze), recovery)
+	} else {
+		renumbering := logformat.Renumbering(freeze)
+		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
+		commands = logformat.AppendRenumbering(nil, renumbering)
 	}
-	divergence := plan.buildDivergence()
-	divergence.Signatures = plan.divergenceSignatures
-	return disk.Entry{Index: divergence.Index, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendDivergence(command, divergence))}, nil
+	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, commands)}, nil
 }

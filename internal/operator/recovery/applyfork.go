@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -43,7 +44,7 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 
 // writeDroppedPayments lists the payments that dropped has sealed since the last of the source's heads that it shares.
 func (p *Participant) writeDroppedPayments(dropped *appliedLog, plan Plan) error {
-	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads))
+	payments, err := dropped.ListSealedPayments(dropped.findCommonIndex(plan.Fork.Heads), math.MaxInt)
 	if err := cmp.Or(dropped.err, err); err != nil {
 		return err
 	}

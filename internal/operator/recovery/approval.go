@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/node"
 )
 
 // maxNewestReportAge bounds how far a plan's time, which orders recoveries, is behind the clock of each approver.
@@ -24,8 +25,8 @@ type SignedPlan struct {
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
 	Signatures [][]byte         `json:"signatures"`
-	// DivergenceSignatures holds a signature on the logformat.Divergence of each plan.
-	DivergenceSignatures [][]byte `json:"divergence_signatures"`
+	// CommandSignatures holds a signature on the logformat.Recovery of each plan.
+	CommandSignatures [][]byte `json:"command_signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
 	// LaggingNodes lists the nodes with a replica that is incomplete, or ends before its source's log begins. They need a copy too.
@@ -34,9 +35,15 @@ type SignedPlan struct {
 	Banned []int `json:"banned,omitempty"`
 	// Signature covers all other fields. The others cover only what goes into a shard's log.
 	Signature []byte `json:"signature"`
+
+	// releasedText is the compact JSON of a file in releasedApprovalFormat.
+	releasedText string
 }
 
 func (a *SignedPlan) buildStatement() []byte {
+	if a.releasedText != "" {
+		return node.ExtractApprovalStatement(a.releasedText, a.Signature)
+	}
 	unsigned := *a
 	unsigned.Signature = nil
 	return buildStatement(unsigned)
@@ -49,9 +56,12 @@ type Plan struct {
 	Index  uint64        `json:"index"`
 	Term   uint64        `json:"term"`
 	Time   uint64        `json:"time"`
-	// LossTime and RefusalTime are those of a logformat.Divergence.
-	LossTime    uint64 `json:"loss_time,omitempty"`
-	RefusalTime uint64 `json:"refusal_time,omitempty"`
+	// LossTime and HoldsSeals are those of a logformat.Recovery.
+	LossTime   uint64 `json:"loss_time,omitempty"`
+	HoldsSeals bool   `json:"hold_seals,omitempty"`
+	Seals      Seals  `json:"seals,omitzero"`
+	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or has too many.
+	HasUnlistedSeals bool `json:"unlisted_seals,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
 	BaseIndex uint64 `json:"base_index"`
@@ -70,8 +80,11 @@ type Plan struct {
 // GetSourceNode returns the node whose log the shard continues from.
 func (p Plan) GetSourceNode() cluster.NodeID { return replica.ID(p.Source).Node() }
 
-// HasUnknownStart reports whether no report bounds the start of the divergence, so that every refusal is superseded.
-func (p Plan) HasUnknownStart() bool { return p.RefusalTime == earliestLogTime }
+// MayLosePayments reports whether the plan freezes the shard's businesses.
+func (p Plan) MayLosePayments() bool { return p.Fork == nil || p.Fork.MayLosePayments }
+
+// HasUnknownStart reports whether no report bounds the start of the loss.
+func (p Plan) HasUnknownStart() bool { return p.MayLosePayments() && p.LossTime == earliestLogTime }
 
 // canReplayFrom reports whether a replica with commitIndex can catch up from the source's log. An inexact term
 // can match an entry that was replaced, and fail to match the committed one.
@@ -88,9 +101,9 @@ func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
 }
 
-// buildDivergence returns the command without its signatures.
-func (p Plan) buildDivergence() *logformat.Divergence {
-	return &logformat.Divergence{Index: p.Index + 1, LossTime: p.LossTime, RefusalTime: p.RefusalTime}
+// buildCommand returns the command without its signatures.
+func (p Plan) buildCommand() *logformat.Recovery {
+	return &logformat.Recovery{Index: p.Index + 1, LossTime: p.LossTime, HoldsSeals: p.HoldsSeals, CommittedSeals: p.Seals.Committed, DroppedSeals: p.Seals.Dropped}
 }
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
@@ -99,7 +112,7 @@ func (p Plan) buildDivergence() *logformat.Divergence {
 // earlier recoveries.
 func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, previous ...*SignedPlan) (*SignedPlan, error) {
 	for _, approval := range previous {
-		if err := p.checkApproval(approval); err != nil {
+		if err := p.checkApprovalFile(approval); err != nil {
 			return nil, fmt.Errorf("previous approval of operator %d: %w", approval.Operator, err)
 		}
 	}
@@ -112,8 +125,12 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 	}
 	approval := &SignedPlan{header: p.newHeader(approvalFormat), Operator: p.keys.Operator, Banned: banned.ListNumbers()}
 	var reportTime uint64
-	previousPlans := append(listPreviousPlans(previous), listReportedPlans(reports)...)
+	previousPlans := append(listPreviousPlans(previous), listReportedPlans(sortReports(reports))...)
+	slices.SortStableFunc(previousPlans, func(a, b PreviousPlan) int { return cmp.Compare(a.Time, b.Time) })
 	for _, report := range reports {
+		if err := p.checkRanges(report); err != nil {
+			return nil, fmt.Errorf("report of node %s: %w", report.getNodeID(), err)
+		}
 		reportTime = max(reportTime, report.Time)
 	}
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
@@ -135,8 +152,8 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 			}
 		}
 		approval.Signatures = append(approval.Signatures, ed25519.Sign(p.keys.Identity, plan.convert().BuildStatement(p.getScope(shard))))
-		approval.DivergenceSignatures = append(approval.DivergenceSignatures,
-			ed25519.Sign(p.keys.Identity, plan.buildDivergence().AppendStatement(nil, p.clusterID, shard)))
+		approval.CommandSignatures = append(approval.CommandSignatures,
+			ed25519.Sign(p.keys.Identity, plan.buildCommand().AppendStatement(nil, p.clusterID, shard)))
 	}
 	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
 	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
@@ -254,40 +271,24 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 	}
 	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
 	plan.HasInexactBaseTerm = !isForked && source.IsIncomplete && source.BaseIndex > 0
-	plan.Origin, plan.HasMissedRecovery = source.getOrigin(), len(missed) > 0
+	plan.Origin, plan.HasMissedRecovery = Origin{source.RecoveryTime}, len(missed) > 0
 	if isForked && plan.HasMissedRecovery {
 		plan.Fork.MayLosePayments = true
 	}
-	lossTime, refusalTime := findDivergenceTimes(source, survivors, plan.Fork, banned)
-	missedLossTime, missedRefusalTime := source.findMissedTimes(missed, previous)
-	plan.LossTime = selectEarlierTime(max(source.CommitTime, earliestLogTime), selectEarlierTime(lossTime, missedLossTime))
-	plan.RefusalTime = selectEarlierTime(source.UncommittedTime, selectEarlierTime(refusalTime, missedRefusalTime))
+	// The term of a lost recovery shows a log that no report describes, and so does a ban without a fork.
+	hasUnknownLog := source.IsRecoveryUnfinished || !isForked && (banned != 0 || slices.ContainsFunc(survivors, source.convert().LacksTermOf))
+	if plan.LossTime = source.findLossTime(plan.Fork, missed); hasUnknownLog {
+		plan.LossTime = earliestLogTime
+	}
+	if plan.MayLosePayments() {
+		plan.addSeals(source, logs, missed, hasUnknownLog)
+	}
 	for _, log := range logs {
 		if plan.BaseIndex > 0 && !plan.needsCopy(log) && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
 		}
 	}
 	return plan, nil
-}
-
-// findDivergenceTimes returns the times of a logformat.Divergence for source's committed entries that a log with
-// signatures may lack, or zeros if there are none. forkPlan may be nil.
-func findDivergenceTimes(source *Log, survivors []replica.Survivor, forkPlan *ForkPlan, banned cluster.OperatorSet) (lossTime, refusalTime uint64) {
-	switch {
-	// Only the lost freeze of an earlier recovery had that recovery's times.
-	case source.IsRecoveryUnfinished || forkPlan == nil && slices.ContainsFunc(survivors, source.convert().LacksTermOf):
-		return earliestLogTime, earliestLogTime
-	// A ban shows a fork that no report describes.
-	case forkPlan == nil && banned != 0:
-		return earliestLogTime, earliestLogTime
-	case forkPlan == nil || !forkPlan.MayLosePayments:
-		return 0, 0
-	// ForkRefusalTime covers only the compared logs, which need not include the other side.
-	//guard:reject I3 TestForkStartIsUnknownWithoutAReportOfAnotherSide
-	case forkPlan.Time == earliestLogTime:
-		return earliestLogTime, earliestLogTime
-	}
-	return forkPlan.Time, max(forkPlan.Time, source.ForkRefusalTime)
 }
 
 func findSourceLog(logs []Log, plan Plan) *Log {
@@ -317,7 +318,7 @@ func countVoters(logs []Log, newest *Log) int {
 // A approvedPlan has the valid signatures of at least three operators.
 type approvedPlan struct {
 	Plan
-	signatures, divergenceSignatures replica.RecoverySignatures
+	signatures, commandSignatures replica.RecoverySignatures
 }
 
 // combineApprovals checks that three operators signed the same plans.
@@ -335,7 +336,7 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 		for i, plan := range approval.Plans {
 			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan})
 			copy(plans[plan.Shard].signatures[approval.Operator-1][:], approval.Signatures[i])
-			copy(plans[plan.Shard].divergenceSignatures[approval.Operator-1][:], approval.DivergenceSignatures[i])
+			copy(plans[plan.Shard].commandSignatures[approval.Operator-1][:], approval.CommandSignatures[i])
 		}
 	}
 	if operators.Len() < cluster.Threshold {
@@ -344,25 +345,35 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 	return plans, nil
 }
 
-func (p *Participant) checkApproval(approval *SignedPlan) error {
-	if err := p.checkHeader(approval.header, approvalFormat); err != nil {
+// checkApprovalFile suffices for the approval of an earlier recovery, which may have releasedApprovalFormat.
+func (p *Participant) checkApprovalFile(approval *SignedPlan) error {
+	if err := p.checkHeader(approval.header, approvalFormat); err != nil && approval.header != p.newHeader(releasedApprovalFormat) {
 		return err
 	}
-	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || len(approval.Signatures) != len(approval.Plans) ||
-		len(approval.DivergenceSignatures) != len(approval.Plans) {
-		return fmt.Errorf("it has %d plans and %d signatures: expected an operator from 1 to %d, and two signatures for each plan",
-			len(approval.Plans), len(approval.Signatures)+len(approval.DivergenceSignatures), cluster.OperatorCount)
-	}
-	for i, plan := range approval.Plans {
-		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
-			!p.verifySignature(approval.Operator, plan.buildDivergence().AppendStatement(nil, p.clusterID, plan.Shard), approval.DivergenceSignatures[i]) {
-			return fmt.Errorf("the signature on the plan of shard %d is invalid", plan.Shard)
-		}
-	}
-	if !p.verifySignature(approval.Operator, approval.buildStatement(), approval.Signature) {
+	if !approval.Operator.IsValid() || len(approval.Plans) == 0 || !p.verifySignature(approval.Operator, approval.buildStatement(), approval.Signature) {
 		return errors.New("the signature on the file is invalid")
 	}
 	return nil
+}
+
+func (p *Participant) checkApproval(approval *SignedPlan) error {
+	if approval.Format == releasedApprovalFormat {
+		return errors.New("an earlier release has written it: run apply with that release, or begin again with inspect")
+	}
+	if err := p.checkHeader(approval.header, approvalFormat); err != nil {
+		return err
+	}
+	if !approval.Operator.IsValid() || len(approval.Signatures) != len(approval.Plans) || len(approval.CommandSignatures) != len(approval.Plans) {
+		return fmt.Errorf("it has %d plans and %d signatures: expected an operator from 1 to %d, and two signatures for each plan",
+			len(approval.Plans), len(approval.Signatures)+len(approval.CommandSignatures), cluster.OperatorCount)
+	}
+	for i, plan := range approval.Plans {
+		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
+			!p.verifySignature(approval.Operator, plan.buildCommand().AppendStatement(nil, p.clusterID, plan.Shard), approval.CommandSignatures[i]) {
+			return fmt.Errorf("the signature on the plan of shard %d is invalid", plan.Shard)
+		}
+	}
+	return p.checkApprovalFile(approval)
 }
 
 func (p *Participant) verifySignature(operator cluster.Operator, statement, signature []byte) bool {

@@ -1,14 +1,12 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // newIncompleteReport describes a log of term 2 that has only its base.
@@ -94,42 +92,4 @@ func TestApplyNamesShardsWhoseDroppedPaymentsMayBeUnlisted(t *testing.T) {
 			t.Errorf("PartlyListedShards = %v, error = %v, expected %v", result.PartlyListedShards, err, expected)
 		}
 	}
-}
-
-func TestFalseReportLeavesAShardRecoverable(t *testing.T) {
-	p := newParticipants()
-	for name, modifyLog := range map[string]func(*Log){
-		"term":          func(log *Log) { log.Term = maxLogTerm - 1 },
-		"recovery time": func(log *Log) { log.RecoveryTime = maxLogTerm - 1 },
-	} {
-		report := newReport(p[4], 5)
-		modifyLog(&report.Logs[0])
-		var violation error
-		approval, err := p[0].Approve([]*Report{newReport(p[0], 9), signReport(p[4], report)}, 0)
-		if err == nil && max(approval.Plans[0].Term, approval.Plans[0].Time) >= maxLogTerm {
-			violation = fmt.Errorf("a false %s gives term %d and time %d, which no later recovery can exceed", name, approval.Plans[0].Term, approval.Plans[0].Time)
-		}
-		knownbug.ExpectFailure(t, violation)
-	}
-}
-
-func TestInventedPlanInAReportSupersedesNoEarlierRefusal(t *testing.T) {
-	p := newParticipants()
-	source, falseReport := newReport(p[0], 9), newReport(p[4], 5)
-	log := &source.Logs[0]
-	log.CommitIndex, log.CommitTime, log.UncommittedTime, log.LastTime = 8, 1000, 2000, 2000
-	approvePlan := func() Plan {
-		approval, err := p[0].Approve([]*Report{signReport(p[0], source), signReport(p[4], falseReport)}, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return approval.Plans[0]
-	}
-	expected := approvePlan().RefusalTime
-	falseReport.AppliedPlans = []PreviousPlan{{Term: 3, Time: falseReport.Time - 1, LossTime: earliestLogTime, RefusalTime: earliestLogTime}}
-	var violation error
-	if plan := approvePlan(); plan.RefusalTime < expected {
-		violation = fmt.Errorf("RefusalTime is %d, expected %d", plan.RefusalTime, expected)
-	}
-	knownbug.ExpectFailure(t, violation)
 }

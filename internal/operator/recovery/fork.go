@@ -19,15 +19,17 @@ type ForkPlan struct {
 	Heads []Head `json:"heads"`
 	// DroppedHeads holds the last applied head of each other node.
 	DroppedHeads []Head `json:"dropped_heads,omitempty"`
-	// DroppedBounds holds, by node, the last applied hash and the ForkRefusalTime of each dropped log. A later
-	// recovery that continues from such a log may have no report to compare it with.
-	DroppedBounds map[string]RefusalBound `json:"dropped_bounds,omitempty"`
 	// MayLosePayments says that a dropped side may have opened a seal or given a receipt.
 	MayLosePayments bool `json:"may_lose_payments"`
-	// HasIncompleteLog says that a log may have lost entries of a dropped side, whose payments it then cannot list.
-	HasIncompleteLog bool `json:"incomplete_log,omitempty"`
+	// HasUnreportedOpeners says that a dropped side may have opened a seal that no honest report has.
+	HasUnreportedOpeners bool `json:"unreported_openers,omitempty"`
 	// Time is a lower bound on the log time at which the fork began.
 	Time uint64 `json:"time,omitempty"`
+}
+
+// selectDroppedLogs accepts a nil f.
+func (f *ForkPlan) selectDroppedLogs(logs []Log) []Log {
+	return slices.DeleteFunc(slices.Clone(logs), func(log Log) bool { return f == nil || slices.Contains(f.Kept, log.getNode().String()) })
 }
 
 func (l *Log) getNode() cluster.NodeID { return replica.ID(l.Replica).Node() }
@@ -51,6 +53,8 @@ type side struct {
 	// lossRisk counts the possible numbers of false reports, zero included, with which a dropped side may have
 	// opened a seal or given a receipt.
 	lossRisk int
+	// unreported holds the operators that have no report of their voter on the source's side or on a dropped one.
+	unreported cluster.OperatorSet
 }
 
 // listUnknownOperators returns the operators whose voter in reference's membership has no log. Another replica of
@@ -69,7 +73,8 @@ func listUnknownOperators(reference Log, logs []Log) cluster.OperatorSet {
 // evaluateSide takes the unknown operators as taking part in every side. A dishonest
 // operator can avoid being identified, so the reports of up to maxDishonestOperators that are not banned may be false.
 func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, error) {
-	result, unknown := side{source: source}, listUnknownOperators(*source, logs)
+	result := side{source: source, unreported: listUnknownOperators(*source, logs)}
+	var unknown cluster.OperatorSet
 	for _, log := range logs {
 		hasHead, headErr := source.containsHead(log.getHead())
 		hasCertificate, certificateErr := source.containsHead(log.Certified)
@@ -87,12 +92,13 @@ func evaluateSide(source *Log, logs []Log, banned cluster.OperatorSet) (side, er
 			result.kept = append(result.kept, log.getNode().String())
 		} else {
 			result.droppedHeads = result.droppedHeads.With(operator)
-			unknown |= listUnknownOperators(log, logs)
+			result.unreported |= listUnknownOperators(log, logs)
 		}
 		if !hasCertificate {
 			result.droppedCertificates = result.droppedCertificates.With(operator)
 		}
 	}
+	unknown |= result.unreported
 	for falseReportCount := range 1 + max(0, maxDishonestOperators-banned.Len()) {
 		//guard:require I10 TestForkPlanAssumesTwoDishonestOperators
 		if (result.droppedHeads|unknown).Len()+falseReportCount < cluster.FastThreshold &&
@@ -110,22 +116,6 @@ func (s side) getCosts() []int64 {
 	return []int64{int64(s.lossRisk), int64(s.droppedHeads.Len()), -int64(s.source.Certified.Index), -int64(s.source.getHead().Index)}
 }
 
-// collectDroppedBounds returns nil instead of an empty map, like a decoded ForkPlan.
-func (s side) collectDroppedBounds(logs []Log) (bounds map[string]RefusalBound) {
-	for _, log := range logs {
-		// ForkRefusalTime covers only the compared logs whose head is not on the log.
-		name, compared := log.getNode().String(), log.findComparison(s.source.getHead())
-		if compared == nil || compared.IsOnLog || log.ForkRefusalTime == 0 || slices.Contains(s.kept, name) {
-			continue
-		}
-		if bounds == nil {
-			bounds = make(map[string]RefusalBound)
-		}
-		bounds[name] = RefusalBound{log.getHead().Hash, log.ForkRefusalTime}
-	}
-	return bounds
-}
-
 // planFork returns the log that a forked shard continues from. Of equal sides it takes the first.
 func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 	var best side
@@ -139,17 +129,15 @@ func planFork(logs []Log, banned cluster.OperatorSet) (*Log, *ForkPlan, error) {
 		}
 	}
 	plan := &ForkPlan{Kept: best.kept, Heads: best.source.Heads, MayLosePayments: best.lossRisk > 0, Time: best.source.ForkTime}
-	plan.DroppedBounds = best.collectDroppedBounds(logs)
-	for _, log := range logs {
-		plan.HasIncompleteLog = plan.HasIncompleteLog || log.IsIncomplete
-		if !slices.Contains(plan.Kept, log.getNode().String()) {
-			plan.DroppedHeads = append(plan.DroppedHeads, log.getHead())
-		}
+	for _, log := range plan.selectDroppedLogs(logs) {
+		plan.DroppedHeads = append(plan.DroppedHeads, log.getHead())
 	}
+	// Three operators have applied each seal that was opened, and have stored that commit index.
+	plan.HasUnreportedOpeners = best.unreported.Len()+max(0, maxDishonestOperators-banned.Len()) >= cluster.Threshold
 	// No report describes the other side, so neither its voters nor its signatures are known.
 	//guard:reject I10 TestForkPlanFreezesWithoutReportOfDroppedSide
 	if best.droppedHeads == 0 {
-		plan.MayLosePayments, plan.Time = true, earliestLogTime
+		plan.MayLosePayments, plan.HasUnreportedOpeners, plan.Time = true, true, earliestLogTime
 	}
 	return best.source, plan, nil
 }

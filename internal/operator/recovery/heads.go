@@ -111,29 +111,14 @@ func (a *appliedLog) compareHead(head Head) ComparedHead {
 	return ComparedHead{Head: head, IsOnLog: own.Index != 0 && bytes.Equal(own.Hash, head.Hash) && hasSameTerm, IsIncomparable: own.Index == 0}
 }
 
-// readPayload returns nil if the stored entry at index is not for the ledger.
-func (a *appliedLog) readPayload(index uint64) []byte {
-	entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
-	if a.err = cmp.Or(a.err, err); err != nil {
-		return nil
-	}
-	return replica.GetPayload(entries[0])
-}
-
 // readStamp returns the stamp of the stored entry at index, or zero if it has none.
 func (a *appliedLog) readStamp(index uint64) uint64 {
-	stamp, _ := logformat.ReadStamp(a.readPayload(index))
-	return uint64(stamp)
-}
-
-// findUncommittedTime returns the log time of the first entry with a stamp that is not known to be committed, or zero.
-func (a *appliedLog) findUncommittedTime() uint64 {
-	for index := a.GetHead().Index + 1; index <= a.stored.LastIndex; index++ {
-		if stamp := a.readStamp(index); stamp != 0 {
-			return max(stamp, uint64(a.GetHead().Time))
-		}
+	entries, err := a.log.Entries(index, index+1, replica.MaxEntryBytes)
+	if a.err = cmp.Or(a.err, err); err != nil {
+		return 0
 	}
-	return 0
+	stamp, _ := logformat.ReadStamp(replica.GetPayload(entries[0]))
+	return uint64(stamp)
 }
 
 // findForkTime returns a positive lower bound on the log time at commonIndex.
@@ -146,34 +131,6 @@ func (a *appliedLog) findForkTime(commonIndex uint64) uint64 {
 	return max(uint64(a.FindLastEvaluationTime(commonIndex)), earliestLogTime)
 }
 
-// findForkRefusalTime returns a lower bound on the log time of this log's refusals after commonIndex. forkTime is the
-// result of findForkTime.
-func (a *appliedLog) findForkRefusalTime(commonIndex, forkTime uint64) uint64 {
-	if forkTime == earliestLogTime {
-		return forkTime
-	}
-	refusalTime := a.FindFirstRefusalTime(commonIndex, forkTime)
-	for index := commonIndex + 1; index > a.stored.BaseIndex && index <= a.GetHead().Index; index++ {
-		if a.readPayload(index) != nil {
-			return max(refusalTime, a.readStamp(index))
-		}
-	}
-	return refusalTime
-}
-
-// findOriginBounds returns a bound on the refusals after each origin of shard's plans that is on the log.
-func (a *appliedLog) findOriginBounds(shard cluster.Shard, plans []PreviousPlan) (bounds []RefusalBound) {
-	for _, plan := range plans {
-		head := Head{Index: plan.Origin.Index, Hash: plan.Origin.Hash}
-		isListed := slices.ContainsFunc(bounds, func(bound RefusalBound) bool { return isSameHash(bound.Hash, head.Hash) })
-		//guard:require I3 only=IsOnLog TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog
-		if plan.Shard == shard && !isListed && a.compareHead(head).IsOnLog {
-			bounds = append(bounds, RefusalBound{head.Hash, a.findForkRefusalTime(head.Index, a.findForkTime(head.Index))})
-		}
-	}
-	return bounds
-}
-
 // findCommonIndex returns the highest index of the heads that are on the log, or zero.
 func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
 	for _, head := range heads {
@@ -182,11 +139,6 @@ func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
 		}
 	}
 	return index
-}
-
-// selectEarlierTime takes zero for never.
-func selectEarlierTime(first, second uint64) uint64 {
-	return min(cmp.Or(first, second), cmp.Or(second, first))
 }
 
 // findFirstHashedIndex returns the lowest index for which readHead can succeed.
@@ -220,8 +172,8 @@ func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog,
 	return &appliedLog{Ledger: applied, log: log, stored: stored}, nil
 }
 
-// inspectHeads completes described with the replica's heads, and compares its log with those of others and with the origins of previous.
-func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log, previous []PreviousPlan) error {
+// inspectHeads completes described with the replica's heads, and compares its log with those of others.
+func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log, maxSealCount int) error {
 	certifiedIndex, isBlocked, err := fork.InspectState(hostState)
 	if err != nil {
 		return err
@@ -241,7 +193,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	described.Certified = applied.readHead(max(certifiedIndex, applied.findFirstHashedIndex()))
 	described.IsBlocked, described.Signed = isBlocked, applied.readHead(signedIndex)
 	last := applied.GetHead().Index
-	described.CommitIndex, described.CommitTime, described.UncommittedTime = last, uint64(applied.GetHead().Time), applied.findUncommittedTime()
+	described.CommitIndex, described.CommitTime, described.OpenSeals = last, uint64(applied.GetHead().Time), applied.ListOpenSeals()
 	described.LastTime = described.CommitTime
 	for index := last + 1; index <= applied.stored.LastIndex; index++ {
 		described.LastTime = max(described.LastTime, applied.readStamp(index))
@@ -265,10 +217,7 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 	if len(commonIndexes) > 0 {
 		commonIndex := slices.Min(commonIndexes)
 		described.ForkTime = applied.findForkTime(commonIndex)
-		described.ForkRefusalTime = applied.findForkRefusalTime(commonIndex, described.ForkTime)
+		err = applied.inspectForkSeals(described, commonIndex, maxSealCount)
 	}
-	if len(described.selectMissedPlans(previous)) > 0 {
-		described.OriginBounds = applied.findOriginBounds(described.Shard, previous)
-	}
-	return cmp.Or(applied.err, applied.GetError())
+	return cmp.Or(err, applied.err, applied.GetError())
 }

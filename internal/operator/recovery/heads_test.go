@@ -72,14 +72,14 @@ func TestComparedHeadsShowAFork(t *testing.T) {
 	}
 }
 
-// An entry's stamp is its character. No entry holds a refusal.
+// An entry's stamp is its character.
 func TestForkPlanDivergesAtTheLastCommonHead(t *testing.T) {
 	p, reports := newParticipants(), []*Report(nil)
 	for range 2 {
 		reports = inspectLogs(t, p, "abcdeh abcdeh abcdeh abcfg abcdg", reports)
 	}
-	if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'c' || plan.RefusalTime != 'h'+1 {
-		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d and %d", plan.LossTime, plan.RefusalTime, 'c', 'h'+1)
+	if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'c' {
+		t.Errorf("LossTime = %d, expected %d", plan.LossTime, 'c')
 	}
 }
 
@@ -92,10 +92,10 @@ func TestLossTimeIsThatOfTheLastCommittedEntryUnlessAnOperatorIsBanned(t *testin
 	if err := cmp.Or(loadErr, err); err != nil {
 		t.Fatal(err)
 	}
-	for banned, expected := range map[cluster.OperatorSet][2]uint64{0: {'b', 'z'}, cluster.NewOperatorSet(5): {earliestLogTime, earliestLogTime}} {
+	for banned, expected := range map[cluster.OperatorSet]uint64{0: 'b', cluster.NewOperatorSet(5): earliestLogTime} {
 		approval, err := p.Approve([]*Report{report}, banned)
-		if err != nil || [2]uint64{approval.Plans[0].LossTime, approval.Plans[0].RefusalTime} != expected {
-			t.Errorf("approval = %+v, error = %v, expected LossTime and RefusalTime %v", approval, err, expected)
+		if err != nil || approval.Plans[0].LossTime != expected {
+			t.Errorf("approval = %+v, error = %v, expected LossTime %d", approval, err, expected)
 		}
 	}
 }
@@ -113,7 +113,6 @@ func inspectLogs(t *testing.T, p []*Participant, descriptions string, earlier []
 	return reports
 }
 
-// No entry holds a refusal. sim.TestForkRefusalTimeIsKnownAfterALongFork covers logs with refusals.
 func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
 	for _, forkLength := range []int{5, 70, 1100} {
 		kept, dropped := "abcde"+strings.Repeat("x", forkLength)+" ", "abcde"+strings.Repeat("y", forkLength)+" "
@@ -121,8 +120,8 @@ func TestForkTimeIsKnownAfterALongFork(t *testing.T) {
 		for range 2 {
 			reports = inspectLogs(t, p, strings.Repeat(kept, 3)+strings.Repeat(dropped, 2), reports)
 		}
-		if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'e' || plan.RefusalTime != 'x'+1 {
-			t.Errorf("LossTime = %d and RefusalTime = %d after a fork of %d entries, expected %d and %d", plan.LossTime, plan.RefusalTime, forkLength, 'e', 'x'+1)
+		if plan := approve(t, p[0], reports...).Plans[0]; plan.LossTime != 'e' {
+			t.Errorf("LossTime = %d after a fork of %d entries, expected %d", plan.LossTime, forkLength, 'e')
 		}
 	}
 }
@@ -132,7 +131,7 @@ func TestForkStartIsUnknownWithoutAReportOfAnotherSide(t *testing.T) {
 	p := newParticipants()
 	report := inspectLogs(t, p, "abc", inspectLogs(t, p, "abc abcd", nil))[0]
 	report.Logs[0].IsBlocked = true
-	if plan := approve(t, p[0], signReport(p[0], report)).Plans[0]; plan.LossTime != earliestLogTime || !plan.HasUnknownStart() {
-		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, earliestLogTime)
+	if plan := approve(t, p[0], signReport(p[0], report)).Plans[0]; !plan.HasUnknownStart() || !plan.HoldsSeals {
+		t.Errorf("LossTime = %d and HoldsSeals = %t, expected %d and true", plan.LossTime, plan.HoldsSeals, earliestLogTime)
 	}
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -26,40 +25,18 @@ const (
 
 // PreviousPlan is the part of a Plan that a later recovery needs if its source lacks the recovered log.
 type PreviousPlan struct {
-	Shard       cluster.Shard `json:"shard"`
-	Term        uint64        `json:"term"`
-	Time        uint64        `json:"time"`
-	LossTime    uint64        `json:"loss_time"`
-	RefusalTime uint64        `json:"refusal_time,omitempty"`
-	ForkTime    uint64        `json:"fork_time,omitempty"`
-	Origin      Origin        `json:"origin"`
-	// DroppedBounds is that of the ForkPlan.
-	DroppedBounds map[string]RefusalBound `json:"dropped_bounds,omitempty"`
+	Shard      cluster.Shard `json:"shard"`
+	Term       uint64        `json:"term"`
+	Time       uint64        `json:"time"`
+	LossTime   uint64        `json:"loss_time"`
+	Origin     Origin        `json:"origin"`
+	Seals      Seals         `json:"seals,omitzero"`
+	HoldsSeals bool          `json:"hold_seals,omitempty"`
 }
 
-func (p PreviousPlan) getStartTime() uint64 { return selectEarlierTime(p.LossTime, p.ForkTime) }
-
-// RefusalBound is a result of findForkRefusalTime, with the hash of the head for which it is valid.
-type RefusalBound struct {
-	Hash []byte `json:"hash"`
-	Time uint64 `json:"time"`
-}
-
-// Origin identifies the committed log that a plan continues.
+// Origin describes the log that a plan continues.
 type Origin struct {
-	// Index and Hash are those of the last applied head.
-	Index         uint64 `json:"index,omitempty"`
-	Hash          []byte `json:"hash,omitempty"`
-	RecoveryIndex uint64 `json:"epoch,omitempty"`
-	RecoveryTime  uint64 `json:"epoch_time,omitempty"`
-}
-
-func (l *Log) getOrigin() Origin {
-	return Origin{l.getHead().Index, l.getHead().Hash, l.RecoveryIndex, l.RecoveryTime}
-}
-
-func compareRecoveries(a, b Origin) int {
-	return cmp.Or(cmp.Compare(a.RecoveryTime, b.RecoveryTime), cmp.Compare(a.RecoveryIndex, b.RecoveryIndex))
+	RecoveryTime uint64 `json:"epoch_time,omitempty"`
 }
 
 func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
@@ -72,8 +49,7 @@ func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
 func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
-			forkPlan := cmp.Or(plan.Fork, &ForkPlan{})
-			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.RefusalTime, forkPlan.Time, plan.Origin, forkPlan.DroppedBounds})
+			plans = append(plans, PreviousPlan{plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.Origin, plan.Seals, plan.HoldsSeals})
 		}
 	}
 	return plans
@@ -83,7 +59,7 @@ func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 // accounted for the earlier ones.
 func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan) {
 	for _, plan := range previous {
-		//guard:reject I3 sim.TestRecoveryFromANewerBackupRefusesNoSignedPayment expect=reads as refused
+		//guard:reject I3 TestIntactVotersThatMissedARecoveryNeedAnother
 		if plan.Shard == l.Shard && plan.Time > l.RecoveryTime {
 			missed = append(missed, plan)
 		}
@@ -91,67 +67,23 @@ func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan)
 	return missed
 }
 
-// selectSeparatingPlans returns the plans that lead from their last common recovery to l and to the origins of missed.
-// isComplete is false if previous lacks one of them.
-func (l *Log) selectSeparatingPlans(missed, previous []PreviousPlan) (separating []PreviousPlan, isComplete bool) {
-	origins := []Origin{l.getOrigin()}
+// findLossTime returns Plan.LossTime for a plan that continues from l. forkPlan may be nil.
+func (l *Log) findLossTime(forkPlan *ForkPlan, missed []PreviousPlan) uint64 {
+	lossTime := l.CommitTime
+	if forkPlan != nil {
+		lossTime = min(lossTime, forkPlan.Time)
+	}
+	isKnownOrigin := map[uint64]bool{l.RecoveryTime: true}
 	for _, plan := range missed {
-		origins = append(origins, plan.Origin)
+		isKnownOrigin[plan.Time] = true
 	}
-	for {
-		slices.SortFunc(origins, func(a, b Origin) int { return compareRecoveries(b, a) })
-		if origins = slices.CompactFunc(origins, func(a, b Origin) bool { return compareRecoveries(a, b) == 0 }); len(origins) == 1 {
-			return separating, true
+	for _, plan := range missed {
+		if lossTime = min(lossTime, plan.LossTime); !isKnownOrigin[plan.Origin.RecoveryTime] {
+			return earliestLogTime
 		}
-		latestTime, previousCount := origins[0].RecoveryTime, len(separating)
-		for _, plan := range previous {
-			if plan.Shard == l.Shard && plan.Time == latestTime && plan.Origin.RecoveryTime < latestTime {
-				separating, origins = append(separating, plan), append(origins, plan.Origin)
-			}
-		}
-		// If two recoveries have one time, a plan with that time may be of either.
-		//guard:reject I3 TestLossStartsAtTheFirstMissedRecovery
-		if len(separating) == previousCount || origins[1].RecoveryTime == latestTime {
-			return nil, false
-		}
-		origins = origins[1:]
 	}
+	return max(lossTime, earliestLogTime)
 }
-
-// findMissedTimes returns the times of a logformat.Divergence between l and the logs that the missed plans have
-// recovered or replaced, or zeros if missed is empty. previous holds all known plans.
-func (l *Log) findMissedTimes(missed, previous []PreviousPlan) (lossTime, refusalTime uint64) {
-	separating, isComplete := l.selectSeparatingPlans(missed, previous)
-	if !isComplete {
-		return earliestLogTime, earliestLogTime
-	}
-	for _, plan := range slices.Concat(missed, separating) {
-		lossTime = selectEarlierTime(lossTime, plan.getStartTime())
-		refusalTime = selectEarlierTime(refusalTime, selectEarlierTime(plan.RefusalTime, l.findRefusalTimeAfter(plan)))
-	}
-	return lossTime, refusalTime
-}
-
-// findRefusalTimeAfter returns a lower bound on the log time of l's committed refusals that plan's origin lacks,
-// or zero if there are none.
-func (l *Log) findRefusalTimeAfter(plan PreviousPlan) uint64 {
-	if isSameHash(plan.Origin.Hash, l.getHead().Hash) {
-		return 0
-	}
-	for _, bound := range l.OriginBounds {
-		if isSameHash(bound.Hash, plan.Origin.Hash) {
-			return bound.Time
-		}
-	}
-	//guard:require I3 TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead
-	if bound := plan.DroppedBounds[l.getNode().String()]; isSameHash(bound.Hash, l.getHead().Hash) {
-		return bound.Time
-	}
-	return plan.getStartTime()
-}
-
-// isSameHash takes an empty hash for an unknown one.
-func isSameHash(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 
 // WriteApproval stores the result of Approve, and writes it to outputPath. previous holds approvals of earlier
 // recoveries. It fails if a stored approval, or the one at outputPath, would lead to other plans.
@@ -164,7 +96,7 @@ func (p *Participant) WriteApproval(outputPath string, reports []*Report, banned
 	if err != nil {
 		return nil, err
 	}
-	if readFormat(outputPath) == approvalFormat {
+	if isApprovalFormat(readFormat(outputPath)) {
 		paths = append(paths, outputPath)
 	}
 	var ignoredPaths []string
@@ -223,13 +155,13 @@ func (p *Participant) listStoredApprovals(infixes ...string) (paths []string, _ 
 func (p *Participant) readOwnApprovals(paths ...string) (own []*SignedPlan, _ error) {
 	approvals, err := ReadFiles[SignedPlan](paths)
 	for i, approval := range approvals {
-		if approval.header != p.newHeader(approvalFormat) {
+		if !isApprovalFormat(approval.Format) || approval.header != p.newHeader(approval.Format) {
 			if _, _, err := node.ReadStoredApproval(paths[i], p.manifest); err != nil {
 				return nil, fmt.Errorf("%s: %w", paths[i], err)
 			}
 			continue
 		}
-		if err := p.checkApproval(approval); err != nil {
+		if err := p.checkApprovalFile(approval); err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[i], err)
 		}
 		own = append(own, approval)

@@ -105,8 +105,8 @@ func TestReportOfAnEmptyNodeHoldsOnlyAppliedPlans(t *testing.T) {
 	if err := errors.Join(beforeErr, applyErr, afterErr); err != nil || len(before.AppliedPlans) > 0 {
 		t.Fatalf("the report before Apply is %+v with error %v, expected no AppliedPlans", before, err)
 	}
-	if plan := writeApproval(t, p[2], append(inspectLogs(t, p, "abcd", nil), after)).Plans[0]; plan.LossTime != 'b' || plan.RefusalTime != 'b' {
-		t.Errorf("LossTime = %d and RefusalTime = %d, expected %d for both", plan.LossTime, plan.RefusalTime, 'b')
+	if plan := writeApproval(t, p[2], append(inspectLogs(t, p, "abcd", nil), after)).Plans[0]; plan.LossTime != 'b' {
+		t.Errorf("LossTime = %d, expected %d", plan.LossTime, 'b')
 	}
 }
 
@@ -144,26 +144,23 @@ func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 		log      string
 		plan     Plan
 		previous []*SignedPlan
-		expected [2]uint64
+		expected uint64
 	}{
-		{"abcd", Plan{}, []*SignedPlan{first, second}, [2]uint64{'b', 'b'}},
-		{"abcd", Plan{}, []*SignedPlan{second}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"ab", Plan{}, []*SignedPlan{first}, [2]uint64{'b', 0}},
-		{"abmn", first.Plans[0], []*SignedPlan{first, second}, [2]uint64{'m', 'm'}},
-		{"abmx", second.Plans[0], []*SignedPlan{first, second}, [2]uint64{'x', 0}},
-		{"abmn", Plan{Index: first.Plans[0].Index + 1, Time: first.Plans[0].Time}, []*SignedPlan{first, second}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"abmn", first.Plans[0], []*SignedPlan{first, third}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*SignedPlan{first, second, third}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*SignedPlan{first, second, independent}, [2]uint64{'b', 'b'}},
-		{"abmx", second.Plans[0], []*SignedPlan{second, third}, [2]uint64{earliestLogTime, earliestLogTime}},
-		{"abmx", second.Plans[0], []*SignedPlan{first, third}, [2]uint64{earliestLogTime, earliestLogTime}},
+		{"abcd", Plan{}, []*SignedPlan{first, second}, 'b'},
+		{"abcd", Plan{}, []*SignedPlan{second}, earliestLogTime},
+		{"ab", Plan{}, []*SignedPlan{first}, 'b'},
+		{"abmn", first.Plans[0], []*SignedPlan{first, second}, 'm'},
+		{"abmx", second.Plans[0], []*SignedPlan{first, second}, 'x'},
+		{"abmn", first.Plans[0], []*SignedPlan{first, third}, earliestLogTime},
+		{"abmx", second.Plans[0], []*SignedPlan{first, second, independent}, earliestLogTime},
+		{"abmx", second.Plans[0], []*SignedPlan{second, third}, earliestLogTime},
 	} {
 		approval, err := p[0].Approve([]*Report{newRecoveredReport(test.log, test.plan)}, 0, test.previous...)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := [2]uint64{approval.Plans[0].LossTime, approval.Plans[0].RefusalTime}; actual != test.expected {
-			t.Errorf("log %q after %d approvals: LossTime and RefusalTime are %v, expected %v", test.log, len(test.previous), actual, test.expected)
+		if actual := approval.Plans[0].LossTime; actual != test.expected {
+			t.Errorf("log %q after %d approvals: LossTime is %v, expected %v", test.log, len(test.previous), actual, test.expected)
 		}
 	}
 }
@@ -194,43 +191,23 @@ func TestApproveNamesTheOperatorsThatMayKnowAMissedRecovery(t *testing.T) {
 }
 
 func TestApproveRejectsReportedTermsAndTimesOutOfRange(t *testing.T) {
-	p := newParticipants()
+	p, hour := newParticipants(), uint64(time.Hour.Milliseconds())
 	for name, modifyReport := range map[string]func(*Report){
-		"plan time": func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1, Time: 2 * r.Time}} },
-		"plan term": func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1 << 40, Time: r.Time}} },
-		"log term":  func(r *Report) { r.Logs[0].Term = math.MaxUint64 },
+		"plan time":     func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1, Time: r.Time + hour}} },
+		"plan term":     func(r *Report) { r.AppliedPlans = []PreviousPlan{{Term: 1 << 40, Time: r.Time}} },
+		"log term":      func(r *Report) { r.Logs[0].Term = maxPlausibleTerm + 1 },
+		"last term":     func(r *Report) { r.Logs[0].LastTerm = maxLogTerm - 1 },
+		"recovery time": func(r *Report) { r.Logs[0].RecoveryTime = r.Time + hour },
+		"invalid term":  func(r *Report) { r.Logs[0].Term = math.MaxUint64 },
 	} {
-		report := newReport(p[4], 5)
+		honest, report := newReport(p[0], 9), newReport(p[4], 5)
 		modifyReport(report)
-		if _, err := p[0].Approve([]*Report{newReport(p[0], 9), signReport(p[4], report)}, 0); !strings.Contains(fmt.Sprint(err), "report of node 5.1") {
-			t.Errorf("%s: Approve = %v, expected an error that names node 5.1", name, err)
-		}
-	}
-}
-
-// No entry holds a refusal, so a proven bound follows the log's last entry.
-func TestMissedPlanExcludesRefusalsOnlyIfItsOriginIsOnTheLog(t *testing.T) {
-	p := newParticipants()
-	missed := approve(t, p[0], inspectLogs(t, p, "ab", nil)...)
-	for description, expected := range map[string]uint64{"abcd": 'd' + 1, "acd": 'b'} {
-		report, err := p[0].InspectStore(newMemoryStore(1, description), nil, missed)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if plan := approve(t, p[0], report).Plans[0]; plan.LossTime != 'b' || plan.RefusalTime != expected {
-			t.Errorf("log %q: LossTime = %d and RefusalTime = %d, expected %d and %d", description, plan.LossTime, plan.RefusalTime, 'b', expected)
-		}
-	}
-}
-
-func TestDroppedLogKeepsItsRefusalBoundOnlyWithTheSameHead(t *testing.T) {
-	const logs = "abx aby aby aby"
-	p := newParticipantsWithDirectories(t)
-	missed := approve(t, p[0], inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil))...)
-	for description, expected := range map[string]uint64{"abx": 'x' + 1, "abxz": 'b'} {
-		approval, err := p[0].Approve(inspectLogs(t, p, description, nil), 0, missed)
-		if err != nil || approval.Plans[0].RefusalTime != expected {
-			t.Errorf("log %q: approval = %+v, error = %v, expected RefusalTime %d", description, approval, err, expected)
+		honest.AllowsOutOfRange = true
+		for _, report.AllowsOutOfRange = range []bool{false, true} {
+			_, err := p[0].Approve([]*Report{honest, signReport(p[4], report)}, 0)
+			if isAllowed := report.AllowsOutOfRange && name != "invalid term"; isAllowed && err != nil || !isAllowed && !strings.Contains(fmt.Sprint(err), "report of node 5.1") {
+				t.Errorf("%s with AllowsOutOfRange = %t: Approve = %v", name, report.AllowsOutOfRange, err)
+			}
 		}
 	}
 }

@@ -7,11 +7,11 @@
 // The most up-to-date survivor of each shard becomes its only voter. The write that does this also
 // appends a logformat.FreezeAll, so the freeze precedes every later entry: the lost replicas may have
 // committed payments and policy changes that no survivor has. They may also have replaced the source's last entries,
-// which a logformat.Divergence marks.
+// so a logformat.Recovery names the seals that are known to be committed.
 //
 // After a fork, Inspect runs a second time, and compares the node's log with the heads of all first reports.
 // The source is then a log that holds all that can have been opened, and no freeze is needed. If there is no
-// such log, the shard is frozen too, and the dropped replicas list their sealed payments.
+// such log, the shard is frozen too, and the plan consumes the request IDs that the dropped replicas have sealed.
 package recovery
 
 import (
@@ -39,8 +39,8 @@ import (
 // The formats of the two kinds of file.
 const (
 	formatPrefix   = "cuvane-recovery-"
-	reportFormat   = "cuvane-recovery-report-v3"
-	approvalFormat = "cuvane-recovery-approval-v3"
+	reportFormat   = "cuvane-recovery-report-v4"
+	approvalFormat = "cuvane-recovery-approval-v4"
 )
 
 // header starts each file.

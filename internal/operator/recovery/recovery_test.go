@@ -80,7 +80,7 @@ func TestPlanTimeFollowsReportsAndEarlierRecoveries(t *testing.T) {
 		report.Signature = ed25519.Sign(p.keys.Identity, report.buildStatement())
 		return report
 	}
-	for recoveryTime, expected := range map[uint64]uint64{now - hour: now, now + hour: now + hour + 1} {
+	for recoveryTime, expected := range map[uint64]uint64{now - hour: now, now + 1000: now + 1001} {
 		if actual := approve(t, p, newTimedReport(now, recoveryTime)).Plans[0].Time; actual != expected {
 			t.Errorf("the plan after recovery time %d has time %d, expected %d", recoveryTime, actual, expected)
 		}

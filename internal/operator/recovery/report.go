@@ -11,19 +11,18 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
-// A plan exceeds every reported term and time, although only one operator has signed them. These limits keep a false
-// report from exhausting either.
+// A plan exceeds every reported term and recovery time, although only one operator has signed them. These limits keep a
+// false report from exhausting the terms.
 const (
 	// maxLogTerm is above every term that replicas accept in a message.
 	maxLogTerm = 1 << 62
-	// maxAppliedPlanTerm allows for thousands of recoveries.
-	maxAppliedPlanTerm = 1 << 32
-	// maxAppliedPlanClockSkew bounds how far an applied plan's time is ahead of the local clock.
-	maxAppliedPlanClockSkew = 24 * time.Hour
+	// maxPlausibleTerm allows for thousands of recoveries.
+	maxPlausibleTerm = 1 << 32
 )
 
 // Report describes the logs of one stopped node. Its operator signs it.
@@ -39,6 +38,8 @@ type Report struct {
 	// AppliedPlans holds the plans of the earlier recoveries that the node has stored as applied.
 	AppliedPlans []PreviousPlan `json:"applied_plans,omitempty"`
 	Signature    []byte         `json:"signature"`
+	// AllowsOutOfRange says that the approver accepts the report's terms and times, however high.
+	AllowsOutOfRange bool `json:"-"`
 }
 
 // Log is a replica.Survivor with its shard and its heads.
@@ -60,8 +61,6 @@ type Log struct {
 	CommitIndex uint64 `json:"commit_index"`
 	// CommitTime is the log time at CommitIndex.
 	CommitTime uint64 `json:"commit_time,omitempty"`
-	// UncommittedTime is the log time of the first entry with a stamp after CommitIndex, or zero.
-	UncommittedTime uint64 `json:"uncommitted_time,omitempty"`
 	// LastTime is the log time after the entry at LastIndex.
 	LastTime uint64 `json:"last_time,omitempty"`
 	// Voters is the result of replica.ListStableVoters.
@@ -78,12 +77,13 @@ type Log struct {
 	// Signed is the head at the result of ledger.FindLastSignedIndex.
 	Signed   Head           `json:"signed"`
 	Compared []ComparedHead `json:"compared,omitempty"`
-	// ForkTime and ForkRefusalTime are the results of findForkTime and findForkRefusalTime for the earliest fork from
-	// a compared log, or zero.
-	ForkTime        uint64 `json:"fork_time,omitempty"`
-	ForkRefusalTime uint64 `json:"fork_refusal_time,omitempty"`
-	// OriginBounds is the result of findOriginBounds, if the inspection knew of a recovery that the log lacks.
-	OriginBounds []RefusalBound `json:"origin_bounds,omitempty"`
+	// OpenSeals holds the IDs of the seals up to CommitIndex whose signature is not recorded by then.
+	OpenSeals []api.Hash `json:"open_seals,omitempty"`
+	// ForkTime is the result of findForkTime for the earliest fork from a compared log, or zero. ForkSeals holds the seals
+	// since that fork, or a part of them if HasMoreForkSeals is set.
+	ForkTime         uint64                  `json:"fork_time,omitempty"`
+	ForkSeals        []logformat.DroppedSeal `json:"fork_seals,omitempty"`
+	HasMoreForkSeals bool                    `json:"more_fork_seals,omitempty"`
 
 	// isRestored is that of the log's report.
 	isRestored bool
@@ -129,12 +129,13 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
 		Time: uint64(p.now().UnixMilli()), AppliedPlans: listPreviousPlans(applied),
 	}
-	previous := append(listReportedPlans(earlier), report.AppliedPlans...)
+	sealBudget := maxForkSealsPerReport
 	for _, shard := range store.ListShards() {
-		described, err := p.inspectShard(store, shard, others[shard], previous)
+		described, err := p.inspectShard(store, shard, others[shard], min(sealBudget, maxForkSealsPerLog))
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
+		sealBudget -= len(described.ForkSeals)
 		if described.IsMember = described.IsMember && !report.IsRestored; described.LastIndex > 0 || described.Term > 0 {
 			report.Logs = append(report.Logs, described)
 		}
@@ -143,7 +144,7 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 	return report, nil
 }
 
-func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log, previous []PreviousPlan) (Log, error) {
+func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log, maxSealCount int) (Log, error) {
 	log, stored, appliedIndex, err := openReplica(store, shard)
 	if err != nil {
 		return Log{}, err
@@ -160,7 +161,7 @@ func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Lo
 	for _, voter := range voters {
 		described.Voters = append(described.Voters, voter.String())
 	}
-	err = p.inspectHeads(store, &described, []byte(stored.HostState), others, previous)
+	err = p.inspectHeads(store, &described, []byte(stored.HostState), others, maxSealCount)
 	return described, err
 }
 
@@ -175,9 +176,14 @@ func openReplica(store Store, shard cluster.Shard) (disk.Log, replica.Survivor, 
 	return log, stored, appliedIndex, cmp.Or(inspectErr, err)
 }
 
+// sortReports returns a copy of reports in the order of their nodes.
+func sortReports(reports []*Report) []*Report {
+	return slices.SortedFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.getNodeID(), b.getNodeID()) })
+}
+
 // groupLogs checks reports, and returns each shard's logs in the order of their nodes.
 func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, error) {
-	reports = slices.SortedFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.getNodeID(), b.getNodeID()) })
+	reports = sortReports(reports)
 	logs := make(map[cluster.Shard][]Log)
 	for i, report := range reports {
 		if err := p.checkReport(report); err != nil {
@@ -210,19 +216,34 @@ func (p *Participant) checkReport(report *Report) error {
 		if int(log.Shard) >= p.manifest.ShardCount || replica.ID(log.Replica).Node() != report.getNodeID() {
 			return fmt.Errorf("replica %v of shard %d does not belong to that node", replica.ID(log.Replica), log.Shard)
 		}
-		//guard:reject I10 TestApproveRejectsReportedTermsAndTimesOutOfRange
-		if log.Term > maxLogTerm {
-			return fmt.Errorf("the log of shard %d has term %d, expected at most %d", log.Shard, log.Term, uint64(maxLogTerm))
+		if err := checkDroppedSeals(log.ForkSeals); err != nil {
+			return fmt.Errorf("fork_seals of shard %d: %w", log.Shard, err)
 		}
 	}
-	maxTime := uint64(p.now().Add(maxAppliedPlanClockSkew).UnixMilli())
 	for _, plan := range report.AppliedPlans {
-		//guard:reject I10 TestApproveRejectsReportedTermsAndTimesOutOfRange
-		if plan.Term > maxAppliedPlanTerm || plan.Time > maxTime {
-			return fmt.Errorf("an applied plan has term %d and time %d, expected at most %d and %d: if the clocks are correct and that recovery took place, "+
-				"have the node move its stored approval elsewhere and run inspect again, and have all operators approve with --previous FILE",
-				plan.Term, plan.Time, uint64(maxAppliedPlanTerm), maxTime)
+		if err := checkDroppedSeals(plan.Seals.Dropped); err != nil {
+			return fmt.Errorf("the applied plan of shard %d: %w", plan.Shard, err)
 		}
+	}
+	return nil
+}
+
+// checkRanges returns an error if a plan that exceeds report's terms and recovery times could block later recoveries.
+func (p *Participant) checkRanges(report *Report) error {
+	var term, recoveryTime uint64
+	for _, log := range report.Logs {
+		term, recoveryTime = max(term, log.Term, log.LastTerm), max(recoveryTime, log.RecoveryTime)
+	}
+	for _, plan := range report.AppliedPlans {
+		term, recoveryTime = max(term, plan.Term), max(recoveryTime, plan.Time)
+	}
+	switch maxTime := uint64(p.now().Add(api.MaxClockSkew).UnixMilli()); {
+	case term > maxLogTerm:
+		return fmt.Errorf("it has term %d, expected at most %d", term, uint64(maxLogTerm))
+	//guard:reject I10 TestApproveRejectsReportedTermsAndTimesOutOfRange
+	case !report.AllowsOutOfRange && (term > maxPlausibleTerm || recoveryTime > maxTime):
+		return fmt.Errorf("it has term %d and recovery time %d, expected at most %d and %d: correct the clocks, or leave the report out; "+
+			"if those values are true, name its file with --allow-out-of-range", term, recoveryTime, uint64(maxPlausibleTerm), maxTime)
 	}
 	return nil
 }

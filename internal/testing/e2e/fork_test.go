@@ -134,10 +134,12 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 
 			f.startNodes(2, 3, 4, 5)
 			f.waitForStatus(2, "has banned operator 1", func(status *api.NodeStatus) bool { return fmt.Sprint(status.BannedOperators) == "[1]" })
+			f.checkPayments()
 			f.reconcileBusinesses()
 			for _, business := range f.businesses {
 				f.runAdminCommand(business, "can be paid AGAIN", "unfreeze", "--all", "--yes")
 			}
+			f.expectLostPaymentsFailed("dropped")
 			f.checkWithOnly(2, 3, 4)
 		})
 	}

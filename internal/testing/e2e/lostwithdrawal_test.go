@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
@@ -23,7 +24,12 @@ func TestReconciliationEndsAWithdrawalFromAnEmptyWallet(t *testing.T) {
 		f.runRecoveryStep(0, "", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
-	f.reconcileBusinesses()
+	lost := []api.LostPayment{{Wallet: "empty", RequestID: "lost", Payee: payee}}
+	for number := range api.MaxLostPayments { // The withdrawal is then in the list's second part.
+		lost = append(lost, api.LostPayment{Wallet: "absent", RequestID: fmt.Sprint("order-", number), Payee: payee, Amount: 1})
+	}
+	f.reconcileBusinesses(lost...)
+	f.runAdminCommand(business, ",absent,order-1999,failed,", "export")
 
 	expectFailedWithdrawal := func() {
 		const exitFailed = 10

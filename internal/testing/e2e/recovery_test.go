@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -42,23 +43,40 @@ func (f *fixture) expectRefusal(err error, code api.ReasonCode) {
 	}
 }
 
-// reconcileBusinesses checks that no business takes a payment or an unfreeze before its admin reconciles it.
-func (f *fixture) reconcileBusinesses() {
+// writeLostPayments returns the path of a file for `cuvane business reconcile`.
+func (f *fixture) writeLostPayments(lost []api.LostPayment) string {
 	f.Helper()
-	expectProblem := func(call string, err error) {
-		f.Helper()
-		if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Code != api.ProblemReconciliationRequired {
-			f.Fatalf("%s returned %v, expected %s", call, err, api.ProblemReconciliationRequired)
-		}
+	f.check(os.WriteFile(f.getPath("lost.json"), must(api.Encode(lost)), 0o600))
+	return f.getPath("lost.json")
+}
+
+// expectLostPaymentsFailed requires requestID to have an unknown outcome in each business.
+func (f *fixture) expectLostPaymentsFailed(requestID string) {
+	f.Helper()
+	for shard, wallet := range f.wallets {
+		_, err := wallet.Pay(f.Context(), requestID, newIntent(api.Dollar), builder)
+		f.expectUnknownOutcome(shard, err)
 	}
+}
+
+func (f *fixture) expectReconciliationRequired(call string, err error) {
+	f.Helper()
+	if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Code != api.ProblemReconciliationRequired {
+		f.Fatalf("%s returned %v, expected %s", call, err, api.ProblemReconciliationRequired)
+	}
+}
+
+// reconcileBusinesses checks that no business takes a payment or an unfreeze before its admin reconciles it with lost.
+func (f *fixture) reconcileBusinesses(lost ...api.LostPayment) {
+	f.Helper()
 	for shard, business := range f.businesses {
 		_, err := f.wallets[shard].Pay(f.Context(), "lost", newIntent(api.Dollar), builder)
-		expectProblem("the payment", err)
+		f.expectReconciliationRequired("the payment", err)
 		lifted := *must(f.admin.GetBusiness(f.Context(), business))
 		lifted.Version, lifted.Frozen = lifted.Version+1, false
 		_, err = f.admin.PutBusiness(f.Context(), business, lifted)
-		expectProblem("the unfreeze", err)
-		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes")
+		f.expectReconciliationRequired("the unfreeze", err)
+		f.runAdminCommand(business, "is reconciled and still frozen", "business", "reconcile", "--yes", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "needs no reconciliation", "business", "reconcile", "--yes")
 	}
 }
@@ -69,6 +87,9 @@ func (f *fixture) expectUnknownOutcome(shard int, err error) {
 	if !isFailed || failure.Code != api.ReasonOutcomeUnknown {
 		f.Fatalf("the payment returned %v, expected a failure with %s", err, api.ReasonOutcomeUnknown)
 	}
+	if failure.Payment.Day == "" { // The reconciliation has just charged it.
+		failure.Payment.Day = time.Now().UTC().Format(time.DateOnly)
+	}
 	f.unknown[shard].Store(failure.Payment.RequestID, failure.Payment)
 }
 
@@ -76,8 +97,7 @@ func (f *fixture) expectUnknownOutcome(shard int, err error) {
 func (f *fixture) liftFreezes() {
 	f.Helper()
 	for range shardCount {
-		err := f.pay()
-		f.expectUnknownOutcome(int(f.paymentCount.Load()%shardCount), err)
+		f.expectReconciliationRequired("the payment", f.pay())
 	}
 	f.checkPayments()
 	for _, business := range f.businesses {
@@ -98,6 +118,8 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 	f.runRecoveryStep(1, "another process may be using", "inspect", 4, "--output", f.getPath("unused.json"))
 	// This business's unfreeze, and the payments after it, reach the three disks that are lost and no other.
 	must(f.admin.FreezeBusiness(f.Context(), f.businesses[0]))
+	_, err := f.wallets[0].Pay(t.Context(), "refused", newIntent(api.Dollar), builder)
+	f.expectRefusal(err, api.ReasonBusinessFrozen)
 	f.waitUntilApplied()
 	f.check(errors.Join(f.Kill(4), f.Kill(5)))
 	f.runAdminCommand(f.businesses[0], "is in force", "unfreeze", "--all", "--yes")
@@ -119,18 +141,13 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 		f.runRecoveryStep(0, "0 were set aside", "apply", index, approvals...)
 	}
 	f.startNodes(1, 2, 3, 4, 5)
-	f.reconcileBusinesses()
-
-	// A lost request ID that is sent between the reconciliation and the unfreeze is never signed again.
-	expectLostPaymentsFailed := func() {
-		for shard, wallet := range f.wallets {
-			_, err := wallet.Pay(t.Context(), "lost", newIntent(api.Dollar), builder)
-			f.expectUnknownOutcome(shard, err)
-		}
-	}
-	expectLostPaymentsFailed()
+	f.reconcileBusinesses(api.LostPayment{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: api.Dollar})
+	f.expectLostPaymentsFailed("lost")
 	f.liftFreezes()
-	expectLostPaymentsFailed()
+	f.expectLostPaymentsFailed("lost")
+	if payment := must(f.wallets[0].GetPayment(t.Context(), "refused", 0)); !payment.IsBeforeRecovery || payment.Status != api.StatusFailed {
+		t.Errorf("the refusal reads as %+v, expected an unknown outcome", payment)
+	}
 }
 
 func TestRecoveryFromOneArchivedLog(t *testing.T) {

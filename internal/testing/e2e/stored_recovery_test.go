@@ -44,7 +44,7 @@ func (f *fixture) populateRecoveredBusinesses() (wallets []storedWallet) {
 	for pair := range slices.Chunk(wallets, 2) {
 		business, stage, requestIDs := pair[0].Business, pair[0].RecoveryStage, storedRequestIDs
 		if stage != stageUnreconciled {
-			f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes")
+			f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(listStoredLosses(pair)))
 			for _, stored := range pair {
 				f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))
 			}
@@ -63,12 +63,12 @@ func (f *fixture) populateRecoveredBusinesses() (wallets []storedWallet) {
 
 // liftStoredFreezes checks that the businesses which a stored recovery froze sign nothing, and then unfreezes them.
 func (f *fixture) liftStoredFreezes(wallets []storedWallet) {
-	stages := make(map[string]recoveryStage)
+	frozenWallets := make(map[string][]storedWallet)
 	for _, stored := range wallets {
 		if stored.RecoveryStage != stageUnreconciled && stored.RecoveryStage != stageReconciled {
 			continue
 		}
-		stages[stored.Business] = stored.RecoveryStage
+		frozenWallets[stored.Business] = append(frozenWallets[stored.Business], stored)
 		if !must(f.admin.GetBusiness(f.Context(), stored.Business)).Frozen {
 			f.Fatalf("business %s is not frozen", stored.Business)
 		}
@@ -78,12 +78,24 @@ func (f *fixture) liftStoredFreezes(wallets []storedWallet) {
 			f.Fatalf("the lost payment of %s returned %v, expected %s", stored.Business, err, api.ProblemReconciliationRequired)
 		}
 	}
-	for business, stage := range stages {
-		if stage == stageUnreconciled {
-			f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes")
+	for business, frozen := range frozenWallets {
+		var lost []api.LostPayment
+		if frozen[0].RecoveryStage == stageUnreconciled {
+			lost = listStoredLosses(frozen)
 		}
+		f.runAdminCommand(business, "", "business", "reconcile", "--yes", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
+		for _, stored := range frozen {
+			f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))
+		}
 	}
+}
+
+func listStoredLosses(wallets []storedWallet) (lost []api.LostPayment) {
+	for _, stored := range wallets {
+		lost = append(lost, api.LostPayment{Wallet: stored.Wallet.ID, RequestID: "lost", Payee: stored.Wallet.Policy.Payees[0], Amount: api.Dollar})
+	}
+	return lost
 }
 
 // payFromStoredWallet pays one dollar to the wallet's first payee.

@@ -36,8 +36,8 @@ func TestUncommittedEntryRefusesNoSignedPayment(t *testing.T) {
 			outcome.Payment, err = state.GetPayment(s.credentials.agent.key, s.wallet.business.name, s.wallet.name, second.requestID, now)
 			return outcome, err
 		}, func(answer response) {
-			if answer.Payment == nil || answer.Payment.Status != api.StatusFailed {
-				s.fail("the signed payment reads as %+v, expected the status failed", answer.Payment)
+			if answer.Payment == nil || !answer.Payment.HasUnknownOutcome() {
+				s.fail("the signed payment reads as %+v, expected an unknown outcome", answer.Payment)
 			}
 		})
 		s.waitForCalls(completionTimeout)
@@ -86,14 +86,7 @@ func runReturnAfterTwoRecoveries(t *testing.T, usesOlderBackup, reusesReports bo
 			must(s.nodes[0].newParticipant().ApplyToStore(stoppedStore{source}, nil, approvals))
 			s.startInOrder(s.listNodes(operators)...)
 			s.waitForRecovery(operators)
-			owner := s.wallet.business
-			policy := *owner.policy
-			policy.Version++ // The recovery's freeze.
-			for _, policy.Frozen = range []bool{true, false} {
-				policy.Version++
-				s.submitChange(s.credentials.admin, "PUT", owner.getPath(), &policy, func(response) {})
-				s.waitForCalls(completionTimeout)
-			}
+			s.reconcileAndUnfreeze()
 			mustSucceed(s.checkPaymentIsSigned(s.wallet))
 		}
 		recoverFromBackup(cluster.AllOperators)

@@ -14,7 +14,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // readList runs list as the admin of the first business.
@@ -187,7 +186,7 @@ func (r *repeatedRecoveryRun) checkCursors(current []api.Event) {
 	}
 }
 
-// checkSignedPayments returns an error if a signed payment reads as refused, or was lost before the time that admins are told.
+// checkSignedPayments returns an error if a signed payment reads as refused without before_recovery, or was lost before the time that admins are told.
 func (r *repeatedRecoveryRun) checkSignedPayments() error {
 	freeze := must(review.MergeRecoveryFreezes(func(yield func(api.Change, error) bool) {
 		slices.Values(r.listPolicyChanges())(func(change api.Change) bool { return yield(change, nil) })
@@ -196,7 +195,9 @@ func (r *repeatedRecoveryRun) checkSignedPayments() error {
 	for _, listed := range must(readList(r.scenario, func(lister *query.Lister) (api.Page[api.Payment], error) {
 		return lister.ListPayments(api.PaymentFilter{}, "", api.MaxPageSize)
 	})).Items {
-		statuses[listed.RequestID] = listed.Status
+		if !listed.IsBeforeRecovery {
+			statuses[listed.RequestID] = listed.Status
+		}
 	}
 	for requestID, signedTime := range r.signedTimes {
 		if statuses[requestID] == api.StatusRefused {
@@ -209,13 +210,18 @@ func (r *repeatedRecoveryRun) checkSignedPayments() error {
 	return nil
 }
 
-func (r *repeatedRecoveryRun) reconcileBusiness() {
-	policy := *r.listPolicyChanges()[0].BusinessPolicy
-	for _, policy.Frozen = range []bool{true, false} {
-		policy.Version++
-		r.submitChange(r.credentials.admin, "PUT", r.wallet.business.getPath(), &policy, func(response) {})
-		r.waitForCalls(completionTimeout)
-	}
+// reconcileAndUnfreeze lists payments for the first business.
+func (s *scenario) reconcileAndUnfreeze(payments ...api.LostPayment) {
+	policy, path := *s.listPolicyChanges()[0].BusinessPolicy, s.businesses[0].getPath()
+	s.submitChange(s.credentials.admin, "POST", path+"/reconciliations", &api.Reconciliation{PolicyVersion: policy.Version, Payments: payments}, func(response) {})
+	s.waitForCalls(completionTimeout)
+	policy.Version, policy.Frozen = policy.Version+1, false
+	s.submitChange(s.credentials.admin, "PUT", path, &policy, func(response) {})
+	s.waitForCalls(completionTimeout)
+}
+
+func (r *repeatedRecoveryRun) reconcileBusiness(payments ...api.LostPayment) {
+	r.reconcileAndUnfreeze(payments...)
 	clear(r.signedTimes)
 }
 
@@ -289,7 +295,7 @@ func TestRecoveryWithoutStoredApprovalsRefusesNoSignedPayment(t *testing.T) {
 		newerBackup := r.signAfterRecovery()
 		r.appliedApprovals = nil
 		r.recoverFromBackup(newerBackup)
-		knownbug.ExpectFailure(t, r.checkSignedPayments())
+		mustSucceed(r.checkSignedPayments())
 	})
 }
 
@@ -376,16 +382,12 @@ func TestForkTimeIsKnownIfTheCommonLogIsArchived(t *testing.T) {
 	})
 }
 
-func (r *repeatedRecoveryRun) requireRefusal(p *payment) { mustSucceed(r.checkRefusal(p)) }
-
-func (r *repeatedRecoveryRun) checkRefusal(p *payment) error {
+// requireRefusal requires that the recovery has not rewritten the refusal of p.
+func (r *repeatedRecoveryRun) requireRefusal(p *payment) {
 	listed := must(readList(r.scenario, func(lister *query.Lister) (api.Page[api.Payment], error) {
 		return lister.ListPayments(api.PaymentFilter{RequestID: p.requestID}, "", 1)
 	})).Items[0]
-	if listed.Status != api.StatusRefused {
-		return fmt.Errorf("payment %s has status %s, expected %s", listed.RequestID, listed.Status, api.StatusRefused)
-	}
-	return nil
+	r.require(listed.Status == api.StatusRefused && listed.IsBeforeRecovery, "the payment is %+v, expected a refusal with before_recovery", listed)
 }
 
 func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
@@ -406,6 +408,8 @@ func TestForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
 				r.recoverShard(false)
 				r.requireRefusal(common)
 				mustSucceed(r.checkSignedPayments())
+				r.reconcileBusiness()
+				r.requireSignedTotal(2 * paymentAmount)
 			})
 		})
 	}
@@ -435,7 +439,7 @@ func TestReportedMissedRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
 func TestUnreportedMissedRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		r := newRepeatedRecoveryRun(s, t.TempDir())
-		knownbug.ExpectFailure(t, r.checkRefusal(r.recoverTwiceAfterRefusal(false)))
+		r.requireRefusal(r.recoverTwiceAfterRefusal(false))
 	})
 }
 
@@ -483,19 +487,12 @@ func (r *repeatedRecoveryRun) recoverLongFork() (early, last *payment) {
 	return early, last
 }
 
-func TestForkRefusalTimeIsKnownAfterALongFork(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		r := newRepeatedRecoveryRun(s, t.TempDir())
-		early, _ := r.recoverLongFork()
-		r.requireRefusal(early)
-		mustSucceed(r.checkSignedPayments())
-	})
-}
-
 func TestLongForkRecoveryKeepsTheLastCommonRefusal(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		r := newRepeatedRecoveryRun(s, t.TempDir())
-		_, last := r.recoverLongFork()
-		knownbug.ExpectFailure(t, r.checkRefusal(last))
+		early, last := r.recoverLongFork()
+		r.requireRefusal(early)
+		r.requireRefusal(last)
+		mustSucceed(r.checkSignedPayments())
 	})
 }

@@ -28,6 +28,7 @@ import type {
   Payment,
   PaymentStatus,
   PublicKey,
+  Reconciliation,
   WalletDetails,
   WalletPolicy,
   Withdrawal,
@@ -175,6 +176,18 @@ export class Client {
   /** Replaces or removes an agent's key in up to 1,000 wallets, as one change. */
   async rotateAgent(business: string, rotation: AgentRotation, options?: CallOptions): Promise<void> {
     await this.#connection.request("POST", [business], { ...options, suffix: "/agent-rotations", body: rotation });
+  }
+
+  /**
+   * Adds the caller's vote for a list of the payments that a recovery has lost, and returns its change ID. Once it
+   * resolves, they count against the caps, and none of their request IDs is signed again. The business must be frozen.
+   */
+  reconcile(business: string, reconciliation: Reconciliation, options?: CallOptions): Promise<{ id: string }> {
+    return this.#connection.request("POST", [business], {
+      ...options,
+      suffix: "/reconciliations",
+      body: reconciliation,
+    });
   }
 
   /** Adds the caller's vote for a withdrawal. Once it resolves, any admin can call {@link Wallet.withdraw}. */

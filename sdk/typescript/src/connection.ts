@@ -11,6 +11,7 @@ import { executeCall, type Session } from "./execution.js";
 import { getPublicKey } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import { hashAcknowledgementLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
+import { convertRefusalBeforeRecovery } from "./recovery.js";
 import { Router } from "./router.js";
 import { decodeResponse, Transport, type HttpRequest } from "./transport.js";
 import type { Change, Payment, PublicKey } from "./types.js";
@@ -191,6 +192,9 @@ export class Connection {
         }
         if (options.transaction !== undefined) {
           (answer as Payment).transaction = options.transaction;
+        }
+        if (isPayment) {
+          convertRefusalBeforeRecovery(answer as Payment);
         }
         if (isPayment && (answer as Payment).status === "refused") {
           verifyReceipt(this.manifest, shard, response.receipt, () => hashRefusalLeaf(resource, answer as Payment));

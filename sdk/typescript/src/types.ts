@@ -37,6 +37,31 @@ export interface AgentRotation {
   wallets: string[];
 }
 
+/** A payment or a withdrawal that was signed in a log which a recovery has lost. */
+export interface LostPayment {
+  wallet: string;
+  request_id: string;
+  payee: string;
+  /** Zero for a withdrawal. */
+  amount: Amount;
+  /** In lamports or wei. */
+  fee?: Uint64;
+  /** The chain's ID of the transaction, or the wallet's signature in the chain's notation. Each counts once. */
+  transaction_id?: string;
+}
+
+export interface Reconciliation {
+  /** The current version of the business policy. */
+  policy_version: number;
+  /** At most 2,000. */
+  payments: LostPayment[];
+  /** The list continues in another part, whose `previous` is the change ID of this one. */
+  has_more?: boolean;
+  previous?: string;
+  /** Waives {@link Budget.unreconciled}. Those request IDs stay consumed. */
+  count_only_listed?: boolean;
+}
+
 /** All that a platform key can read of a business. */
 export interface BusinessSummary {
   id: string;
@@ -109,6 +134,10 @@ export interface Payment {
   decision_ids?: Record<PublicKey, string>;
   /** Only in lists of payments. A log that a recovery dropped may have signed this request ID too. */
   may_have_other_signature?: boolean;
+  /** On a refusal: a log that a later recovery lost may have signed it. Outside lists and events, it reads `failed`. */
+  before_recovery?: boolean;
+  /** Only in lists of payments. What reconciliations have listed for this request ID. */
+  lost_transaction_ids?: string[];
   /** Unix milliseconds. Only a request with a later timestamp completes an `approved` payment. */
   latest_timestamp?: number;
   created_at: Timestamp;
@@ -188,6 +217,8 @@ export interface Budget {
   reserved: Amount;
   /** No payment is signed, whatever the caps leave. */
   business_frozen?: boolean;
+  /** For a business, from a recovery until its reconciliation: what that will count whether or not it is listed. */
+  unreconciled?: Amount;
   /** For a wallet, the least that is left under any cap on its total. `limited_by` names that cap. */
   remaining?: Amount;
   limited_by?: "daily_cap" | "business_daily_cap" | "monthly_cap" | "rolling_24h_cap";
@@ -226,12 +257,20 @@ export type CreatedWallet = Omit<WalletDetails, "policy" | "budget"> &
 /** An admin change that is pending or has taken effect. */
 export interface Change {
   id: string;
-  kind: "business_policy" | "wallet_policy" | "create_wallets" | "withdrawal" | "close_wallet" | "rotate_agent";
+  kind:
+    | "business_policy"
+    | "wallet_policy"
+    | "create_wallets"
+    | "withdrawal"
+    | "close_wallet"
+    | "rotate_agent"
+    | "reconciliation";
   wallet?: string;
   business_policy?: BusinessPolicy;
   wallet_policy?: WalletPolicy;
   wallets?: NewWallet[];
   rotation?: AgentRotation;
+  reconciliation?: Reconciliation;
   request_id?: string;
   withdrawal?: Withdrawal;
   /** The ID of the rotation or closure that this wallet policy follows from. */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
 import { blockhash } from "@solana/kit";
-import { connect, OutcomeUnknownError, RefusedError, type Client } from "cuvane";
+import { connect, FailedError, OutcomeUnknownError, RefusedError, type Client } from "cuvane";
 import { createTransferBuilder } from "cuvane/solana";
 
 import { createFixture, PAYEES, startCluster, type Fixture } from "./support/cluster.js";
@@ -114,4 +114,27 @@ test("an earlier payment's signature is not accepted for another request ID", as
   const buildCopy = (): Uint8Array => Buffer.from(earlier.transaction ?? "", "base64");
   await expect((options) => wallet.pay("order", INTENT, buildCopy, options));
   await expect((options) => admin.getPayment(business, wallet.id, "order", options));
+});
+
+function isLostOutcome(error: unknown): boolean {
+  return error instanceof FailedError && error.payment.reason?.code === "outcome_unknown";
+}
+
+test("a refusal from before a recovery needs no receipt, and is a failure with an unknown outcome", async (context) => {
+  const { admin, business, wallet, proxies } = await createProxiedFixture(context);
+  proxies.intercept = async ({ forward }) => {
+    const reply = await forward();
+    return { ...reply, headers: {}, body: reply.body.replace("{", '{"before_recovery":true,') };
+  };
+  await assert.rejects(wallet.pay("order", REFUSED_INTENT, build), isLostOutcome);
+  assert.equal((await admin.getPayment(business, wallet.id, "order")).status, "failed");
+});
+
+test("a request ID that a reconciliation lists is a failure with an unknown outcome", async () => {
+  const { admin, business, wallet } = await createFixture(cluster, "solana");
+  const policy = await admin.freezeBusiness(business);
+  const payments = [{ wallet: wallet.id, request_id: "order", payee: INTENT.payee, amount: "1", fee: 5000 }];
+  assert.match((await admin.reconcile(business, { policy_version: policy.version, payments })).id, /^[0-9a-f]{64}$/);
+  await admin.putBusiness(business, { ...policy, version: policy.version + 1, frozen: false });
+  await assert.rejects(wallet.pay("order", INTENT, build), isLostOutcome);
 });

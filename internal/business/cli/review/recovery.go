@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -11,10 +12,9 @@ import (
 )
 
 const recoveryWarning = `WARNING: the operators froze this business after they lost data. Payments and policy changes
-since %s may be missing, and no node knows which.
-Once the freeze is lifted, a missing payment is signed and can be paid AGAIN if an agent repeats its request ID.
-Stop the agents, compare their records with the chain, and repeat the latest policy changes first.
-See "Recovery after three lost voters" in docs/operations.md.
+since %s may be missing.
+Once the freeze is lifted, a payment that no reconciliation lists can be paid AGAIN if an agent repeats its request ID.
+Compare the agents' records with the chain, and repeat the latest policy changes first. See docs/recovery.md.
 
 `
 
@@ -55,4 +55,33 @@ func FormatRecoveryWarning(freeze *api.Change) string {
 		start += " (the start of the loss is unknown)"
 	}
 	return fmt.Sprintf(recoveryWarning, start)
+}
+
+func summarizeReconciliation(reconciliation *api.Reconciliation) string {
+	summary := fmt.Sprintf("Reconcile %d lost payments", len(reconciliation.Payments))
+	if reconciliation.HasMore {
+		return summary + " (more follow)"
+	}
+	return summary
+}
+
+// FormatReconciliation returns everything that a vote for reconciliation signs, with one line for each payment.
+func FormatReconciliation(reconciliation *api.Reconciliation) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "+policy_version: %d\n", reconciliation.PolicyVersion)
+	if reconciliation.Previous != (api.Hash{}) {
+		fmt.Fprintf(&text, "+previous: %s\n", reconciliation.Previous)
+	}
+	if reconciliation.HasMore {
+		text.WriteString("+has_more: true\n")
+	}
+	if reconciliation.CountsOnlyListed {
+		text.WriteString("+count_only_listed: true\n")
+	}
+	fmt.Fprintf(&text, "+payments: %d\n", len(reconciliation.Payments))
+	for _, p := range reconciliation.Payments {
+		line := fmt.Sprintf("+  %s/%s: $%s to %s, fee %d %s", p.Wallet, p.RequestID, p.Amount, p.Payee, p.Fee, p.TransactionID)
+		text.WriteString(display.EscapeLine(strings.TrimSpace(line)) + "\n")
+	}
+	return text.String()
 }

@@ -30,6 +30,8 @@ func Summarize(change *api.Change) string {
 		return "Close wallet " + change.Wallet + " permanently"
 	case change.Kind == api.ChangeRotateAgent && change.Rotation != nil:
 		return summarizeRotation(change.Rotation)
+	case change.Kind == api.ChangeReconciliation && change.Reconciliation != nil:
+		return summarizeReconciliation(change.Reconciliation)
 	case change.WalletPolicy != nil && change.Cause != api.Hash{}:
 		return fmt.Sprintf("Policy of wallet %s, version %d, through change %.*s", change.Wallet, change.WalletPolicy.Version, MinIDPrefixLength, change.Cause)
 	case change.WalletPolicy != nil:
@@ -119,6 +121,8 @@ func Diff(ctx context.Context, c *client.Client, business string, change *api.Ch
 		return "+closed: true\n", nil
 	case change.Kind == api.ChangeRotateAgent:
 		return policyfile.Diff(nil, change.Rotation)
+	case change.Kind == api.ChangeReconciliation:
+		return FormatReconciliation(change.Reconciliation), nil
 	case change.BusinessPolicy != nil:
 		before, err := findBusinessPolicy(ctx, c, business, change.BusinessPolicy.Version-1)
 		if err != nil {
@@ -204,6 +208,8 @@ func Send(ctx context.Context, c *client.Client, business string, change *api.Ch
 		_, err = c.CloseWallet(ctx, business, change.Wallet)
 	case change.Kind == api.ChangeRotateAgent:
 		err = c.RotateAgent(ctx, business, *change.Rotation)
+	case change.Kind == api.ChangeReconciliation:
+		_, err = c.Reconcile(ctx, business, *change.Reconciliation)
 	case change.BusinessPolicy != nil:
 		policy := *change.BusinessPolicy
 		policy.FreezeID = freezeID

@@ -150,6 +150,16 @@ func (*Chain) VerifySignature(address api.Address, transaction, signature []byte
 	return VerifySignature(address, transaction, signature)
 }
 
+// DeriveTransactionID implements chain.Chain.
+func (*Chain) DeriveTransactionID(transaction, signature []byte) api.TransactionID {
+	signed, err := AttachSignature(transaction, signature)
+	if err != nil {
+		return nil
+	}
+	hash := computeKeccak(signed)
+	return hash[:]
+}
+
 // checkTransfer compares the fields that both formats have.
 func (c *Chain) checkTransfer(chainID *uint256.Int, token, payee api.Address, amount *uint256.Int, transfer chain.Transfer) *api.Reason {
 	switch {

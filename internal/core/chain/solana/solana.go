@@ -91,6 +91,9 @@ func (*Chain) VerifySignature(address api.Address, transaction, signature []byte
 	return ed25519.Verify(address.Bytes[:], transaction, signature)
 }
 
+// DeriveTransactionID implements chain.Chain.
+func (*Chain) DeriveTransactionID(_, signature []byte) api.TransactionID { return signature }
+
 func newInvalidReason(format string, arguments ...any) *api.Reason {
 	return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -24,7 +24,7 @@ func NewRecordReader(manifest *cluster.Manifest, chains map[api.Chain]chain.Chai
 // DescribePayment returns a payment of the wallet with the given address, as the API shows it.
 func (r *RecordReader) DescribePayment(record *record.Payment, address api.Address) (*api.Payment, error) {
 	w := &state.Wallet{WalletRecord: state.WalletRecord{ChainID: address.Chain, Chain: r.environment.Chains[address.Chain], Address: address}}
-	if w.Chain == nil || record.Intent.Payee.Chain != address.Chain {
+	if !record.IsLost() && (w.Chain == nil || record.Intent.Payee.Chain != address.Chain) {
 		return nil, fmt.Errorf("payee %s is not on the chain of wallet address %s", record.Intent.Payee, address)
 	}
 	s := &state.Store{Environment: r.environment}

@@ -236,7 +236,9 @@ func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], 
 			switch {
 			case r.isSuperseded(b, position, event):
 			case event.Payment != nil:
-				item.Payment = r.describePayment(b, event.Payment)
+				if item.Payment = r.describePayment(b, event.Payment); item.Payment != nil && event.IsRefusal() && b.IsBeforeRecovery(position) {
+					state.MarkBeforeRecovery(item.Payment)
+				}
 			case !b.Policy.IsAdmin(r.caller):
 			case event.Pending != nil:
 				item.PendingChange = event.Pending
@@ -278,7 +280,7 @@ func (r *Lister) describePayment(b *state.Business, record *record.Payment) *api
 	if w == nil {
 		w = &state.Wallet{WalletKey: state.WalletKey{BusinessNumber: b.Number, ID: record.Wallet}}
 		var found bool
-		if w.WalletRecord, found = r.store.LoadWalletRecord(w.WalletKey); !found {
+		if w.WalletRecord, found = r.store.LoadWalletRecord(w.WalletKey); !found && !record.IsLost() {
 			r.store.Fail(fmt.Errorf("load wallet %q: %w", record.Wallet, state.ErrMissingKey))
 			return nil
 		}

@@ -123,10 +123,10 @@ func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 	}
 }
 
-func (q *paymentQuery) addFinalIfMatching(event *record.Event) {
+func (q *paymentQuery) addFinalIfMatching(sequence uint64, event *record.Event) {
 	index := len(q.page.Items)
 	if q.addIfMatching(event.Payment, q.getFilterTime(q.business, event)); index < len(q.page.Items) {
-		q.page.Items[index].MayHaveOtherSignature = q.wasSealedDuringLoss(event)
+		q.describeLosses(q.business, sequence, event, &q.page.Items[index])
 	}
 }
 
@@ -186,7 +186,7 @@ func (q *paymentQuery) addFinalOfWallet(walletID string) {
 		event = q.readEvent(q.business, successor)
 	}
 	if event != nil && event.Payment != nil {
-		q.addFinalIfMatching(event)
+		q.addFinalIfMatching(sequence, event)
 	}
 }
 
@@ -208,7 +208,7 @@ func (q *paymentQuery) scanFinal(start uint64) {
 			return false
 		}
 		if event.Payment != nil && event.Payment.Status.IsFinal() && !q.isSuperseded(q.business, sequence, event) {
-			q.addFinalIfMatching(event)
+			q.addFinalIfMatching(sequence, event)
 		}
 		return true
 	})
@@ -261,7 +261,7 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 			break
 		}
 		if !q.isSuperseded(q.business, sequence, event) {
-			q.addFinalIfMatching(event)
+			q.addFinalIfMatching(sequence, event)
 		}
 		sequence = getNext(event.Links)
 	}

@@ -20,6 +20,24 @@ func (r *Lister) wasSealedDuringLoss(event *record.Event) bool {
 	})
 }
 
+// describeLosses adds to payment, which describes the final event at sequence, what other logs may have done with its request ID.
+func (r *Lister) describeLosses(b *state.Business, sequence uint64, event *record.Event, payment *api.Payment) {
+	if len(r.meta.Losses) == 0 && b.GetLastChange(api.ChangeReconciliation) == 0 {
+		return
+	}
+	if event.IsRefusal() && b.IsBeforeRecovery(sequence) {
+		state.MarkBeforeRecovery(payment)
+	}
+	isEvaluatedBefore := event.Payment.EvaluationIndex < b.Fields.GetUint(record.TagRecoveryIndex)
+	payment.MayHaveOtherSignature = event.Payment.Signers != 0 && isEvaluatedBefore || r.wasSealedDuringLoss(event)
+	if !payment.MayHaveOtherSignature && !payment.HasUnknownOutcome() {
+		return
+	}
+	r.spend(pointReadCost, 0)
+	lost, _ := r.store.LoadLostRequest(state.WalletKey{BusinessNumber: b.Number, ID: payment.Wallet}, payment.RequestID)
+	payment.LostTransactionIDs = slices.DeleteFunc(lost.TransactionIDs, func(id api.TransactionID) bool { return len(id) == 0 })
+}
+
 // describeChangeEvent is DescribeChange for a change that took effect. It adds LostSince to a recovery's freeze.
 func (r *Lister) describeChangeEvent(event *record.Event) *api.Change {
 	change := r.store.DescribeChange(event.Change, event.Time)

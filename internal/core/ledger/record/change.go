@@ -44,10 +44,14 @@ type CreatedWallet struct {
 // ChangeKinds gives each kind its stored number.
 var ChangeKinds = [...]api.ChangeKind{
 	api.ChangeBusinessPolicy, api.ChangeWalletPolicy, api.ChangeCreateWallets, api.ChangeWithdrawal, api.ChangeCloseWallet, api.ChangeRotateAgent,
+	api.ChangeReconciliation,
 }
 
-// Version1KindCount is the number of ChangeKinds that entry version 1 has.
-const Version1KindCount = 3
+// The numbers of ChangeKinds that entry versions 1 and 3 have.
+const (
+	Version1KindCount = 3
+	Version3KindCount = 6
+)
 
 // NewChange returns a change whose content has only one encoding.
 func NewChange(kind api.ChangeKind, businessID, walletID string, content []byte) *Change {
@@ -113,6 +117,8 @@ func (c *Change) Describe(logTime int64) (*api.Change, error) {
 		change.RequestID, change.Withdrawal = d.ReadString(), policy.ReadWithdrawal(&d)
 	case api.ChangeRotateAgent:
 		change.Rotation = readRotation(&d)
+	case api.ChangeReconciliation:
+		change.Reconciliation = readReconciliation(&d)
 	case api.ChangeCreateWallets:
 		change.Wallets = make([]api.NewWallet, d.ReadCount(16))
 		for i := range change.Wallets {
@@ -184,6 +190,8 @@ func ComputeChangeID(businessID string, change *api.Change) api.Hash {
 		return computeChangeID(change.Kind, businessID, change.Wallet, nil)
 	case change.Kind == api.ChangeRotateAgent && change.Rotation != nil:
 		return NewRotationChange(businessID, change.Rotation).ID
+	case change.Kind == api.ChangeReconciliation && change.Reconciliation != nil:
+		return NewReconciliationChange(businessID, change.Reconciliation).ID
 	}
 	return api.Hash{}
 }

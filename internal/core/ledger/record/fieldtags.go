@@ -16,6 +16,16 @@ const (
 	TagInterruptedAt
 	// TagReplacementSteps is the number of steps that an approved payment without an approval deadline still waits for fresh bytes.
 	TagReplacementSteps
+	// TagRecoveryIndex is the log index of a business's latest logformat.Recovery, and TagEventCountAtRecovery its number of events then.
+	TagRecoveryIndex
+	TagEventCountAtRecovery
+	// TagIsReconciled is 1 in a business whose admins have sent a complete list since the latest logformat.FreezeAll.
+	TagIsReconciled
+	// TagDoubtfulCount and TagDoubtfulAmount are the length and the sum of what a business's next reconciliation will charge besides its list.
+	TagDoubtfulCount
+	TagDoubtfulAmount
+	// TagIsChargedLater is 1 in an unsealed payment that a recovery has ended, and left for a reconciliation to charge.
+	TagIsChargedLater
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -23,7 +23,7 @@ func (r *OpenPayment) Append(data []byte, request *logformat.Request) []byte {
 	baseTime := max(r.EvaluatedAt, r.DecidedAt)
 	data = codec.AppendUvarints(append(data, byte(r.Phase)), uint64(r.ApprovalDeadline), uint64(baseTime))
 	data = request.AppendSignedCall(r.Payment.Append(data, baseTime))
-	if r.Phase == PhaseSealed {
+	if r.Phase.HasSeal() {
 		data = append(codec.AppendBytes(data, r.Seal.R), r.Seal.Masked[:]...)
 	}
 	if r.TransactionTerms != (TransactionTerms{}) || r.hasCallOrder() {
@@ -39,7 +39,7 @@ func (r *OpenPayment) Read(d *codec.Decoder) {
 	r.Phase, r.ApprovalDeadline = Phase(d.ReadUint8()), int64(d.ReadUvarint())
 	r.read(d, int64(d.ReadUvarint()))
 	r.Request = logformat.ReadSignedCall(d)
-	if r.Phase == PhaseSealed {
+	if r.Phase.HasSeal() {
 		r.Seal.R = d.ReadBytes()
 		d.ReadFixed(r.Seal.Masked[:])
 	}
@@ -61,7 +61,12 @@ const (
 	PhaseSigning
 	PhaseSealed
 	PhaseFinal
+	// PhaseHeld is PhaseSealed between a recovery and the reconciliation. No replica releases a mask share in it.
+	PhaseHeld
 )
+
+// HasSeal reports whether the payment is sealed and not yet final.
+func (p Phase) HasSeal() bool { return p == PhaseSealed || p == PhaseHeld }
 
 // IsAwaiting reports whether the payment waits for its approvers or its agent.
 func (p Phase) IsAwaiting() bool { return p == PhasePendingApproval || p == PhaseApproved }

@@ -121,15 +121,20 @@ func (s *Store) SaveAdminState(b *Business) {
 			frozenIndexes = append(frozenIndexes, uint64(i))
 		}
 	}
-	if laterKinds := b.LastChangeByKind[record.Version1KindCount:]; slices.Max(laterKinds) > 0 || len(frozenIndexes) > 0 {
+	version4Kinds := b.LastChangeByKind[record.Version3KindCount:]
+	for len(version4Kinds) > 0 && version4Kinds[len(version4Kinds)-1] == 0 { // A new kind then changes no stored state.
+		version4Kinds = version4Kinds[:len(version4Kinds)-1]
+	}
+	hasFrozenIndexes := len(frozenIndexes)+len(version4Kinds) > 0
+	if laterKinds := b.LastChangeByKind[record.Version1KindCount:record.Version3KindCount]; slices.Max(laterKinds) > 0 || hasFrozenIndexes {
 		data = codec.AppendUvarints(codec.AppendKeys(data, b.ProvenAdmins), laterKinds...)
 	} else if len(b.ProvenAdmins) > 0 {
 		data = codec.AppendKeys(data, b.ProvenAdmins)
 	}
-	if len(frozenIndexes) > 0 {
+	if hasFrozenIndexes {
 		data = codec.AppendUvarints(codec.AppendUvarints(data, uint64(len(frozenIndexes))), frozenIndexes...)
 	}
-	s.Set(s.MakeBusinessKey(prefixAdminState, b.Number), data)
+	s.Set(s.MakeBusinessKey(prefixAdminState, b.Number), codec.AppendUvarints(data, version4Kinds...))
 }
 
 func (a *AdminState) readAdminState(d *codec.Decoder) {
@@ -152,7 +157,7 @@ func (a *AdminState) readAdminState(d *codec.Decoder) {
 	if d.Len() > 0 {
 		a.ProvenAdmins = d.ReadKeys()
 	}
-	for i := record.Version1KindCount; i < len(record.ChangeKinds) && d.Len() > 0; i++ {
+	for i := record.Version1KindCount; i < record.Version3KindCount && d.Len() > 0; i++ {
 		a.LastChangeByKind[i] = d.ReadUvarint()
 	}
 	if d.Len() == 0 {
@@ -164,6 +169,9 @@ func (a *AdminState) readAdminState(d *codec.Decoder) {
 		} else {
 			d.Fail("index of a frozen proposal is out of range")
 		}
+	}
+	for i := record.Version3KindCount; i < len(record.ChangeKinds) && d.Len() > 0; i++ {
+		a.LastChangeByKind[i] = d.ReadUvarint()
 	}
 }
 

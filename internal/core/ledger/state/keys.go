@@ -47,8 +47,12 @@ const (
 	PrefixRequestID     = disk.FirstHashedPrefix // hash of wallet and request ID: sequence of the final payment
 	PrefixPayload       = disk.LastHashedPrefix  // hash of wallet and signed payload: sequence of the sealed payment (duplicate.go)
 	PrefixDelayedRecord = 'T'                    // business, minute of a seal: the latest time of a record (paymenttime.go)
-	PrefixSuperseded    = 'S'                    // business, sequence of a refusal: sequence of the event that supersedes it; of a charged, discarded seal: empty (divergence.go)
+	PrefixSuperseded    = 'S'                    // business, sequence of a refusal: sequence of the event that supersedes it; of a charged, discarded seal: empty (replay_divergence.go)
 	PrefixOpenPayment   = 'o'                    // business, payment ID: open payment
+
+	PrefixReconciliation  = 'a' // business, ID of a reconciliation that is in effect: nothing
+	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID and payee that the next reconciliation charges
+	prefixLostRequest     = 'x' // hash of wallet and request ID: LostRequest
 
 	PrefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings
 	prefixDealing     = 'D' // batch ID, dealer: dealing

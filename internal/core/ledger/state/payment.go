@@ -59,6 +59,8 @@ type Payment struct {
 	// DirtyPosition is the index in Ledger.dirtyPayments plus one, or zero.
 	DirtyPosition       int
 	IsStored, IsIndexed bool
+	// IsBeforeRecovery is that of api.Payment.
+	IsBeforeRecovery bool
 
 	// The fields below make a payment one allocation. They back the first Evaluation, Seal and the results
 	// of CopyBytes. Each is written only once, so other goroutines may read what points to it.
@@ -92,6 +94,9 @@ func (p *Payment) Describe() *api.Payment {
 			transfer = chain.NewWithdrawalTransfer(p.Wallet.Address, r.Withdrawal)
 		}
 		description.Reason = r.Refusal.Describe(p.Wallet.Chain, p.Transaction, transfer)
+	}
+	if p.IsBeforeRecovery {
+		MarkBeforeRecovery(description)
 	}
 	if p.Phase.IsAwaiting() {
 		current := WithCurrentApprovals(r, p.Business, p.Wallet)
@@ -147,7 +152,7 @@ func (p *Payment) describeWithStatus(status api.Status, signature []byte) *api.P
 	} else {
 		description.DecidedAt = record.ConvertTime(r.DecidedAt)
 	}
-	if r.Signers != 0 || status == api.StatusFailed {
+	if r.Signers != 0 || status == api.StatusFailed && r.Fields.GetUint(record.TagIsChargedLater) == 0 {
 		description.Day = policy.FormatDay(r.DecidedAt)
 	}
 	if r.Signers != 0 {
@@ -180,6 +185,9 @@ func (s *Store) SetEvaluation(p *Payment, request *logformat.Request, payload []
 // unset.
 func (s *Store) RestorePayment(b *Business, w *Wallet, decoded *record.Payment) *Payment {
 	p := &Payment{Phase: record.PhaseFinal, Record: *decoded, Business: b, Wallet: w}
+	if decoded.IsLost() {
+		return p
+	}
 	transaction, err := w.Chain.Expand(decoded.CompactTransaction, w.MakeTransfer(&decoded.Intent), decoded.RequestID)
 	if err != nil {
 		s.Fail(fmt.Errorf("expand the transaction of payment %q: %w", decoded.RequestID, err))
@@ -217,7 +225,9 @@ func (s *Store) LoadFinalPayment(b *Business, w *Wallet, key IndexKey, sequence 
 	if isPending {
 		event.Payment.Status, event.Payment.Refusal = api.StatusFailed, &policy.Refusal{Code: api.ReasonOutcomeUnknown}
 	}
-	return s.RestorePayment(b, w, event.Payment)
+	p := s.RestorePayment(b, w, event.Payment)
+	p.IsBeforeRecovery = event.IsRefusal() && b.IsBeforeRecovery(sequence)
+	return p
 }
 
 // IsOwnedBy reports whether key is p's agent or its submitter.

@@ -113,4 +113,7 @@ const (
 	FreezeIDs Rule = 4
 	// The hash of each executed decision, cancellation and withdrawal transaction is stored.
 	ExecutedCommands Rule = 4
+	// From a recovery's freeze until it is lifted, a new request ID is rejected. The command Recovery replaces Divergence, and the
+	// admins' list of lost payments must precede the unfreeze.
+	Reconciliations Rule = 4
 )

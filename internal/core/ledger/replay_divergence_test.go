@@ -3,11 +3,8 @@ package ledger
 import (
 	"archive/zip"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-func (f *fixture) applyRecovery(divergence logformat.Divergence, signers ...cluster.Operator) {
+func (f *fixture) applyDivergenceEntry(divergence logformat.Divergence, signers ...cluster.Operator) {
 	for _, signer := range signers {
 		divergence.Signatures[signer-1] = [64]byte(ed25519.Sign(newOperator(signer).private, divergence.AppendStatement(nil, f.store.ClusterID, 0)))
 	}
@@ -27,21 +24,12 @@ func (f *fixture) applyRecovery(divergence logformat.Divergence, signers ...clus
 
 // recoverWithUncommitted applies a recovery whose source had not committed the entries from StartTime on.
 func (f *fixture) recoverWithUncommitted(startTime int64) {
-	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
-}
-
-func (f *fixture) expectCursorConflict(cursor uint64) {
-	f.t.Helper()
-	_, err := f.openLister(admin1.key).ListEvents(cursor, 1)
-	problem, isProblem := errors.AsType[*api.Problem](err)
-	if !isProblem || problem.Code != api.ProblemVersionConflict || !strings.Contains(problem.Detail, "after=0,") {
-		f.t.Errorf("ListEvents(%d) = %v, expected a conflict that names after=0", cursor, err)
-	}
+	f.applyDivergenceEntry(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: uint64(startTime), RefusalTime: uint64(startTime)}, 1, 2, 3)
 }
 
 func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 	for _, downtime := range []time.Duration{0, 72 * time.Hour} {
-		f := newFixture(t)
+		f := newVersion3Fixture(t)
 		f.expect(f.reserve("committed", 1_000_000), "per_payment_limit_exceeded")
 		f.reserve("rejected", 300)
 		f.advance(time.Second)
@@ -81,47 +69,11 @@ func TestUncommittedRefusalsEndWithAnUnknownOutcome(t *testing.T) {
 }
 
 func TestDivergenceNeedsThreeSignaturesAndItsIndex(t *testing.T) {
-	f := newFixture(t)
+	f := newVersion3Fixture(t)
 	f.reserve("refused", 1_000_000)
-	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
-	f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
+	f.applyDivergenceEntry(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: 1, RefusalTime: 1}, 1, 2)
+	f.applyDivergenceEntry(logformat.Divergence{Index: f.meta.Head.Index, LossTime: 1, RefusalTime: 1}, 1, 2, 3)
 	f.expect(f.getPayment("refused"), "per_payment_limit_exceeded")
-}
-
-func TestEveryCursorFromBeforeARecoveryIsAConflict(t *testing.T) {
-	f := newFixture(t)
-	var earlier []api.Event
-	for i := range 3 {
-		f.reserve(fmt.Sprint("refused-", i), 1_000_000)
-		events, _ := f.readEventsAfter(0)
-		for position, event := range events {
-			later, _ := f.readEventsAfter(event.Sequence)
-			expectEqual(t, "later events", len(later), len(events)-position-1)
-		}
-		earlier = append(earlier, events...)
-		f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: uint64(f.now)}, 3, 4, 5)
-		for _, event := range earlier {
-			f.expectCursorConflict(event.Sequence)
-			f.expectCursorConflict(event.Sequence + 100)
-		}
-		// This cursor is from a recovery that the log does not have.
-		f.expectCursorConflict(f.meta.SequenceOffset - 1000)
-	}
-}
-
-func TestEachRecoveryFreezeShowsItsLossTime(t *testing.T) {
-	f := newFixture(t)
-	for _, lossTime := range []uint64{2000, 1000, 3000} {
-		f.applyRecovery(logformat.Divergence{Index: f.meta.Head.Index + 1, LossTime: lossTime}, 3, 4, 5)
-	}
-	var lossTimes []int64
-	events, _ := f.readEventsAfter(0)
-	for _, event := range events {
-		if event.Change != nil && !event.Change.LostSince.IsZero() {
-			lossTimes = append(lossTimes, event.Change.LostSince.UnixMilli())
-		}
-	}
-	expectEqual(t, "lost_since", fmt.Sprint(lossTimes), "[2000 1000 3000]")
 }
 
 func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
@@ -130,6 +82,7 @@ func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 	supersededCount, supersedingCount := 0, 0
 	for _, file := range archive.File {
 		f, _ := replayVersion2Log(t, archive, file.Name)
+		f.entryVersion = logformat.EntryVersion3
 		f.recoverWithUncommitted(1)
 		f.advance(time.Second)
 		for number := range f.meta.BusinessCount {
@@ -149,7 +102,7 @@ func TestLossOfUnknownStartSupersedesEveryRefusalOfVersion2Logs(t *testing.T) {
 }
 
 func TestSupersededRefusalsChargeTheBusinessInFull(t *testing.T) {
-	f := newFixture(t)
+	f := newVersion3Fixture(t)
 	dailyCap := *f.getWallet("w").Budget.DailyCap
 	for i := range dailyCap/300 + 2 {
 		f.reserve(fmt.Sprint("rejected-", int(i)), 300)
@@ -163,7 +116,7 @@ func TestSupersededRefusalsChargeTheBusinessInFull(t *testing.T) {
 
 func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
 	const refusalCount, maxEventsPerEntry = 6000, 2500
-	f := newFixture(t)
+	f := newVersion3Fixture(t)
 	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
 	f.expect(f.put(agent1, "oldest", f.newPayment("w", "memo", 0, 7)), "business_frozen")
 	for i := range refusalCount - 1 {
@@ -205,7 +158,7 @@ func TestRefusalsAreSupersededInBoundedSteps(t *testing.T) {
 }
 
 func TestSupersededRefusalsCountTheirFullFees(t *testing.T) {
-	f := newFixture(t)
+	f := newVersion3Fixture(t)
 	f.editWallet(func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(102_000)) })
 	for _, id := range listIDs("refused", 25) {
 		f.reserve(id, 1_000_000)
@@ -215,30 +168,8 @@ func TestSupersededRefusalsCountTheirFullFees(t *testing.T) {
 	expectEqual(t, "fee budget", *f.getWallet("w").Budget.Fees, api.FeeBudget{DailyCap: 102_000, Signed: 125_000})
 }
 
-func TestOnlySurvivingEventsRepeatAfterARecovery(t *testing.T) {
-	encodeEvents := func(f *fixture) (encoded []string) {
-		events, _ := f.readEventsAfter(0)
-		for _, event := range events {
-			encoded = append(encoded, encodeDeduplicationKey(event))
-		}
-		return encoded
-	}
-	lost, recovered := newFixture(t), newFixture(t)
-	surviving := encodeEvents(recovered)
-	lost.expect(lost.finish(lost.reserve("order", 1)), "signed")
-	lost.expect(lost.call(admin1, "POST", "/freeze", nil), "ok")
-	handled := slices.Concat(surviving, encodeEvents(lost)[len(surviving):])
-
-	recovered.recoverWithUncommitted(recovered.now)
-	recovered.expect(recovered.editBusiness(func(p *api.BusinessPolicy) { p.Frozen = false }), "ok")
-	recovered.expect(recovered.finish(recovered.reserve("order", 1)), "signed")
-	for index, event := range encodeEvents(recovered) {
-		expectEqual(t, "is skipped: "+event, slices.Contains(handled, event), index < len(surviving))
-	}
-}
-
 func TestBusinessesWithoutPendingRefusalsDoNotShortenAStep(t *testing.T) {
-	f := newFixture(t)
+	f := newVersion3Fixture(t)
 	f.mirror = nil
 	for _, id := range listIDs("refused", 2*supersessionStepSize-10) {
 		f.reserve(id, 1_000_000)
@@ -249,31 +180,4 @@ func TestBusinessesWithoutPendingRefusalsDoNotShortenAStep(t *testing.T) {
 	f.advance(time.Second)
 	f.advance(time.Second)
 	expectEqual(t, "businesses with pending refusals", f.meta.Supersession.BusinessCount, 0)
-}
-
-func TestSignatureThatIsRecordedAgainAfterARecoveryIsSkipped(t *testing.T) {
-	var keys []string
-	for _, isRecovered := range []bool{false, true} {
-		f := newFixture(t)
-		seal := newSeal(f.expect(f.reserve("order", 1), "signing").Open)
-		f.apply(logformat.AppendSeal(nil, seal))
-		if isRecovered {
-			f.recoverWithUncommitted(f.now + 1)
-		}
-		f.apply(logformat.AppendRecord(nil, newRecord(seal)))
-		events, _ := f.readEventsAfter(0)
-		last := events[len(events)-1]
-		expectEqual(t, "status", last.Payment.Status, api.StatusSigned)
-		keys = append(keys, encodeDeduplicationKey(last))
-	}
-	expectEqual(t, "deduplication key after the recovery", keys[1], keys[0])
-}
-
-// encodeDeduplicationKey returns the part of event that docs/api.md tells consumers to compare after a recovery.
-func encodeDeduplicationKey(event api.Event) string {
-	if event.Payment != nil {
-		return string(must(json.Marshal(event.Payment)))
-	}
-	event.Sequence = 0
-	return string(must(json.Marshal(event)))
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -10,6 +9,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
+// This file holds rule.Divergences. Only entries of version 3 have that command, but later ones finish its steps.
+//
 // A recovery commits all entries of its source, although the lost log may have replaced the last ones and signed
 // a payment that they refuse. Their verdicts cannot change, because another replica may have applied them. So
 // each such refusal is superseded by a second final event, with an unknown outcome. A stored request key never
@@ -27,14 +28,7 @@ const (
 )
 
 func (l *Ledger) applyDivergence(divergence *logformat.Divergence) {
-	statement, signerCount := divergence.AppendStatement(nil, l.store.ClusterID, l.store.Shard), 0
-	for operator := range cluster.AllOperators.All() {
-		if l.store.Manifest.VerifyStatement(operator, statement, divergence.Signatures[operator-1]) {
-			signerCount++
-		}
-	}
-	//guard:reject I1 TestDivergenceNeedsThreeSignaturesAndItsIndex
-	if divergence.Index != l.meta.Head.Index || signerCount < cluster.Threshold {
+	if !l.isSignedForThisEntry(divergence.Index, divergence.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &divergence.Signatures) {
 		return
 	}
 	if divergence.LossTime == 0 || l.meta.SequenceOffset == 0 {
@@ -44,7 +38,7 @@ func (l *Ledger) applyDivergence(divergence *logformat.Divergence) {
 	if divergence.RefusalTime == 0 {
 		return
 	}
-	//guard:effect I3 TestUncommittedSealIsNeverOpened
+	//guard:effect I3 TestDivergenceDiscardsUncommittedSeals
 	l.discardSeals(divergence.RefusalTime)
 	for number := uint32(1); number <= l.meta.BusinessCount; number++ {
 		if b := l.store.LoadBusinessByNumber(number); b != nil && l.mayHaveLostPayments(b) {
@@ -118,7 +112,7 @@ func (l *Ledger) supersedeRefusals(b *state.Business, pending state.PendingRefus
 		if event.IsRefusal() && l.store.FindSupersedingEvent(b, pending.LastSequence, event) == 0 {
 			l.supersedeRefusal(b, pending.LastSequence, event)
 		} else if event.Payment.HasUnknownOutcome() && event.Payment.Signers != 0 {
-			//guard:effect I4 TestUncommittedSealIsNeverOpened
+			//guard:effect I4 TestDivergenceDiscardsUncommittedSeals
 			l.chargeDiscardedSeal(b, pending.LastSequence, event)
 		}
 		pending.LastSequence = event.Links.InBusiness
@@ -157,10 +151,7 @@ func (l *Ledger) chargeDiscardedSeal(b *state.Business, sequence uint64, event *
 	l.store.Set(l.store.MakeSerialKey(state.PrefixSuperseded, b.Number, sequence), nil)
 }
 
-// chargeRestoredPayment reads the fee, which a final record lacks, from p's transaction as of LogTime.
 func (l *Ledger) chargeRestoredPayment(p *Payment, logTime int64) {
-	if accepted, reason := p.Wallet.Chain.Check(p.Transaction, p.Wallet.MakeTransfer(&p.Record.Intent), getWidestLimits(logTime)); reason == nil {
-		p.Fee = accepted.Fee
-	}
+	p.Fee = readFee(p, logTime)
 	l.chargeUnknownOutcome(p)
 }

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// MaxLostPayments bounds the length of Reconciliation.Payments. Each replica applies them in one step.
+const MaxLostPayments = 2000
+
+// Reconciliation is the admins' list of the payments that a recovery has lost, and the body of POST .../reconciliations.
+type Reconciliation struct {
+	// PolicyVersion is the current version of the business policy. A later recovery therefore voids the votes.
+	PolicyVersion uint64        `json:"policy_version"`
+	Payments      []LostPayment `json:"payments"`
+	// HasMore says that the list continues in another part, whose Previous is the change ID of this one.
+	HasMore  bool `json:"has_more,omitzero"`
+	Previous Hash `json:"previous,omitzero"`
+	// CountsOnlyListed waives Budget.Unreconciled. Those request IDs stay consumed.
+	CountsOnlyListed bool `json:"count_only_listed,omitzero"`
+}
+
+// Validate checks the number of payments, and that only the last part sets CountsOnlyListed.
+func (r *Reconciliation) Validate() error {
+	switch {
+	case len(r.Payments) > MaxLostPayments:
+		return fmt.Errorf("payments has %d items: expected at most %d in one part", len(r.Payments), MaxLostPayments)
+	case r.HasMore && r.CountsOnlyListed:
+		return fmt.Errorf("has_more is %t: expected count_only_listed only in the last part", r.HasMore)
+	}
+	return nil
+}
+
+// ReconciliationResult is the answer to a Reconciliation that has taken effect.
+type ReconciliationResult struct {
+	// ID is that of its change.
+	ID Hash `json:"id"`
+}
+
+// LostPayment is a payment or a withdrawal that was signed in a log which a recovery has lost.
+type LostPayment struct {
+	Wallet    string  `json:"wallet"`
+	RequestID string  `json:"request_id"`
+	Payee     Address `json:"payee"`
+	// Amount and Fee count against the caps, so both are zero for a withdrawal. Fee is in lamports or wei.
+	Amount Amount `json:"amount"`
+	Fee    uint64 `json:"fee,omitzero"`
+	// TransactionID distinguishes the transactions of one request ID. Each counts once.
+	TransactionID TransactionID `json:"transaction_id,omitempty"`
+}
+
+// Validate returns an error that names the first invalid field.
+func (p *LostPayment) Validate() error {
+	return cmp.Or(CheckID("wallet", p.Wallet), CheckID("request_id", p.RequestID))
+}
+
+// CompareLostPayments orders payments by all their fields.
+func CompareLostPayments(a, b LostPayment) int {
+	return cmp.Or(strings.Compare(a.Wallet, b.Wallet), strings.Compare(a.RequestID, b.RequestID), bytes.Compare(a.TransactionID, b.TransactionID),
+		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), // Of two lines for one transaction, the first counts.
+		cmp.Compare(a.Payee.Chain, b.Payee.Chain), bytes.Compare(a.Payee.Bytes[:], b.Payee.Bytes[:]))
+}
+
+// HasUnknownOutcome reports whether a log that a recovery has lost may have signed the request ID, with any
+// intent and transaction, although the cluster has no signature for it.
+func (p *Payment) HasUnknownOutcome() bool {
+	return p.Status == StatusRefused && p.IsBeforeRecovery || p.Status == StatusFailed && p.Reason != nil && p.Reason.Code == ReasonOutcomeUnknown
+}

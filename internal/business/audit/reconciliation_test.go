@@ -1,0 +1,34 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+)
+
+func TestVerifyRejectsASealOfAListedRequestID(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	document := *must(f.admin.FreezeBusiness(ctx, business))
+	list := api.Reconciliation{PolicyVersion: document.Version, Payments: []api.LostPayment{
+		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1}, {Wallet: "missing", RequestID: "lost", Payee: payee, Amount: 1},
+	}}
+	_, _ = f.admin.Reconcile(ctx, business, list)
+	must(f.secondAdmin.Reconcile(ctx, business, list))
+	document.Version, document.Frozen = document.Version+1, false
+	_, _ = f.admin.PutBusiness(ctx, business, document)
+	must(f.secondAdmin.PutBusiness(ctx, business, document))
+	must(f.wallet.Pay(ctx, "later", newIntent(1), builder))
+	f.export(ctx)
+	if summary := must(f.verify(f.lines)); summary.FailedCount != 2 {
+		t.Errorf("summary = %+v, expected two failed payments", summary)
+	}
+
+	const reconciliation, lostPayment, laterPayment = walletEdit + 3, walletEdit + 4, walletEdit + 8
+	f.expectEditsRejected(t, map[string]func([]*record.Event){
+		"1 authorized keys signed":      func(e []*record.Event) { e[reconciliation].Change.Calls = e[reconciliation].Change.Calls[:1] },
+		"was listed as lost before":     func(e []*record.Event) { e[laterPayment].Payment.RequestID = "lost" },
+		"recorded as lost, but it is s": func(e []*record.Event) { e[lostPayment].Payment.Signature = []byte{1} },
+		"its business was not frozen":   func(e []*record.Event) { e[laterPayment].Payment = e[lostPayment].Payment },
+	})
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger"
+)
+
+const lostPaymentLine = `{"wallet": "w", "request_id": "order", "payee": "0x000000000000000000000000000000000000dEaD", "amount": "12.5"}`
+
+func TestLostPaymentsAreReadInEachLayout(t *testing.T) {
+	for layout, expectedCount := range map[string]int{"": 0, "[]": 0, "@": 1, "@\r\n\r\n@\r\n": 2, "[\n@,\n@\n]\n": 2, "[@]\n[@]": 2} {
+		payments, _, err := parseLostPayments("acme", []byte(strings.ReplaceAll(layout, "@", lostPaymentLine)))
+		if err != nil || len(payments) != expectedCount {
+			t.Errorf("layout %q gives %d payments and error %v, expected %d", layout, len(payments), err, expectedCount)
+		}
+	}
+}
+
+func TestInvalidLostPaymentNamesItsLine(t *testing.T) {
+	for line, expected := range map[string]string{
+		strings.Replace(lostPaymentLine, `"12.5"`, `12.5`, 1):                   "line 3: amount: expected a string",
+		strings.Replace(lostPaymentLine, `"amount"`, `"ammount"`, 1):            `line 3: unknown key "ammount"`,
+		strings.Replace(lostPaymentLine, `"order"`, `"an order"`, 1):            "line 3: request_id",
+		strings.Replace(lostPaymentLine, `}`, `, "transaction_id": "0x12"}`, 1): "line 3: transaction_id",
+		"w,order,12.5":        "line 3: expected a JSON object",
+		"[" + lostPaymentLine: "line 3: expected a JSON object",
+		lostPaymentLine[:20]:  "line 3: expected a JSON object",
+	} {
+		if _, _, err := parseLostPayments("acme", []byte(lostPaymentLine+"\n\n"+line)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s gives error %v, expected %q", line, err, expected)
+		}
+	}
+}
+
+func TestDroppedPaymentsFileGivesThePlansSeals(t *testing.T) {
+	for _, isWithdrawal := range []bool{false, true} {
+		sealed := ledger.SealedPayment{
+			Business: "acme", Wallet: "w", RequestID: "order", SealID: api.Hash{1}, Fee: 5, IsWithdrawal: isWithdrawal,
+			Intent: api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana}, Amount: 7},
+		}
+		line, _ := json.Marshal(sealed)
+		seal := sealed.MakeDroppedSeal()
+		expected := []api.LostPayment{{Wallet: "w", RequestID: "order", Payee: seal.Payee, Amount: seal.Amount, Fee: seal.Fee, TransactionID: seal.ID[:]}}
+		if payments, _, err := parseLostPayments("acme", line); err != nil || !reflect.DeepEqual(payments, expected) {
+			t.Errorf("%s gives %+v and error %v, expected %+v", line, payments, err, expected)
+		}
+		if payments, otherCount, err := parseLostPayments("other", line); err != nil || len(payments) != 0 || otherCount != 1 {
+			t.Errorf("another business gets %+v, %d other lines and error %v, expected only 1 other line", payments, otherCount, err)
+		}
+	}
+}
+
+func FuzzLostPayments(f *testing.F) {
+	f.Add("[" + strings.Replace(lostPaymentLine, `}`, `, "fee": 1, "transaction_id": "`+strings.Repeat("1", 64)+`"}`, 1) + "]" + lostPaymentLine)
+	f.Fuzz(func(t *testing.T, text string) {
+		payments, _, err := parseLostPayments("acme", []byte(text))
+		if err != nil {
+			return
+		}
+		encoded, _ := api.Encode(payments)
+		if decoded, _, err := parseLostPayments("acme", encoded); err != nil || !reflect.DeepEqual(decoded, payments) {
+			t.Errorf("%s gives %+v and error %v, expected %+v", encoded, decoded, err, payments)
+		}
+	})
+}

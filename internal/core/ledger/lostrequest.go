@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// maxIDsPerLostRequest bounds each list of a record.LostRequest. A transaction beyond it counts whenever it is listed.
+const maxIDsPerLostRequest = 16
+
+// A lostRequest is a request ID that another log may have signed, with this log's state of it.
+type lostRequest struct {
+	record.LostRequest
+	key, requestKey state.IndexKey
+	business        *state.Business
+	walletID        string
+	requestID       string
+	payee           api.Address
+	// wallet and payment are nil if this log lacks them.
+	wallet  *state.Wallet
+	payment *Payment
+}
+
+func appendWithinLimit[T any](ids []T, id T) []T {
+	return append(ids, id)[:min(len(ids)+1, maxIDsPerLostRequest)]
+}
+
+func (l *Ledger) loadLostRequest(b *state.Business, walletID, requestID string, payee api.Address) *lostRequest {
+	r := &lostRequest{business: b, walletID: walletID, requestID: requestID, payee: payee, wallet: l.store.LoadWallet(b, walletID)}
+	walletKey := state.WalletKey{BusinessNumber: b.Number, ID: walletID}
+	r.LostRequest, r.key = l.store.LoadLostRequest(walletKey, requestID)
+	if r.requestKey = state.MakeWalletIndexKey(state.PrefixRequestID, walletKey, requestID); r.wallet != nil {
+		r.payment = l.findPayment(b, r.wallet, r.requestKey)
+	} else {
+		r.payment = l.findPayment(b, &state.Wallet{WalletKey: walletKey}, r.requestKey)
+	}
+	return r
+}
+
+// isOwnTransaction reports whether id is known to name the transaction that this log has sealed, and therefore charged.
+func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
+	p := r.payment
+	if p == nil || p.Record.Signers == 0 || len(id) < len(api.Hash{}) {
+		return false
+	}
+	prefix := api.Hash(id)
+	return prefix == getSealID(p) || prefix == r.OwnSealID && prefix != api.Hash{} ||
+		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
+}
+
+// consumeRequestID stores a payment for which record.Payment.IsLost holds. r must have no payment.
+func (l *Ledger) consumeRequestID(r *lostRequest, amount api.Amount, fields codec.Fields) {
+	b, head := r.business, l.meta.Head
+	lost := record.Payment{
+		Wallet: r.walletID, RequestID: r.requestID, Intent: api.Intent{Asset: api.AssetUSDC, Payee: r.payee, Amount: amount},
+		Status: api.StatusFailed, Refusal: &policy.Refusal{Code: api.ReasonOutcomeUnknown}, PolicyVersion: api.PolicyVersion{Business: b.Policy.Version, Wallet: 1},
+		RequestIndex: head.Index, EvaluationIndex: head.Index, CreatedAt: head.Time, EvaluatedAt: head.Time, DecidedAt: head.Time, Fields: fields,
+	}
+	if r.wallet != nil {
+		lost.PolicyVersion = state.GetPolicyVersion(b, r.wallet)
+		l.finishPayment(&Payment{Business: b, Wallet: r.wallet, RequestKey: r.requestKey, Record: lost})
+		return
+	}
+	// The request key also binds a wallet that is created later with this ID.
+	l.appendEvent(b, record.Event{Payment: &lost, Links: record.EventLinks{InBusiness: b.LastUnsigned}})
+	b.LastUnsigned = b.EventCount
+	//guard:effect I3 TestListedPaymentOfAMissingWalletCountsAndStaysConsumed
+	l.index.addFinal(r.requestKey, b.EventCount)
+}
+
+// endRivalPayment ends r's open payment, because another log has signed its request ID.
+func (l *Ledger) endRivalPayment(r *lostRequest) {
+	if r.payment.Seal != nil {
+		r.OwnSealID = getSealID(r.payment)
+	}
+	l.endWithUnknownOutcome(r.payment)
+}
+
+// endWithUnknownOutcome makes an open payment final, and keeps its bytes from other request IDs.
+func (l *Ledger) endWithUnknownOutcome(p *Payment) {
+	l.detachPayment(p)
+	r := &p.Record
+	if r.Status, r.Refusal = api.StatusFailed, (&policy.Refusal{Code: api.ReasonOutcomeUnknown}); p.Seal == nil {
+		r.ExpiresAt, r.DecidedAt, r.PolicyVersion = 0, l.meta.Head.Time, state.GetPolicyVersion(p.Business, p.Wallet)
+	}
+	l.finishPayment(p)
+}
+
+func (l *Ledger) saveLostRequest(r *lostRequest) { l.store.SetShared(r.key[:], r.Append(nil)) }
+
+// saveDoubtfulRequest stores r and queues it for the next reconciliation. The queue already holds previousAmount of it.
+func (l *Ledger) saveDoubtfulRequest(r *lostRequest, previousAmount uint64) {
+	l.saveLostRequest(r)
+	b := r.business
+	count, total := b.Fields.GetUint(record.TagDoubtfulCount), record.Cost{Amount: b.Fields.GetUint(record.TagDoubtfulAmount)}
+	l.store.SetShared(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, count),
+		codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(nil, r.walletID), r.requestID), r.payee))
+	l.setBusinessField(b, record.TagDoubtfulCount, count+1)
+	l.setBusinessField(b, record.TagDoubtfulAmount, total.Add(record.Cost{Amount: r.ComputeUncharged().Amount - previousAmount}).Amount)
+}
+
+// chargeDoubtfulRequests empties b's queue. With countsOnlyListed, it discards what no reconciliation has listed.
+func (l *Ledger) chargeDoubtfulRequests(b *state.Business, countsOnlyListed bool) {
+	for serial := range b.Fields.GetUint(record.TagDoubtfulCount) {
+		var walletID, requestID string
+		var payee api.Address
+		if !l.store.DecodeRequired(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial), func(d *codec.Decoder) {
+			walletID, requestID, payee = d.ReadString(), d.ReadString(), d.ReadAddress()
+		}) {
+			return
+		}
+		l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
+		r := l.loadLostRequest(b, walletID, requestID, payee)
+		if countsOnlyListed {
+			r.Open, r.Dropped = record.Cost{}, record.Cost{}
+		}
+		l.chargeLostRequest(r)
+	}
+	l.setBusinessField(b, record.TagDoubtfulCount, 0)
+	l.setBusinessField(b, record.TagDoubtfulAmount, 0)
+}
+
+// chargeLostRequest stores r, after it has added what the totals lack of it. It charges the current time and ignores all
+// limits, because the other log may have signed at any time before the recovery, and under any policy.
+func (l *Ledger) chargeLostRequest(r *lostRequest) {
+	b, w, now := r.business, r.wallet, l.meta.Head.Time
+	if r.SealedAt != 0 && policy.GetNextMidnight(r.SealedAt) > now && w != nil { // Only the sliding windows lack r.Open.
+		//guard:effect I4 TestDiscardedSealCountsInTheRollingCapFromTheReconciliationOn
+		w.Spending.ChargeWindows(w.Policy, api.Amount(r.Open.Amount), now)
+		l.markWalletDirty(w)
+		r.Charged = r.Open
+	}
+	switch cost := r.ComputeUncharged(); {
+	case cost == record.Cost{}:
+	case w == nil:
+		//guard:effect I4 TestListedPaymentOfAMissingWalletCountsAndStaysConsumed
+		b.Signed.Add(api.Amount(cost.Amount), now)
+		l.markBusinessDirty(b)
+	default:
+		p := &Payment{Business: b, Wallet: w}
+		p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
+		//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
+		l.chargePayment(p)
+	}
+	r.Charged, r.SealedAt = r.Charged.Add(r.ComputeUncharged()), 0
+	l.saveLostRequest(r)
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
+)
+
+// awaitsReconciliation reports whether b's admins have sent no complete list since a recovery froze it.
+func (l *Ledger) awaitsReconciliation(b *state.Business) bool {
+	return l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
+}
+
+// checkReconciled returns a problem if next lifts a recovery's freeze before the admins have listed the lost payments.
+func (l *Ledger) checkReconciled(b *state.Business, next *api.BusinessPolicy) *api.Problem {
+	//guard:reject I3 TestRecoveryRequiresReconciliationByTheQuorum
+	if l.hasRule(rule.Reconciliations) && !next.Frozen && l.awaitsReconciliation(b) {
+		return api.NewProblem(api.ProblemReconciliationRequired,
+			"business %q is frozen after a loss of data, and lost payments can be paid twice: compare the agents' records "+
+				"with the chain, then list those payments with `cuvane business reconcile` or POST /v1/businesses/%s/reconciliations", b.ID, b.ID)
+	}
+	return nil
+}
+
+func (l *Ledger) makeReconciliationKey(b *state.Business, changeID api.Hash) []byte {
+	return append(l.store.MakeBusinessKey(state.PrefixReconciliation, b.Number), changeID[:]...)
+}
+
+func (l *Ledger) hasReconciliation(b *state.Business, changeID api.Hash) bool {
+	_, found := l.store.Get(l.makeReconciliationKey(b, changeID))
+	return found
+}
+
+func (l *Ledger) checkReconciliation(request *logformat.Request) state.ChangeCheck {
+	b, problem := l.store.AuthorizeBusiness(request.Key, state.RoleAdmin, request.Business)
+	if problem != nil {
+		return state.ChangeCheck{Problem: problem}
+	}
+	switch list := request.Reconciliation; {
+	//guard:reject I3 TestEachRecoveryNeedsItsOwnReconciliation
+	case list.PolicyVersion != b.Policy.Version:
+		problem = api.NewProblem(api.ProblemVersionConflict, "policy_version is %d: expected %d, the current version", list.PolicyVersion, b.Policy.Version)
+	case l.hasReconciliation(b, newChange(request).ID):
+		return state.ChangeCheck{Business: b, IsInEffect: true}
+	// A freeze makes each reservation be evaluated again, so none can exceed a cap that the list uses up.
+	//guard:reject I4 TestLaterListNeedsAFreeze
+	case !b.Policy.Frozen:
+		problem = api.NewProblem(api.ProblemInvalidRequest, "business %q is not frozen: freeze it before you list lost payments", b.ID)
+	//guard:reject I3 TestPartsOfAListTakeEffectInOrder
+	case !l.hasSentPart(b, request.Key, list.Previous):
+		problem = api.NewProblem(api.ProblemVersionConflict, "previous is %s: expected a part that is in effect or that key %s has sent", list.Previous, request.Key)
+	default:
+		problem = l.checkPayeeChains(b, list.Payments)
+	}
+	return state.ChangeCheck{Problem: problem, Business: b}
+}
+
+// hasSentPart reports whether the part with changeID is in effect or has admin's vote. It holds for the zero ID. A quorum
+// for the next part is therefore one for this part too.
+func (l *Ledger) hasSentPart(b *state.Business, admin api.Key, changeID api.Hash) bool {
+	if changeID == (api.Hash{}) || l.hasReconciliation(b, changeID) {
+		return true
+	}
+	index := b.FindProposal(changeID, l.meta.Head.Time)
+	return index >= 0 && b.Proposals[index].Kind == api.ChangeReconciliation && record.HasCaller(l.store.LoadProposal(b, changeID).Calls, admin)
+}
+
+func (l *Ledger) checkPayeeChains(b *state.Business, payments []api.LostPayment) *api.Problem {
+	for i, p := range payments {
+		if w, found := l.store.LoadWalletRecord(state.WalletKey{BusinessNumber: b.Number, ID: p.Wallet}); found && w.ChainID != p.Payee.Chain {
+			return api.NewProblem(api.ProblemInvalidRequest, "payments[%d]: payee %s of request ID %q is a %s address, but wallet %q is on %s",
+				i, p.Payee, p.RequestID, p.Payee.Chain, p.Wallet, w.ChainID)
+		}
+	}
+	return nil
+}
+
+// reconcileBusiness puts a list into effect.
+func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
+	l.store.Set(l.makeReconciliationKey(b, change.ID), nil)
+	list := change.Reconciliation
+	for _, listed := range list.Payments {
+		// A signature that exists already is not a second one, whatever the other lines say.
+		r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee)
+		if r.isOwnTransaction(listed.TransactionID) && r.payment.Phase == record.PhaseHeld {
+			l.releaseSeal(r.payment)
+		}
+	}
+	for i := range list.Payments {
+		l.applyLostPayment(b, &list.Payments[i])
+	}
+	//guard:reject I3 TestPartsOfAListTakeEffectInOrder
+	if list.HasMore {
+		return
+	}
+	//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
+	l.chargeDoubtfulRequests(b, list.CountsOnlyListed)
+	l.setBusinessField(b, record.TagIsReconciled, 1)
+	for _, p := range l.ListOpenPayments() {
+		//guard:require I3 TestReconciliationReleasesOnlyItsOwnSeals only=Number
+		if p.Phase == record.PhaseHeld && p.Business.Number == b.Number {
+			l.releaseSeal(p)
+		}
+	}
+}
+
+func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
+	r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee)
+	if r.isOwnTransaction(listed.TransactionID) ||
+		slices.ContainsFunc(r.TransactionIDs, func(id api.TransactionID) bool { return bytes.Equal(id, listed.TransactionID) }) {
+		return
+	}
+	switch {
+	case r.payment == nil:
+		//guard:effect I3 TestListedRequestIDsEndWithAnUnknownOutcome
+		l.consumeRequestID(r, listed.Amount, "")
+	// A seal that is not held may have been opened since the recovery, and its caller may have that signature.
+	case r.payment.Phase == record.PhaseHeld || r.payment.Phase.IsReserved():
+		//guard:effect I3 TestHeldSealOpensUnlessTheListNamesIt
+		l.endRivalPayment(r)
+	}
+	r.Listed = r.Listed.Add(record.Cost{Amount: uint64(listed.Amount), Fee: listed.Fee})
+	r.TransactionIDs = appendWithinLimit(r.TransactionIDs, listed.TransactionID)
+	l.chargeLostRequest(r)
+}
+
+// releaseSeal lets a held seal open, as if this entry had made it.
+func (l *Ledger) releaseSeal(p *Payment) {
+	l.releasePayment(p)
+	p.SealIndex = l.meta.Head.Index
+	l.enterPhase(p, record.PhaseSealed)
+}

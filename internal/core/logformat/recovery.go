@@ -1,0 +1,98 @@
+package logformat
+
+import (
+	"encoding/binary"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+)
+
+// These limits keep a Recovery within one entry.
+const (
+	MaxCommittedSeals = 100_000
+	// MaxDroppedSealsSize bounds the sum of DroppedSeal.Measure.
+	MaxDroppedSealsSize = 5 << 20
+)
+
+// Recovery follows the FreezeAll of a recovery. It says which of the log's unrecorded seals may open, and which request
+// IDs another log has sealed. The ID of a seal is the first 32 bytes of its signature.
+type Recovery struct {
+	// Index is that of the only entry in which the command is valid.
+	Index uint64
+	// LossTime estimates the log time of the first entry that only another log has. No verdict depends on it.
+	LossTime uint64
+	// HoldsSeals says that DroppedSeals may lack a seal that was opened, so that no seal opens before its business's reconciliation.
+	HoldsSeals bool
+	// CommittedSeals holds the IDs of the seals that are known to have been committed before the recovery.
+	CommittedSeals []api.Hash
+	DroppedSeals   []DroppedSeal
+	// Signatures holds operator i's signature at index i-1, or zeros. At least cluster.Threshold must be valid.
+	Signatures [cluster.OperatorCount][64]byte
+}
+
+// DroppedSeal is a seal in a log that a recovery drops. It rests on one operator's word, and the kept log may have it too.
+type DroppedSeal struct {
+	ID        api.Hash    `json:"id"`
+	Business  string      `json:"business"`
+	Wallet    string      `json:"wallet"`
+	RequestID string      `json:"request_id"`
+	Payee     api.Address `json:"payee"`
+	// Amount and Fee are zero for a withdrawal.
+	Amount api.Amount `json:"amount"`
+	Fee    uint64     `json:"fee,omitempty"`
+}
+
+func (s *DroppedSeal) append(data []byte) []byte {
+	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(data, s.ID[:]...), s.Business), s.Wallet), s.RequestID)
+	return codec.AppendUvarints(codec.AppendAddress(data, s.Payee), uint64(s.Amount), s.Fee)
+}
+
+// Measure returns the number of bytes that s takes in an entry.
+func (s *DroppedSeal) Measure() int { return len(s.append(nil)) }
+
+// AppendStatement appends the bytes that each of r.Signatures signs.
+func (r *Recovery) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
+	statement = append(append(statement, "cuvane-recovery-seals-v1\n"...), clusterID[:]...)
+	return r.appendSignedFields(binary.BigEndian.AppendUint16(statement, uint16(shard)))
+}
+
+func (r *Recovery) appendSignedFields(data []byte) []byte {
+	data = codec.AppendUvarints(codec.AppendBool(data, r.HoldsSeals), r.Index, r.LossTime, uint64(len(r.CommittedSeals)))
+	for _, id := range r.CommittedSeals {
+		data = append(data, id[:]...)
+	}
+	data = codec.AppendUvarints(data, uint64(len(r.DroppedSeals)))
+	for i := range r.DroppedSeals {
+		data = r.DroppedSeals[i].append(data)
+	}
+	return data
+}
+
+// AppendRecovery appends the command for recovery.
+func AppendRecovery(commands []byte, recovery *Recovery) []byte {
+	commands = recovery.appendSignedFields(append(commands, tagRecovery))
+	for i := range recovery.Signatures {
+		commands = append(commands, recovery.Signatures[i][:]...)
+	}
+	return commands
+}
+
+func readRecovery(d *codec.Decoder) *Recovery {
+	r := &Recovery{HoldsSeals: d.ReadBool(), Index: d.ReadUvarint(), LossTime: d.ReadUvarint()}
+	r.CommittedSeals = make([]api.Hash, d.ReadCount(len(api.Hash{})))
+	for i := range r.CommittedSeals {
+		d.ReadFixed(r.CommittedSeals[i][:])
+	}
+	r.DroppedSeals = make([]DroppedSeal, d.ReadCount(len(api.Hash{})))
+	for i := range r.DroppedSeals {
+		s := &r.DroppedSeals[i]
+		d.ReadFixed(s.ID[:])
+		s.Business, s.Wallet, s.RequestID = d.ReadString(), d.ReadString(), d.ReadString()
+		s.Payee, s.Amount, s.Fee = d.ReadAddress(), api.Amount(d.ReadUvarint()), d.ReadUvarint()
+	}
+	for i := range r.Signatures {
+		d.ReadFixed(r.Signatures[i][:])
+	}
+	return r
+}
