@@ -6,6 +6,7 @@ import "fmt"
 const (
 	MaxAdmins        = 64
 	MaxApprovers     = 100
+	MaxReaders       = 64
 	MaxAgents        = 1000
 	MaxPayees        = 10_000
 	MaxApprovalTiers = 16
@@ -43,6 +44,7 @@ var (
 var requestItemLimits = map[string]itemLimit{
 	"admins":       {maxLength: MaxAdmins},
 	"approvers":    {maxLength: MaxApprovers},
+	"readers":      {maxLength: MaxReaders},
 	"approvals":    {maxLength: MaxApprovalTiers},
 	"wallets":      {maxLength: MaxWalletsPerRequest},
 	"payments":     {maxLength: MaxLostPayments},

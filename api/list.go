@@ -34,6 +34,8 @@ type Event struct {
 	Change   *Change   `json:"change,omitzero"`
 	// PendingChange lacks the content, which the list of pending changes has.
 	PendingChange *Change `json:"pending_change,omitzero"`
+	// CapWarnings are those that Payment caused. Approvers do not get them.
+	CapWarnings []CapWarning `json:"cap_warnings,omitempty"`
 }
 
 // BusinessSummary is all that a platform key can read of a business.

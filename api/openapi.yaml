@@ -212,12 +212,14 @@ paths:
       tags: [businesses]
       summary: Follow a business's events, oldest first
       description: >
-        Admins get all events, and approvers those of payments. `wait` holds the call until there is
+        Admins and readers get all events, and approvers those of payments. `wait` holds the call until there is
         an event. `next_cursor` is always set, and is the `after` of the next call. A cursor from before
         a recovery gets 409 `version_conflict`. Continue with `after=0`, which returns all events under new sequence numbers.
       parameters:
         - {name: after, in: query, description: The last sequence number seen., schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: include, in: query, description: Adds the votes for changes that wait for a quorum. Without it their sequence numbers are skipped., schema: {type: string, enum: [pending_changes]}}
+        - {name: since, in: query, description: "If `after` is 0, skips the events before this time.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: filter, in: query, description: "Omits signed payments without `cap_warnings`. They do not end a `wait`.", schema: {type: string, enum: [alerts]}}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
@@ -879,6 +881,7 @@ components:
         admins: {$ref: "#/components/schemas/Keys"}
         admin_quorum: {type: integer, minimum: 1, default: 1}
         approvers: {$ref: "#/components/schemas/Keys"}
+        readers: {allOf: [$ref: "#/components/schemas/Keys"], description: "Keys that may make every `GET` of an admin and a payment's dry run, and change nothing."}
         daily_cap: {$ref: "#/components/schemas/Amount"}
         payee_lists:
           type: object
@@ -973,6 +976,16 @@ components:
         payment: {$ref: "#/components/schemas/Payment"}
         change: {$ref: "#/components/schemas/Change"}
         pending_change: {$ref: "#/components/schemas/Change"}
+        cap_warnings: {type: array, items: {$ref: "#/components/schemas/CapWarning"}, description: For admins and readers.}
+    CapWarning:
+      type: object
+      additionalProperties: false
+      required: [name, limit, signed]
+      description: The event's payment took the signed total under this cap from below 80% of its limit to at least that.
+      properties:
+        name: {type: string, enum: [daily_cap, business_daily_cap, monthly_cap, rolling_24h_cap]}
+        limit: {$ref: "#/components/schemas/Amount"}
+        signed: {$ref: "#/components/schemas/Amount"}
     BusinessSummary:
       type: object
       additionalProperties: false

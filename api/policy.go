@@ -15,9 +15,11 @@ type BusinessPolicy struct {
 	Version uint64 `json:"version"`
 	Admins  []Key  `json:"admins"`
 	// AdminQuorum is the number of admins that must send a change. Zero stands for the default, 1.
-	AdminQuorum int     `json:"admin_quorum,omitzero" decode:"positive"`
-	Approvers   []Key   `json:"approvers,omitempty"`
-	DailyCap    *Amount `json:"daily_cap,omitzero"`
+	AdminQuorum int   `json:"admin_quorum,omitzero" decode:"positive"`
+	Approvers   []Key `json:"approvers,omitempty"`
+	// Readers can read all that admins can, and change nothing.
+	Readers  []Key   `json:"readers,omitempty"`
+	DailyCap *Amount `json:"daily_cap,omitzero"`
 	// PayeeLists are named lists that wallet policies can refer to.
 	PayeeLists map[string][]Address `json:"payee_lists,omitempty"`
 	Frozen     bool                 `json:"frozen" decode:"optional"`

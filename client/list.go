@@ -165,9 +165,30 @@ func (c *Client) GetEvents(ctx context.Context, business string, after uint64, w
 
 // GetEventPage is like GetEvents. The page's LastSequence lets a reader stop at the events that exist now.
 func (c *Client) GetEventPage(ctx context.Context, business string, after uint64, wait time.Duration) (_ *api.Page[api.Event], next uint64, err error) {
+	startedAt := time.Now()
+	page, next, err := c.fetchEventPage(ctx, business, after, wait, url.Values{"limit": {fmt.Sprint(c.eventPages.getLimit())}})
+	if err != nil {
+		c.eventPages.recordPage(0, startedAt)
+		return nil, after, err
+	}
+	c.eventPages.recordPage(len(page.Items), startedAt)
+	return page, next, nil
+}
+
+// GetAlertPage is like GetEventPage, with pending changes, and without the signed payments that caused no
+// api.CapWarning. Those do not end the wait either.
+func (c *Client) GetAlertPage(ctx context.Context, business string, cursor api.EventCursor, wait time.Duration) (_ *api.Page[api.Event], next uint64, err error) {
+	query := url.Values{"filter": {api.AlertsFilter}}
+	if cursor.After == 0 && !cursor.Since.IsZero() {
+		query.Set("since", cursor.Since.UTC().Format(time.RFC3339Nano))
+	}
+	return c.WithPendingChanges().fetchEventPage(ctx, business, cursor.After, wait, query)
+}
+
+func (c *Client) fetchEventPage(ctx context.Context, business string, after uint64, wait time.Duration, query url.Values) (_ *api.Page[api.Event], next uint64, err error) {
 	newRequest := func(wait time.Duration) *call {
 		request := c.newCall(http.MethodGet, businessPath+"/events", business)
-		request.target += fmt.Sprintf("?after=%d&limit=%d&wait=%dms", after, c.eventPages.getLimit(), wait.Milliseconds())
+		request.target += fmt.Sprintf("?after=%d&%s&wait=%dms", after, query.Encode(), wait.Milliseconds())
 		if c.includesPendingChanges {
 			request.target += "&include=pending_changes"
 		}
@@ -177,14 +198,8 @@ func (c *Client) GetEventPage(ctx context.Context, business string, after uint64
 		next, err = strconv.ParseUint(page.NextCursor, 10, 64)
 		return err
 	}
-	startedAt := time.Now()
 	page, err := fetchLongPoll(ctx, c, wait, newRequest, verify, func(page *api.Page[api.Event]) bool { return len(page.Items) > 0 || next != after })
-	if err != nil {
-		c.eventPages.recordPage(0, startedAt)
-		return nil, after, err
-	}
-	c.eventPages.recordPage(len(page.Items), startedAt)
-	return page, next, nil
+	return page, next, err
 }
 
 // StreamEvents yields each of a business's events once and in order, starting after the given

@@ -21,7 +21,7 @@ const BUSINESS_VIEWS = [
 /** @param {Session} session */
 function renderConsole(session) {
   const { roles } = session;
-  const views = [...BUSINESS_VIEWS.filter((view) => roles.admin || (roles.approver && view.isForApprovers)), HEALTH_VIEW];
+  const views = [...BUSINESS_VIEWS.filter((view) => roles.admin || roles.reader || (roles.approver && view.isForApprovers)), HEALTH_VIEW];
   const links = views.map((view) => createElement("a", { href: `#${view.name}` }, view.title));
   const identity = createFields({
     "Business": session.business,

@@ -4,7 +4,7 @@ export interface Session {
   business: string;
   key: string;
   cluster_id: string;
-  roles: { admin: boolean; approver: boolean };
+  roles: { admin: boolean; approver: boolean; reader?: boolean };
   /** Why the roles are unknown. */
   outage?: string;
 }

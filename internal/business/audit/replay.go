@@ -136,7 +136,7 @@ func (r *replayer) HandleEvent(business string) {
 func (*replayer) AwaitsRequest(*[64]byte) bool            { return false }
 func (*replayer) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*replayer) HandleKeyBatch(*ledger.KeyBatch)         {}
-func (*replayer) HandleKeyRemoval(ledger.Topic)           {}
+func (*replayer) HandleTopic(ledger.Topic)                {}
 func (*replayer) HandleCheckpoint(logformat.Checkpoint)   {}
 
 // CompareWithArchive verifies the export at exportPath, replays its business's shard from directory,

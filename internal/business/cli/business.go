@@ -13,9 +13,9 @@ import (
 )
 
 type businessOptions struct {
-	file              string
-	admins, approvers []string
-	policy            api.BusinessPolicy
+	file                       string
+	admins, approvers, readers []string
+	policy                     api.BusinessPolicy
 }
 
 func newBusinessCommand() *cobra.Command {
@@ -32,10 +32,11 @@ another. That key can afterwards only list the business and freeze it.`,
 	flags.StringVarP(&options.file, "file", "f", "", "the policy's YAML or JSON `file`")
 	flags.StringSliceVar(&options.admins, "admin", nil, "an admin's `key`: hex, a name or a file; repeatable")
 	flags.StringSliceVar(&options.approvers, "approver", nil, "an approver's `key`; repeatable")
+	flags.StringSliceVar(&options.readers, "reader", nil, "a `key` that reads everything and changes nothing; repeatable")
 	flags.IntVar(&options.policy.AdminQuorum, "admin-quorum", 1, "the `number` of admins that must send each change")
 	addOptionalAmountFlag(create, &options.policy.DailyCap, "daily-cap", "the cap on all wallets together, in `dollars`")
 	create.MarkFlagsOneRequired("file", "admin")
-	excludeFlags(create, "file", "admin", "approver", "admin-quorum", "daily-cap")
+	excludeFlags(create, "file", "admin", "approver", "reader", "admin-quorum", "daily-cap")
 	definePlatform(create, func(s *session, arguments []string) error { return s.createBusiness(arguments[0], &options) })
 	return newParentCommand("business", "Create, list or freeze businesses, confirm an admin key, or reconcile after a recovery",
 		create, newBusinessListCommand(), newBusinessFreezeCommand(), newConfirmKeyCommand(), newReconcileCommand())
@@ -59,6 +60,9 @@ func (o *businessOptions) buildPolicy(s *session) (_ *api.BusinessPolicy, err er
 		return nil, fmt.Errorf("--admin-quorum is %d, expected at least 1", o.policy.AdminQuorum)
 	}
 	if o.policy.Admins, err = s.resolvePublicKeys("admin", o.admins); err != nil {
+		return nil, err
+	}
+	if o.policy.Readers, err = s.resolvePublicKeys("reader", o.readers); err != nil {
 		return nil, err
 	}
 	o.policy.Approvers, err = s.resolvePublicKeys("approver", o.approvers)

@@ -26,7 +26,7 @@ func Register(root *cobra.Command) {
 		{"Setup:", []*cobra.Command{newProfileCommand(), newKeyCommand(), newBusinessCommand(), newWalletCommand()}},
 		{"Policies:", []*cobra.Command{newPolicyCommand(), newChangeCommand(), newFreezeCommand(), newUnfreezeCommand(), newAgentCommand(), newBudgetCommand()}},
 		{"Payments:", []*cobra.Command{
-			newPayCommand(), newShowCommand(), newListCommand(), newExportCommand(), newSettlementCommand(), newEventsCommand(), newAuditCommand(),
+			newPayCommand(), newShowCommand(), newListCommand(), newExportCommand(), newSettlementCommand(), newEventsCommand(), newNotifyCommand(), newAuditCommand(),
 			newApproveCommand(), newRejectCommand(), newRetractCommand(), newCancelCommand(), newWithdrawCommand(), newConsoleCommand(), newMCPCommand(),
 		}},
 	}
@@ -97,10 +97,14 @@ func defineRemote(command *cobra.Command, run runFunc) *cobra.Command {
 }
 
 func addConnectionFlags(command *cobra.Command) {
+	addClusterFlags(command)
+	command.Flags().StringP("business", "b", "", "the business's `ID` ($CUVANE_BUSINESS)")
+}
+
+func addClusterFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringP("profile", "p", "", "the `name` of the profile ($CUVANE_PROFILE)")
 	flags.StringP("key", "k", "", "the name or file of the `key` that signs ($CUVANE_KEY)")
-	flags.StringP("business", "b", "", "the business's `ID` ($CUVANE_BUSINESS)")
 	flags.Duration("timeout", 30*time.Second, "the longest time for one call with its retries")
 	registerCompletion(command, "profile", completeStored((*profile.Store).ListProfiles))
 	registerCompletion(command, "key", completeStored((*profile.Store).ListKeys))
@@ -129,6 +133,26 @@ func (s *session) connect(command *cobra.Command) error {
 	if s.business = cmp.Or(getFlag(command, "business"), os.Getenv("CUVANE_BUSINESS"), s.profile.Business); s.business == "" {
 		return errors.New("no business is selected: pass --business, or store one with `cuvane profile set NAME --business ID`")
 	}
+	return s.connectWithSelectedKey(command)
+}
+
+// retryConnection calls connect until the cluster answers. It returns false and no error if the command is interrupted.
+func (s *session) retryConnection(connect func() error) (isConnected bool, err error) {
+	for {
+		err := connect()
+		if failure, isCoded := errors.AsType[*exitError](err); !isCoded || failure.code != exitUnavailable {
+			return err == nil, err
+		}
+		s.printMessage("The cluster is unavailable, and the stream starts once it answers: %v", err)
+		select {
+		case <-time.After(reconnectDelay):
+		case <-s.ctx.Done():
+			return false, nil
+		}
+	}
+}
+
+func (s *session) connectWithSelectedKey(command *cobra.Command) error {
 	keyReference := cmp.Or(getFlag(command, "key"), os.Getenv("CUVANE_KEY"), s.profile.Key)
 	if keyReference == "" {
 		return errors.New("no key is selected: pass --key, or store one with `cuvane profile set NAME --key KEY`")

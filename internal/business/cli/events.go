@@ -47,7 +47,7 @@ Each event has a sequence number.
 
 --cursor-file records the position after each page is written, so a restart misses no event. After
 a crash it may repeat one page.`,
-		Example: "  cuvane events --follow --json --cursor-file acme.cursor | ./notify",
+		Example: "  cuvane events --follow --json --cursor-file acme.cursor | ./import-events",
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -57,21 +57,14 @@ a crash it may repeat one page.`,
 	excludeFlags(command, "after", "cursor-file")
 	addConnectionFlags(command)
 	return defineLocal(command, func(s *session, _ []string) error {
-		for {
-			err := s.connect(command)
-			switch failure, isCoded := errors.AsType[*exitError](err); {
-			case err == nil:
-				return s.streamEvents(&options)
-			case !options.follows || !isCoded || failure.code != exitUnavailable:
+		if options.follows {
+			if isConnected, err := s.retryConnection(func() error { return s.connect(command) }); !isConnected {
 				return err
 			}
-			s.printMessage("The cluster is unavailable, and the stream starts once it answers: %v", err)
-			select {
-			case <-time.After(reconnectDelay):
-			case <-s.ctx.Done():
-				return nil
-			}
+		} else if err := s.connect(command); err != nil {
+			return err
 		}
+		return s.streamEvents(&options)
 	})
 }
 

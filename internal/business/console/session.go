@@ -13,6 +13,7 @@ import (
 type roles struct {
 	IsAdmin    bool `json:"admin"`
 	IsApprover bool `json:"approver"`
+	IsReader   bool `json:"reader,omitzero"`
 }
 
 type session struct {
@@ -33,20 +34,21 @@ func (s *Server) getSession(request *http.Request) (any, error) {
 	return result, err
 }
 
-// fetchRoles returns an error for a key without a role. Only admins can read the policy, so another key
+// fetchRoles returns an error for a key without a role. Only admins and readers can read the policy, so another key
 // that can list the business's payments is an approver.
 func (c *Config) fetchRoles(ctx context.Context) (roles, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	policy, err := c.Client.GetBusiness(ctx, c.Business)
 	if err == nil {
-		return roles{IsAdmin: true, IsApprover: slices.Contains(policy.Approvers, c.Client.PublicKey())}, nil
+		key := c.Client.PublicKey()
+		return roles{slices.Contains(policy.Admins, key), slices.Contains(policy.Approvers, key), slices.Contains(policy.Readers, key)}, nil
 	}
 	if isForbidden(err) {
 		_, err = c.Client.ListPayments(c.Business, api.PaymentFilter{}).GetPage(ctx, "", 1)
 	}
 	if isForbidden(err) {
-		err = fmt.Errorf("the console needs an admin's or approver's key: %w", err)
+		err = fmt.Errorf("the console needs an admin's, approver's or reader's key: %w", err)
 	}
 	return roles{IsApprover: err == nil}, err
 }

@@ -65,6 +65,15 @@ func (d *Decoder) ReadSizedFields(tagLimit FieldTag) Fields {
 	return d.parseFields(d.ReadAliasedBytes(), tagLimit)
 }
 
+// DecodeField passes the value of tag, if fields has one, to read. d fails unless read consumes exactly that value.
+func (d *Decoder) DecodeField(fields Fields, tag FieldTag, read func(*Decoder)) {
+	if field := NewDecoder(fields.Get(tag)); field.Len() > 0 {
+		if read(&field); field.Finish() != nil {
+			d.Fail(fmt.Sprintf("field %d is invalid", tag))
+		}
+	}
+}
+
 func (d *Decoder) parseFields(data []byte, tagLimit FieldTag) Fields {
 	fields := NewDecoder(data)
 	for previous := FieldTag(0); fields.Len() > 0; {

@@ -58,6 +58,7 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 		if b.Policy != nil {
 			l.reportRemovedKeys(b.ID, "", b.Policy.Admins, change.BusinessPolicy.Admins)
 			l.reportRemovedKeys(b.ID, "", b.Policy.Approvers, change.BusinessPolicy.Approvers)
+			l.reportRemovedKeys(b.ID, "", b.Policy.Readers, change.BusinessPolicy.Readers)
 		}
 		b.Policy, b.Senders = policy.NewBusiness(change.BusinessPolicy), change.SentBy
 		l.store.SetShared(l.store.MakeBusinessKey(state.PrefixBusinessPolicy, b.Number), c.Content)

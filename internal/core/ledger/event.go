@@ -24,6 +24,9 @@ func (l *Ledger) appendEvent(b *state.Business, event record.Event) {
 	l.verdicts = append(append(l.verdicts, verdictEvent), b.EventHead[:]...)
 	if l.store.Err == nil {
 		l.observer.HandleEvent(b.ID)
+		if event.IsAlert() {
+			l.observer.HandleTopic(Topic{Business: b.ID, IsAlertsOnly: true})
+		}
 	}
 }
 

@@ -107,7 +107,7 @@ type recorder struct {
 
 func (r *recorder) AwaitsRequest(*[64]byte) bool          { return r.outcomes != nil }
 func (r *recorder) HandleEvent(string)                    {}
-func (r *recorder) HandleKeyRemoval(Topic)                {}
+func (r *recorder) HandleTopic(Topic)                     {}
 func (r *recorder) HandleCheckpoint(logformat.Checkpoint) { r.checkpoints++ }
 
 func (r *recorder) HandleOutcome(signature *[64]byte, outcome Outcome) {

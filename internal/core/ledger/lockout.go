@@ -27,9 +27,10 @@ func (l *Ledger) checkNewKeys(b *state.Business, request *logformat.Request) err
 	switch request.Kind {
 	case logformat.PutBusiness:
 		if b != nil {
-			checked.Add(slices.Concat(b.Policy.Admins, b.Policy.Approvers))
+			checked.Add(slices.Concat(b.Policy.Admins, b.Policy.Approvers, b.Policy.Readers))
 		}
-		return cmp.Or(checked.AddPoints("admins", request.BusinessPolicy.Admins), checked.AddPoints("approvers", request.BusinessPolicy.Approvers))
+		next := request.BusinessPolicy
+		return cmp.Or(checked.AddPoints("admins", next.Admins), checked.AddPoints("approvers", next.Approvers), checked.AddPoints("readers", next.Readers))
 	case logformat.PutWalletPolicy:
 		checked.Add(l.store.LoadWallet(b, request.Wallet).Policy.Agents)
 		return checked.AddPoints("agents", request.WalletPolicy.Agents)

@@ -20,8 +20,8 @@ type Observer interface {
 	HandleKeyBatch(*KeyBatch)
 	// HandleEvent reports that a business has a new event, or another change that a long poll may await.
 	HandleEvent(business string)
-	// HandleKeyRemoval reports that topic.Key has lost a role.
-	HandleKeyRemoval(topic Topic)
+	// HandleTopic reports that topic.Key has lost a role, or that topic.Business has a new alert.
+	HandleTopic(topic Topic)
 	// HandleCheckpoint reports a logformat.Checkpoint in the entry being applied.
 	HandleCheckpoint(logformat.Checkpoint)
 }
@@ -44,8 +44,8 @@ func (NoObserver) HandleKeyBatch(*KeyBatch) {}
 // HandleEvent implements Observer.
 func (NoObserver) HandleEvent(string) {}
 
-// HandleKeyRemoval implements Observer.
-func (NoObserver) HandleKeyRemoval(Topic) {}
+// HandleTopic implements Observer.
+func (NoObserver) HandleTopic(Topic) {}
 
 // HandleCheckpoint implements Observer.
 func (NoObserver) HandleCheckpoint(logformat.Checkpoint) {}

@@ -18,10 +18,10 @@ func (l *Ledger) startRead(now int64) int64 {
 	return max(now, l.meta.Head.Time)
 }
 
-// GetBusiness returns a business's policy to its admins.
+// GetBusiness returns a business's policy to its admins and readers.
 func (l *Ledger) GetBusiness(caller api.Key, businessID string, now int64) (*api.BusinessPolicy, error) {
 	l.startRead(now)
-	b, problem := l.store.AuthorizeBusiness(caller, state.RoleAdmin, businessID)
+	b, problem := l.store.AuthorizeBusiness(caller, state.FullReadRoles, businessID)
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
@@ -29,10 +29,10 @@ func (l *Ledger) GetBusiness(caller api.Key, businessID string, now int64) (*api
 	return description, l.store.Err
 }
 
-// GetBusinessBudget returns the use of a business's daily cap to its admins.
+// GetBusinessBudget returns the use of a business's daily cap to its admins and readers.
 func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64) (*api.Budget, error) {
 	now = l.startRead(now)
-	b, problem := l.store.AuthorizeBusiness(caller, state.RoleAdmin, businessID)
+	b, problem := l.store.AuthorizeBusiness(caller, state.FullReadRoles, businessID)
 	if err := l.store.CheckRead(problem); err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64)
 // GetWallet returns a wallet to its agents and the admins.
 func (l *Ledger) GetWallet(caller api.Key, businessID, walletID string, now int64) (*api.Wallet, error) {
 	now = l.startRead(now)
-	b, w, problem := l.store.AuthorizeWallet(caller, state.RoleAdmin|state.RoleAgent, businessID, walletID, now)
+	b, w, problem := l.store.AuthorizeWallet(caller, state.FullReadRoles|state.RoleAgent, businessID, walletID, now)
 	if problem == nil && !w.IsReady() {
 		problem = newWalletUnavailable(w)
 	}
@@ -67,7 +67,7 @@ func (l *Ledger) GetPayment(caller api.Key, businessID, walletID, requestID stri
 
 // GetPaymentOutcome is GetPayment with the verifier of the payment's signature.
 func (l *Ledger) GetPaymentOutcome(caller api.Key, businessID, walletID, requestID string, now int64) (Outcome, error) {
-	p, problem := l.authorizePayment(caller, state.RoleAdmin|state.RoleApprover|state.RoleAgent, businessID, walletID, requestID, l.startRead(now))
+	p, problem := l.authorizePayment(caller, state.FullReadRoles|state.RoleApprover|state.RoleAgent, businessID, walletID, requestID, l.startRead(now))
 	if err := l.store.CheckRead(problem); err != nil {
 		return Outcome{}, err
 	}
@@ -87,7 +87,7 @@ func (l *Ledger) CheckPayment(
 	caller api.Key, businessID, walletID string, request api.PaymentRequest, now int64,
 ) (*DryRun, error) {
 	now = l.startRead(now)
-	b, w, problem := l.store.AuthorizeWallet(caller, state.RoleAdmin|state.RoleAgent, businessID, walletID, now)
+	b, w, problem := l.store.AuthorizeWallet(caller, state.FullReadRoles|state.RoleAgent, businessID, walletID, now)
 	if problem == nil {
 		problem = checkPayable(w, &request.Intent)
 	}
@@ -121,7 +121,7 @@ func (l *Ledger) CheckAnyRole(caller api.Key, businessID, walletID string, now i
 	if businessID == "" {
 		return l.store.CheckRead(l.store.AuthorizePlatform(caller))
 	}
-	_, _, problem := l.store.Authorize(caller, state.RoleAdmin|state.RoleApprover|state.RoleAgent, businessID, walletID, l.startRead(now))
+	_, _, problem := l.store.Authorize(caller, state.FullReadRoles|state.RoleApprover|state.RoleAgent, businessID, walletID, l.startRead(now))
 	return l.store.CheckRead(problem)
 }
 

@@ -200,6 +200,7 @@ func (l *Ledger) applySignedCall(call *logformat.SignedCall) {
 // usesLaterSyntax reports whether request has a JSON key or value that the parser of the version in force rejected.
 func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 	return !l.hasRule(rule.FeeCaps) && setsFeeCap(request) ||
+		!l.hasRule(rule.Readers) && request.BusinessPolicy != nil && request.HasBodyKey("readers") ||
 		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
 		!l.hasRule(rule.Retractions) && request.Decision == api.DecisionRetract
 }

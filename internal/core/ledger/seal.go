@@ -66,6 +66,9 @@ func (l *Ledger) chargePayment(p *Payment) {
 	}
 	//guard:effect I4 TestEveryCapCountsSignedAndReservedAmounts
 	b.Signed.Add(intent.Amount, now)
+	if l.hasRule(rule.CapWarnings) {
+		p.Record.SetCapWarnings(policy.ListCapWarnings(b.Policy, w.Policy, &w.Spending, b.Signed.Get(now), intent.Amount, now))
+	}
 	l.markWalletDirty(w)
 	l.markBusinessDirty(b)
 }

@@ -18,7 +18,7 @@ func (l *Ledger) reportRemovedKeys(businessID, walletID string, previous, curren
 	}
 	for _, key := range previous {
 		if !isCurrent[key] {
-			l.observer.HandleKeyRemoval(Topic{Business: businessID, Wallet: walletID, Key: key})
+			l.observer.HandleTopic(Topic{Business: businessID, Wallet: walletID, Key: key})
 		}
 	}
 }

@@ -27,8 +27,7 @@ func (l *Ledger) classifyUrgency(b *state.Business, request *logformat.Request) 
 	var isRemoval, isFrozen bool
 	switch request.Kind {
 	case logformat.PutBusiness:
-		isRemoval, isFrozen = isProperSubset(request.BusinessPolicy.Admins, b.Policy.Admins), b.Policy.Frozen
-		isRemoval = isRemoval || slices.Equal(request.BusinessPolicy.Admins, b.Policy.Admins) && isProperSubset(request.BusinessPolicy.Approvers, b.Policy.Approvers)
+		isRemoval, isFrozen = removesBusinessKey(b.Policy.BusinessPolicy, request.BusinessPolicy), b.Policy.Frozen
 	case logformat.PutWalletPolicy:
 		current := l.store.LoadWallet(b, request.Wallet).Policy
 		isRemoval, isFrozen = isProperSubset(request.WalletPolicy.Agents, current.Agents), current.Frozen
@@ -44,6 +43,17 @@ func (l *Ledger) classifyUrgency(b *state.Business, request *logformat.Request) 
 		return urgencyRemoval
 	}
 	return urgencyNone
+}
+
+// removesBusinessKey reports whether the most powerful role that next changes only loses keys.
+func removesBusinessKey(current, next *api.BusinessPolicy) bool {
+	switch {
+	case !slices.Equal(next.Admins, current.Admins):
+		return isProperSubset(next.Admins, current.Admins)
+	case !slices.Equal(next.Approvers, current.Approvers):
+		return isProperSubset(next.Approvers, current.Approvers)
+	}
+	return isProperSubset(next.Readers, current.Readers)
 }
 
 func isProperSubset(keys, superset []api.Key) bool {

@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
@@ -290,6 +293,12 @@ func (r *Request) ReplacesDecision(id api.Hash) bool {
 		return strings.EqualFold(values[0], id.String())
 	}
 	return id == api.Hash{}
+}
+
+// HasBodyKey reports whether the JSON object in the body has key, with any value, null included.
+func (r *Request) HasBodyKey(key string) bool {
+	var members map[string]jsontext.Value
+	return json.Unmarshal(r.body, &members) == nil && members[key] != nil
 }
 
 // IsCanonical reports whether r is a payment whose fields determine its target and body.

@@ -11,11 +11,20 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
 
-// The first byte of an encoded policy. Only a wallet policy that sets a daily fee cap has
-// feeCapFormatVersion, so every other policy keeps its bytes and its hash.
+// The first byte of an encoded policy. A policy has a later version only if it needs it, so every other one keeps
+// its bytes and its hash.
 const (
-	formatVersion       = 1
+	formatVersion = 1
+	// feeCapFormatVersion starts a wallet policy that sets a daily fee cap.
 	feeCapFormatVersion = 2
+	// businessFieldsVersion starts a business policy that has codec.Fields.
+	businessFieldsVersion = 2
+)
+
+// The tags of a business policy's codec.Fields.
+const (
+	tagReaders codec.FieldTag = iota + 1
+	tagLimit
 )
 
 // These bound encoded sizes, so that a large policy needs one allocation.
@@ -26,7 +35,16 @@ const (
 
 // AppendBusiness appends the stored form of a valid document. Lists keep their order.
 func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
-	data = binary.AppendUvarint(append(data, formatVersion), document.Version)
+	var fields codec.Fields
+	if len(document.Readers) > 0 {
+		fields = fields.With(tagReaders, codec.AppendKeys(nil, document.Readers))
+	}
+	if fields == "" {
+		data = append(data, formatVersion)
+	} else {
+		data = codec.AppendBytes(append(data, businessFieldsVersion), fields)
+	}
+	data = binary.AppendUvarint(data, document.Version)
 	data = binary.AppendUvarint(codec.AppendKeys(data, document.Admins), uint64(document.AdminQuorum))
 	data = appendOptional(codec.AppendKeys(data, document.Approvers), document.DailyCap)
 	data = binary.AppendUvarint(data, uint64(len(document.PayeeLists)))
@@ -38,7 +56,12 @@ func AppendBusiness(data []byte, document *api.BusinessPolicy) []byte {
 
 // ReadBusiness reads what AppendBusiness wrote.
 func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
-	d.ReadVersion(formatVersion)
+	var fields codec.Fields
+	if d.ReadVersion(businessFieldsVersion) == businessFieldsVersion {
+		if fields = d.ReadSizedFields(tagLimit); fields == "" {
+			d.Fail("business policy of format version 2 has no tagged field")
+		}
+	}
 	document := &api.BusinessPolicy{
 		Version:     d.ReadUvarint(),
 		Admins:      d.ReadKeys(),
@@ -54,6 +77,7 @@ func ReadBusiness(d *codec.Decoder) *api.BusinessPolicy {
 		}
 	}
 	document.Frozen = d.ReadBool()
+	d.DecodeField(fields, tagReaders, func(field *codec.Decoder) { document.Readers = field.ReadKeys() })
 	return document
 }
 
@@ -143,7 +167,7 @@ func HashBusiness(document *api.BusinessPolicy) api.Hash {
 func EncodeBusiness(document *api.BusinessPolicy) ([]byte, api.Hash) {
 	explicit := *document
 	explicit.AdminQuorum = max(explicit.AdminQuorum, DefaultAdminQuorum)
-	size := maxFixedSize + (len(document.Admins)+len(document.Approvers))*len(api.Key{})
+	size := maxFixedSize + (len(document.Admins)+len(document.Approvers)+len(document.Readers))*len(api.Key{})
 	for name, addresses := range document.PayeeLists {
 		size += len(name) + 2*binary.MaxVarintLen32 + len(addresses)*maxAddressSize
 	}

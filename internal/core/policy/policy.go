@@ -44,6 +44,9 @@ func (b *Business) IsAdmin(key api.Key) bool { return slices.Contains(b.Admins, 
 // IsApprover reports whether key is one of the approvers.
 func (b *Business) IsApprover(key api.Key) bool { return slices.Contains(b.Approvers, key) }
 
+// IsReader reports whether key is one of the readers.
+func (b *Business) IsReader(key api.Key) bool { return slices.Contains(b.Readers, key) }
+
 // GetQuorum returns the number of admins that must send a change.
 func (b *Business) GetQuorum() int { return max(b.AdminQuorum, DefaultAdminQuorum) }
 

@@ -32,7 +32,7 @@ func newFullWallet() *api.WalletPolicy {
 
 func newFullBusiness() *api.BusinessPolicy {
 	return &api.BusinessPolicy{
-		Version: 1, Admins: []api.Key{{3}, {2}}, AdminQuorum: 2, Approvers: []api.Key{{4}}, DailyCap: new(api.Amount(5)),
+		Version: 1, Admins: []api.Key{{3}, {2}}, AdminQuorum: 2, Approvers: []api.Key{{4}}, Readers: []api.Key{{6}}, DailyCap: new(api.Amount(5)),
 		PayeeLists: map[string][]api.Address{"a": {{Chain: api.ChainBase}, newPayee(1)}, "b": {}}, Frozen: true,
 	}
 }

@@ -33,6 +33,7 @@ func ValidateBusiness(document *api.BusinessPolicy) error {
 	if err := cmp.Or(
 		checkKeys("admins", document.Admins, MaxAdmins),
 		checkKeys("approvers", document.Approvers, MaxApprovers),
+		checkKeys("readers", document.Readers, api.MaxReaders),
 		checkLength("payee_lists", len(document.PayeeLists), MaxPayeeLists),
 	); err != nil {
 		return err

@@ -119,7 +119,7 @@ func (o observer) HandleEvent(business string) {
 	o.shard.watchers.wake(ledger.Topic{Business: business})
 }
 
-func (o observer) HandleKeyRemoval(topic ledger.Topic) { o.shard.watchers.wake(topic) }
+func (o observer) HandleTopic(topic ledger.Topic) { o.shard.watchers.wake(topic) }
 
 func (o observer) HandleCheckpoint(command logformat.Checkpoint) {
 	//guard:require I10 sim.TestDivergedReplicaOffersNoCheckpoint group=offer

@@ -2,9 +2,7 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -190,14 +188,7 @@ func (n *Node) GetBaseStockBytes() int {
 
 func parse(data []byte, directory string) (*Node, error) {
 	node := &Node{NodeNumber: 1, LogLevel: "info"}
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(node); err != nil {
-		return nil, describeDecodeError(err, data)
-	}
-	var document any
-	if err := toml.Unmarshal(data, &document); err != nil {
-		return nil, describeDecodeError(err, data)
-	}
-	if err := checkKeyCase("", document); err != nil {
+	if err := DecodeTOML(data, node); err != nil {
 		return nil, err
 	}
 	for _, setting := range node.listPaths() {
@@ -221,44 +212,9 @@ func parse(data []byte, directory string) (*Node, error) {
 	return node, nil
 }
 
-// checkKeyCase rejects uppercase letters in keys. The TOML library ignores case when it fills a
-// struct, so a list of Payees would silently replace a list of payees.
-func checkKeyCase(prefix string, value any) error {
-	var problems []error
-	switch value := value.(type) {
-	case map[string]any:
-		for key, child := range value {
-			if key != strings.ToLower(key) {
-				return fmt.Errorf("unknown key %s%s: keys are lowercase", prefix, key)
-			}
-			problems = append(problems, checkKeyCase(prefix+key+".", child))
-		}
-	case []any:
-		for _, child := range value {
-			problems = append(problems, checkKeyCase(prefix, child))
-		}
-	}
-	return errors.Join(problems...)
-}
-
 func hasSpecificHost(address string) bool {
 	host, _, err := net.SplitHostPort(address)
 	return err == nil && host != "" && !net.ParseIP(host).IsUnspecified()
-}
-
-// describeDecodeError quotes the line of data that the TOML library rejected.
-func describeDecodeError(err error, data []byte) error {
-	decodeError, ok := errors.AsType[*toml.DecodeError](err)
-	if !ok {
-		return err
-	}
-	row, _ := decodeError.Position()
-	lines := strings.SplitN(string(data), "\n", row+1)
-	line := strings.TrimSpace(lines[min(row, len(lines))-1])
-	if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		return fmt.Errorf("line %d, %#.200q: unknown key %s", row, line, strings.Join(decodeError.Key(), "."))
-	}
-	return fmt.Errorf("line %d, %#.200q: %w", row, line, decodeError)
 }
 
 // GetMinFreePercent returns MinFreePercent or its default.

@@ -36,7 +36,7 @@ func (s *Server) readOwnReplica(c *call) response {
 	return s.executeAsLeader(c)
 }
 
-func prepareCheckAdmin(c *call) reader {
+func prepareCheckFullRead(c *call) reader {
 	caller, business := c.key, c.business
 	return reader{get: func(l *ledger.Ledger, now int64) (any, error) {
 		_, err := l.GetBusiness(caller, business, now)

@@ -14,17 +14,11 @@ import (
 	"github.com/cuvane/cuvane/internal/node/server/servertest"
 )
 
-// silentObserver serves a ledger that only creates a business.
-type silentObserver struct{ ledger.Observer }
-
-func (silentObserver) AwaitsRequest(*[64]byte) bool { return false }
-func (silentObserver) HandleEvent(string)           {}
-
 func TestLaggingReplicaAttestsNothingForARemovedAdmin(t *testing.T) {
 	f := newFixture(t, 1)
 	manifest := must(cluster.ParseManifest(decode[api.Cluster](f.expect(200, nil, "GET", "/v1/cluster", nil)).Manifest))
 	lagging := must(ledger.Open(ledger.Config{
-		Manifest: manifest, State: memorydisk.New().State(), Observer: silentObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
+		Manifest: manifest, State: memorydisk.New().State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(1 << 20),
 	}))
 	f.WrapSubmit(func(submit servertest.SubmitFunc) servertest.SubmitFunc {
 		return func(ctx context.Context, request *logformat.Request) (ledger.Outcome, error) {

@@ -70,7 +70,7 @@ const KeyBatchShare = maxRunningKeyBatches / admission.TenantsPerWindow
 
 // WatchPayment starts the watch of a poll by key. isWoken reports whether its wait ends before the timeout.
 func (s *Server) WatchPayment(key api.Key, business, wallet, requestID string) (isWoken func() bool) {
-	watch := s.watchTopics(&call{key: key, business: business, wallet: wallet, requestID: requestID})
+	watch := s.watchTopics(&call{key: key, business: business, wallet: wallet, requestID: requestID}, new(reader))
 	return func() bool {
 		holdEnd := time.Now().Add(3 * time.Second)
 		s.awaitChange(watch, holdEnd)

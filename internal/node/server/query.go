@@ -59,9 +59,9 @@ func (q *queryParser) takeText(name string) string {
 	return takeParameter(q, name, "text", func(text string) (string, bool) { return text, true })
 }
 
-// takeInclusion reports whether the parameter include is set. value is the only one that it may have.
-func (q *queryParser) takeInclusion(value string) bool {
-	return takeParameter(q, "include", value, func(text string) (bool, bool) { return true, text == value })
+// takeOption reports whether the parameter name is set. value is the only one that it may have.
+func (q *queryParser) takeOption(name, value string) bool {
+	return takeParameter(q, name, value, func(text string) (bool, bool) { return true, text == value })
 }
 
 func (q *queryParser) takeID(name string) string {

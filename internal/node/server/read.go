@@ -30,6 +30,8 @@ type reader struct {
 	// A long poll is held for up to wait while shouldWait reports true for its result.
 	wait       time.Duration
 	shouldWait func(result any) bool
+	// isAlertsOnly keeps signed payments from waking a long poll of events.
+	isAlertsOnly bool
 }
 
 func (s *Server) read(c *call) response {
@@ -42,12 +44,12 @@ func (s *Server) read(c *call) response {
 		return newProblemResponse(newInvalidRequest(err))
 	}
 	if c.getRoute().isLocal && !c.readsOwnReplica {
-		r = prepareCheckAdmin(c)
+		r = prepareCheckFullRead(c)
 	}
 	for holdEnd := time.Now().Add(c.hold); ; {
 		var changed *pollWatch
 		if time.Now().Before(holdEnd) && s.stopping.Err() == nil {
-			changed = s.watchTopics(c)
+			changed = s.watchTopics(c, &r)
 		}
 		if answer := s.readOnce(c, &r); answer.wait == 0 || changed == nil {
 			return answer
@@ -109,9 +111,9 @@ func (s *Server) buildLargeResponse(c *call, build func() response) response {
 // pollWatch holds the channels that wake a long poll: for what it reads, and for its caller's roles.
 type pollWatch struct{ result, businessRole, walletRole <-chan struct{} }
 
-func (s *Server) watchTopics(c *call) *pollWatch {
+func (s *Server) watchTopics(c *call, r *reader) *pollWatch {
 	return &pollWatch{
-		result:       s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, RequestID: c.requestID}),
+		result:       s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, RequestID: c.requestID, IsAlertsOnly: r.isAlertsOnly}),
 		businessRole: s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Key: c.key}),
 		walletRole:   s.config.Backend.Watch(c.shard, ledger.Topic{Business: c.business, Wallet: c.wallet, Key: c.key}),
 	}
@@ -257,7 +259,7 @@ func prepareCheckPayment(c *call, _ *queryParser) (reader, error) {
 func prepareListWallets(_ *call, q *queryParser) (reader, error) {
 	prefix, search, cursor, limit := q.takeText("prefix"), q.takeText("search"), q.takeText("cursor"), q.takeLimit()
 	list := (*query.Lister).ListWallets
-	if q.takeInclusion("generating") {
+	if q.takeOption("include", "generating") {
 		list = (*query.Lister).ListAllWallets
 	}
 	return reader{list: func(l *query.Lister) (any, error) { return list(l, prefix, search, cursor, limit) }}, nil
@@ -290,18 +292,27 @@ func prepareListHistory(_ *call, q *queryParser) (reader, error) {
 
 func prepareListEvents(_ *call, q *queryParser) (reader, error) {
 	after, limit := max(q.takeSequence("after"), q.takeSequence("cursor")), q.takeLimit()
-	includesPending := q.takeInclusion("pending_changes")
+	cursor, list := api.EventCursor{After: after, Since: q.takeTime("since")}, (*query.Lister).ListEventsFrom
+	isAlertsOnly := q.takeOption("filter", api.AlertsFilter)
+	if isAlertsOnly {
+		list = (*query.Lister).ListAlerts
+	}
+	includesPending := q.takeOption("include", "pending_changes")
 	return reader{
 		list: func(l *query.Lister) (any, error) {
-			page, err := l.ListEvents(after, limit)
+			page, err := list(l, cursor, limit)
 			page.Items = slices.DeleteFunc(page.Items, func(event api.Event) bool { return event.PendingChange != nil && !includesPending })
 			return page, err
 		},
-		wait: q.takeWait(),
+		wait: q.takeWait(), isAlertsOnly: isAlertsOnly,
 		// A page without items still moves the cursor if it skipped events that the caller may not see.
 		shouldWait: func(result any) bool {
 			page := result.(api.Page[api.Event])
-			return len(page.Items) == 0 && page.NextCursor == strconv.FormatUint(after, 10)
+			idleCursor := after
+			if isAlertsOnly {
+				idleCursor = max(after, page.LastSequence)
+			}
+			return len(page.Items) == 0 && page.NextCursor == strconv.FormatUint(idleCursor, 10)
 		},
 	}, nil
 }

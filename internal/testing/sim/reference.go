@@ -143,5 +143,5 @@ func (r *reference) HandleKeyBatch(batch *ledger.KeyBatch) {
 func (*reference) AwaitsRequest(*[64]byte) bool            { return false }
 func (*reference) HandleOutcome(*[64]byte, ledger.Outcome) {}
 func (*reference) HandleEvent(string)                      {}
-func (*reference) HandleKeyRemoval(ledger.Topic)           {}
+func (*reference) HandleTopic(ledger.Topic)                {}
 func (*reference) HandleCheckpoint(logformat.Checkpoint)   {}

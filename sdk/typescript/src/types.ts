@@ -171,6 +171,8 @@ export interface BusinessPolicy {
   admins: PublicKey[];
   admin_quorum?: number;
   approvers?: PublicKey[];
+  /** Keys that read all that admins can, and change nothing. */
+  readers?: PublicKey[];
   daily_cap?: Amount;
   payee_lists?: Record<string, string[]>;
   frozen?: boolean;
@@ -292,6 +294,8 @@ export interface BusinessEvent {
   change?: Change;
   /** A change that still waits for admins, without its content. */
   pending_change?: Change;
+  /** The caps whose signed total `payment` took to 80%. Approvers do not get them. */
+  cap_warnings?: { name: NonNullable<Budget["limited_by"]>; limit: Amount; signed: Amount }[];
 }
 
 /** Part of a list, which continues while `next_cursor` is set, even after an empty page. */

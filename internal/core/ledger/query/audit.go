@@ -20,9 +20,9 @@ func (r *Lister) scanStoredEvents(b *state.Business, after uint64, visit func(st
 	})
 }
 
-// ListAuditRecords lists for admins the stored events with a sequence above after, oldest first.
+// ListAuditRecords lists for admins and readers the stored events with a sequence above after, oldest first.
 func (r *Lister) ListAuditRecords(after uint64, limit int) (*api.AuditPage, error) {
-	b, _, err := r.startPage(state.RoleAdmin, "")
+	b, _, err := r.startPage(state.FullReadRoles, "")
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (r *Lister) ListAuditRecords(after uint64, limit int) (*api.AuditPage, erro
 // Only the latest head is stored. But extending the given hash by the later events reaches that head
 // only if the hash is right, so the cost depends on the age of head and not on the length of history.
 func (r *Lister) CheckAuditHead(head api.AuditHead) error {
-	b, _, err := r.startPage(state.RoleAdmin, "")
+	b, _, err := r.startPage(state.FullReadRoles, "")
 	if err != nil {
 		return err
 	}

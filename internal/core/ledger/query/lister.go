@@ -90,7 +90,7 @@ func newInvalidCursor(cursor string) error {
 	return api.NewProblem(api.ProblemInvalidRequest, "cursor %.160q is not a next_cursor of this list", cursor)
 }
 
-// ListWallets lists for admins the wallets whose IDs start with prefix and, ignoring case, contain
+// ListWallets lists for admins and readers the wallets whose IDs start with prefix and, ignoring case, contain
 // search, by ID. It leaves out those whose keys are still being generated.
 func (r *Lister) ListWallets(prefix, search, cursor string, limit int) (api.Page[api.Wallet], error) {
 	page, err := r.ListAllWallets(prefix, search, cursor, limit)
@@ -107,7 +107,7 @@ const (
 
 // ListAllWallets is ListWallets with the wallets whose keys are still being generated.
 func (r *Lister) ListAllWallets(prefix, search, cursor string, limit int) (page api.Page[api.Wallet], err error) {
-	b, _, err := r.startPage(state.RoleAdmin, "")
+	b, _, err := r.startPage(state.FullReadRoles, "")
 	if err != nil {
 		return page, err
 	}
@@ -184,9 +184,9 @@ func (r *Lister) sumReservations(b *state.Business) (byWallet map[string]policy.
 	return byWallet, total
 }
 
-// ListChanges lists for admins the changes that wait for a quorum, oldest first.
+// ListChanges lists for admins and readers the changes that wait for a quorum, oldest first.
 func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change], err error) {
-	b, _, err := r.startPage(state.RoleAdmin, "")
+	b, _, err := r.startPage(state.FullReadRoles, "")
 	if err != nil {
 		return page, err
 	}
@@ -215,45 +215,6 @@ func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change
 		page.Items = append(page.Items, *change)
 		r.spend(pointReadCost, 2*len(c.Content))
 	}
-	return page, r.store.Err
-}
-
-// ListEvents lists the events with a sequence above after, oldest first. Admins get all of them, and
-// approvers those of payments. NextCursor is always set: it is the after of the next call, in decimal.
-func (r *Lister) ListEvents(after uint64, limit int) (page api.Page[api.Event], err error) {
-	b, _, err := r.startPage(state.RoleAdmin|state.RoleApprover, "")
-	if err != nil {
-		return page, err
-	}
-	count, problem := r.countEventsThrough(b, after)
-	if err := r.store.CheckRead(problem); err != nil {
-		return page, err
-	}
-	if count < b.EventCount {
-		r.scanEvents(b, count+1, false, func(position uint64, event *record.Event) bool {
-			sequence := r.meta.SequenceOffset + position
-			item := api.Event{Sequence: sequence, Time: record.ConvertTime(event.Time)}
-			switch {
-			case r.isSuperseded(b, position, event):
-			case event.Payment != nil:
-				if item.Payment = r.describePayment(b, event.Payment); item.Payment != nil && event.IsRefusal() && b.IsBeforeRecovery(position) {
-					state.MarkBeforeRecovery(item.Payment)
-				}
-			case !b.Policy.IsAdmin(r.caller):
-			case event.Pending != nil:
-				item.PendingChange = event.Pending
-			default:
-				r.restoreContent(b, event)
-				item.Change = r.describeChangeEvent(event)
-				r.spend(0, len(event.Change.Content))
-			}
-			if after = sequence; item.Payment != nil || item.Change != nil || item.PendingChange != nil {
-				page.Items = append(page.Items, item)
-			}
-			return !r.isPageFull(len(page.Items), limit)
-		})
-	}
-	page.NextCursor, page.LastSequence = strconv.FormatUint(after, 10), r.meta.SequenceOffset+b.EventCount
 	return page, r.store.Err
 }
 

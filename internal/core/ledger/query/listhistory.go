@@ -19,10 +19,10 @@ type changeList struct {
 	getNext func(record.EventLinks) uint64
 }
 
-// ListHistory lists for admins the changes that took effect, newest first: all of the business's,
+// ListHistory lists for admins and readers the changes that took effect, newest first: all of the business's,
 // those of one wallet if walletID is set, or those of one kind if kind is set.
 func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string, limit int) (page api.Page[api.Change], err error) {
-	b, w, err := r.startPage(state.RoleAdmin, walletID)
+	b, w, err := r.startPage(state.FullReadRoles, walletID)
 	if err != nil {
 		return page, err
 	}

@@ -37,7 +37,7 @@ type paymentQuery struct {
 // that becomes final between two pages is never missed, but may appear in both. With
 // filter.RequestID, the final payments are in the order of their wallets.
 func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int) (api.Page[api.Payment], error) {
-	b, w, err := r.startPage(state.RoleAdmin|state.RoleApprover|state.RoleAgent, filter.Wallet)
+	b, w, err := r.startPage(state.FullReadRoles|state.RoleApprover|state.RoleAgent, filter.Wallet)
 	if err != nil {
 		return api.Page[api.Payment]{}, err
 	}

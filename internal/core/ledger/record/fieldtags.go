@@ -26,6 +26,8 @@ const (
 	TagDoubtfulAmount
 	// TagIsChargedLater is 1 in an unsealed payment that a recovery has ended, and left for a reconciliation to charge.
 	TagIsChargedLater
+	// TagCapWarnings holds, in a charged payment, the name, limit and total of each api.CapWarning.
+	TagCapWarnings
 
 	// TagLimit exceeds every tag.
 	TagLimit

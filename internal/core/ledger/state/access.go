@@ -14,6 +14,10 @@ const (
 	RoleAdmin RoleSet = 1 << iota
 	RoleApprover
 	RoleAgent
+	RoleReader
+
+	// FullReadRoles can read everything in their business.
+	FullReadRoles = RoleAdmin | RoleReader
 )
 
 // NewForbidden returns the same message for every missing role, so that it does not reveal whether the
@@ -31,7 +35,7 @@ func (e *Environment) IsPlatformKey(key api.Key) bool {
 // HasRole checks the roles in a business. It ignores RoleAgent, which belongs to a wallet. b may be nil.
 func (b *Business) HasRole(caller api.Key, allowed RoleSet) bool {
 	return b != nil && (allowed&RoleAdmin != 0 && b.Policy.IsAdmin(caller) ||
-		allowed&RoleApprover != 0 && b.Policy.IsApprover(caller))
+		allowed&RoleApprover != 0 && b.Policy.IsApprover(caller) || allowed&RoleReader != 0 && b.Policy.IsReader(caller))
 }
 
 // explainMissingBusiness says not_found only to a platform key, which could find that out anyway.
@@ -47,7 +51,7 @@ func (e *Environment) ExplainMissingWallet(caller api.Key, b *Business, business
 	switch {
 	case b == nil:
 		return e.explainMissingBusiness(caller, businessID)
-	case b.HasRole(caller, RoleAdmin|RoleApprover):
+	case b.HasRole(caller, FullReadRoles|RoleApprover):
 		return api.NewProblem(api.ProblemNotFound, "wallet %q does not exist in business %q", walletID, businessID)
 	}
 	return NewForbidden(caller, businessID)

@@ -248,6 +248,8 @@ func (p *Payment) GetObjector() cluster.Operator {
 type Topic struct {
 	Business, Wallet, RequestID string
 	Key                         api.Key
+	// IsAlertsOnly narrows the events of the business to those of api.AlertsFilter.
+	IsAlertsOnly bool
 }
 
 // GetTopic returns the topic of p's changes.

@@ -107,6 +107,10 @@ const (
 	ReplaceableBytes Rule = 4
 	// Stored records may have codec.Fields, and the metadata always has them.
 	TaggedFields Rule = 4
+	// A business policy may have readers.
+	Readers Rule = 4
+	// A payment stores the caps that it took to api.CapWarningPercent.
+	CapWarnings Rule = 4
 	// A decision names the one that it replaces, and timestamps order none. A payment takes a bounded number of them.
 	DecisionIDs Rule = 4
 	// An edit may name the freeze that it lifts, and must name a repeated one. Timestamps order no freeze.

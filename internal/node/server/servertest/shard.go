@@ -193,6 +193,6 @@ func (s *shard) HandleKeyBatch(batch *ledger.KeyBatch) {
 
 func (s *shard) HandleEvent(business string) { s.wakeTopic(ledger.Topic{Business: business}) }
 
-func (s *shard) HandleKeyRemoval(topic ledger.Topic) { s.wakeTopic(topic) }
+func (s *shard) HandleTopic(topic ledger.Topic) { s.wakeTopic(topic) }
 
 func (s *shard) HandleCheckpoint(logformat.Checkpoint) {}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvane/cuvane/internal/business/notify"
+)
+
+func newNotifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "notify", Short: "Send webhooks for waiting approvals, refusals, freezes, policy changes and caps at 80%",
+		Long: `Send Standard Webhooks to the endpoints of a configuration file, until interrupted. The key must be
+one of the readers of each business. Each webhook is delivered at least once, also after a crash.
+
+  [[endpoint]]
+  business = "acme"
+  url = "https://hooks.example.com/cuvane"
+  secret = "whsec_..."    # echo "whsec_$(openssl rand -base64 32)"`,
+		Example: "  cuvane notify --key reader --config notify.toml",
+		Args:    cobra.NoArgs,
+	}
+	configFile := command.Flags().String("config", "", "the TOML `file` with the endpoints")
+	requireFlags(command, "config")
+	addClusterFlags(command)
+	return defineLocal(command, func(s *session, _ []string) error {
+		startedAt := time.Now()
+		settings, err := notify.LoadConfig(*configFile)
+		if err = cmp.Or(err, s.loadProfile(command)); err != nil {
+			return err
+		}
+		if isConnected, err := s.retryConnection(func() error { return s.connectWithSelectedKey(command) }); !isConnected {
+			return err
+		}
+		defer s.client.Close()
+		service := &notify.Service{
+			Config: settings, ClusterID: s.profile.ClusterID, Source: s.client, StartedAt: startedAt, Logger: slog.New(slog.NewTextHandler(s.messages, nil)),
+		}
+		return service.Run(s.ctx)
+	})
+}

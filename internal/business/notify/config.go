@@ -1,0 +1,127 @@
+package notify
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+// Standard Webhooks fixes the form of a secret.
+const (
+	secretPrefix  = "whsec_"
+	minSecretSize = 24
+	maxSecretSize = 64
+)
+
+const (
+	// maxEndpointCount bounds the long polls of one process.
+	maxEndpointCount = 5000
+	maxConfigSize    = 16 << 20
+)
+
+// Config is the content of a configuration file.
+type Config struct {
+	StateFile string     `toml:"state_file"`
+	Endpoints []Endpoint `toml:"endpoint"`
+}
+
+// Endpoint receives the webhooks of one business.
+type Endpoint struct {
+	Business string `toml:"business"`
+	// Name distinguishes the endpoints of one business.
+	Name   string `toml:"name"`
+	URL    string `toml:"url"`
+	Secret string `toml:"secret"`
+	// PreviousSecret adds a second signature while the receiver changes to Secret.
+	PreviousSecret string `toml:"previous_secret"`
+	// Types selects the messages. Nil selects all.
+	Types []MessageType `toml:"events"`
+	// IsPrivate allows plain HTTP, and addresses that are not public.
+	IsPrivate bool `toml:"private"`
+
+	signers []*standardwebhooks.Webhook
+}
+
+// getID returns the key of e's cursor, which survives a change of its URL.
+func (e *Endpoint) getID() string { return strings.TrimSuffix(e.Business+"/"+e.Name, "/") }
+
+// LoadConfig reads and validates the configuration file at path.
+func LoadConfig(path string) (*Config, error) {
+	data, err := config.ReadTextFileWithLimit(path, maxConfigSize)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := parseConfig(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if settings.StateFile = cmp.Or(settings.StateFile, filepath.Base(path)+".state"); !filepath.IsAbs(settings.StateFile) {
+		settings.StateFile = filepath.Join(filepath.Dir(path), settings.StateFile)
+	}
+	return settings, nil
+}
+
+func parseConfig(data []byte) (*Config, error) {
+	settings := new(Config)
+	if err := config.DecodeSecretTOML(data, settings); err != nil {
+		return nil, err
+	}
+	if count := len(settings.Endpoints); count == 0 || count > maxEndpointCount {
+		return nil, fmt.Errorf("found %d [[endpoint]] tables, expected 1 to %d", count, maxEndpointCount)
+	}
+	numbers := map[string]int{}
+	for i := range settings.Endpoints {
+		endpoint := &settings.Endpoints[i]
+		if err := endpoint.prepare(); err != nil {
+			return nil, fmt.Errorf("endpoint %d (%.160q): %w", i+1, endpoint.getID(), err)
+		}
+		if other := numbers[endpoint.getID()]; other != 0 {
+			return nil, fmt.Errorf("endpoints %d and %d are both %q: give each its own name", other, i+1, endpoint.getID())
+		}
+		numbers[endpoint.getID()] = i + 1
+	}
+	return settings, nil
+}
+
+// prepare validates e and sets its signers. Its errors quote neither a secret nor the URL, which may hold a token.
+func (e *Endpoint) prepare() error {
+	if err := cmp.Or(api.CheckID("business", e.Business), api.CheckID("name", cmp.Or(e.Name, e.Business))); err != nil {
+		return err
+	}
+	if parsed, err := url.Parse(e.URL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !e.IsPrivate) {
+		return errors.New("url must be https://HOST/..., or http://HOST/... with private = true")
+	}
+	if e.Types != nil && len(e.Types) == 0 {
+		return errors.New("events is empty: omit it to get all events")
+	}
+	for _, messageType := range e.Types {
+		if !slices.Contains(messageTypes, messageType) {
+			return fmt.Errorf("events has %.80q, expected some of %q", messageType, messageTypes)
+		}
+	}
+	if err := e.addSigner("secret", e.Secret); err != nil || e.PreviousSecret == "" {
+		return err
+	}
+	return e.addSigner("previous_secret", e.PreviousSecret)
+}
+
+func (e *Endpoint) addSigner(setting, secret string) error {
+	encoded, hasPrefix := strings.CutPrefix(secret, secretPrefix)
+	key, err := base64.StdEncoding.DecodeString(encoded)
+	if !hasPrefix || err != nil || len(key) < minSecretSize || len(key) > maxSecretSize {
+		return fmt.Errorf("%s must be %s and the base64 of %d to %d random bytes", setting, secretPrefix, minSecretSize, maxSecretSize)
+	}
+	signer, err := standardwebhooks.NewWebhookRaw(key)
+	e.signers = append(e.signers, signer)
+	return err
+}

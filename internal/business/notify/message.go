@@ -1,0 +1,118 @@
+package notify
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// MessageType names the subject of a webhook.
+type MessageType string
+
+// The types of webhook.
+const (
+	TypePendingApproval MessageType = "payment.pending_approval"
+	TypeRefused         MessageType = "payment.refused"
+	TypeFailed          MessageType = "payment.failed"
+	TypeCapWarning      MessageType = "cap.warning"
+	TypeBusinessFrozen  MessageType = "business.frozen"
+	TypeWalletFrozen    MessageType = "wallet.frozen"
+	TypePolicyChanged   MessageType = "policy.changed"
+	TypeChangePending   MessageType = "change.pending"
+	TypeChangeApplied   MessageType = "change.applied"
+)
+
+var (
+	messageTypes = []MessageType{
+		TypePendingApproval, TypeRefused, TypeFailed, TypeCapWarning, TypeBusinessFrozen, TypeWalletFrozen,
+		TypePolicyChanged, TypeChangePending, TypeChangeApplied,
+	}
+	typesByStatus = map[api.Status]MessageType{
+		api.StatusPendingApproval: TypePendingApproval, api.StatusRefused: TypeRefused, api.StatusFailed: TypeFailed,
+	}
+)
+
+// Message is the body of a webhook.
+type Message struct {
+	Type      MessageType `json:"type"`
+	Timestamp time.Time   `json:"timestamp"`
+	Data      Data        `json:"data"`
+
+	// subject distinguishes the messages that have one business, wallet, type and time.
+	subject string
+}
+
+// Data is what a Message reports. It has no transaction and no signature, with which its receiver could move
+// money, and no policy, which can take megabytes.
+type Data struct {
+	ClusterID api.Hash        `json:"cluster_id"`
+	Business  string          `json:"business"`
+	Wallet    string          `json:"wallet,omitzero"`
+	Sequence  uint64          `json:"sequence"`
+	Payment   *api.Payment    `json:"payment,omitzero"`
+	Cap       *api.CapWarning `json:"cap,omitzero"`
+	Change    *api.Change     `json:"change,omitzero"`
+	Policy    *PolicySummary  `json:"policy,omitzero"`
+}
+
+// PolicySummary stands for a business's or a wallet's new policy.
+type PolicySummary struct {
+	Version  uint64 `json:"version"`
+	IsFrozen bool   `json:"frozen"`
+}
+
+// computeID returns the header webhook-id. It does not depend on the sequence number, which a recovery changes.
+func (m *Message) computeID() string {
+	d := &m.Data
+	identity := fmt.Sprintln("cuvane-webhook-v1", d.ClusterID, d.Business, d.Wallet, m.Type, m.Timestamp.UnixMilli(), m.subject)
+	return fmt.Sprintf("msg_%.16x", sha256.Sum256([]byte(identity)))
+}
+
+// listMessages returns the webhooks of one event.
+func listMessages(clusterID api.Hash, business string, event *api.Event) (messages []Message) {
+	data := Data{ClusterID: clusterID, Business: business, Sequence: event.Sequence}
+	addMessage := func(messageType MessageType, subject ...any) {
+		messages = append(messages, Message{messageType, event.Time, data, fmt.Sprintln(subject...)})
+	}
+	switch {
+	case event.Payment != nil:
+		payment := *event.Payment
+		payment.Transaction, payment.Signature = nil, nil
+		data.Wallet, data.Payment = payment.Wallet, &payment
+		if messageType, isReported := typesByStatus[payment.Status]; isReported {
+			addMessage(messageType, payment.RequestID)
+		}
+		for _, warning := range event.CapWarnings {
+			data.Cap = &warning
+			addMessage(TypeCapWarning, payment.RequestID, warning.Name)
+		}
+	case event.PendingChange != nil:
+		data.Wallet, data.Change = event.PendingChange.Wallet, event.PendingChange
+		addMessage(TypeChangePending, data.Change.ID, len(data.Change.SentBy))
+	case event.Change != nil:
+		change, freezeType := event.Change, TypeBusinessFrozen
+		data.Wallet, data.Change = change.Wallet, summarizeChange(change)
+		if policy := change.WalletPolicy; policy != nil {
+			data.Policy, freezeType = &PolicySummary{policy.Version, policy.Frozen}, TypeWalletFrozen
+		} else if policy := change.BusinessPolicy; policy != nil {
+			data.Policy = &PolicySummary{policy.Version, policy.Frozen}
+		} else {
+			addMessage(TypeChangeApplied, change.ID)
+			break
+		}
+		if addMessage(TypePolicyChanged, change.ID); data.Policy.IsFrozen {
+			addMessage(freezeType, change.ID)
+		}
+	}
+	return messages
+}
+
+// summarizeChange keeps the fields of c whose size is small.
+func summarizeChange(c *api.Change) *api.Change {
+	return &api.Change{
+		ID: c.ID, Kind: c.Kind, Wallet: c.Wallet, RequestID: c.RequestID, Withdrawal: c.Withdrawal,
+		SentBy: c.SentBy, Required: c.Required, Cause: c.Cause, LostSince: c.LostSince, Time: c.Time,
+	}
+}
