@@ -813,6 +813,8 @@ components:
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         duplicate_nodes: {type: array, items: {type: string}, description: Node IDs that two running processes use.}
         failing_tasks: {type: array, items: {type: string}, description: Periodic tasks whose latest run failed.}
+        damaged_shards: {type: array, items: {type: integer}, description: Shards whose replica has damaged data that is not repaired yet.}
+        damaged_archive_count: {type: integer, description: Archive files that failed their latest check.}
     AuditHead:
       type: object
       additionalProperties: false

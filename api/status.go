@@ -47,6 +47,10 @@ type NodeStatus struct {
 	DuplicateNodes []string `json:"duplicate_nodes,omitempty"`
 	// FailingTasks names the periodic tasks whose latest run failed, such as "certificate".
 	FailingTasks []string `json:"failing_tasks,omitempty"`
+	// DamagedShards lists the shards whose replica has damaged data that is not repaired yet.
+	DamagedShards []int `json:"damaged_shards,omitempty"`
+	// DamagedArchiveCount is the number of archive files that failed their latest check.
+	DamagedArchiveCount int `json:"damaged_archive_count,omitempty"`
 }
 
 // IsDrained reports whether other nodes have taken over all replicas, so that the node can be removed.

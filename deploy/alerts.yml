@@ -55,6 +55,26 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "A replica was replaced by a checkpoint, and its data was set aside."
+      - alert: CuvaneDamageFound
+        expr: >-
+          cuvane_replica_damage_total > 0 unless on (instance) time() - process_start_time_seconds > 3600
+          or increase(cuvane_replica_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica's stored data was damaged. Check the disk."
+      - alert: CuvaneDamageNotRepaired
+        expr: cuvane_damaged_replicas + cuvane_damaged_archives > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas or archive files stay damaged. The node's log says what they need."
+      - alert: CuvaneScrubOverdue
+        expr: >-
+          time() - cuvane_scrub_completed_timestamp_seconds > 7 * 86400
+          and on (instance) time() - process_start_time_seconds > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The stored data has not been checked for a week. Raise scrub_mib_per_second."
       - alert: CuvaneOperatorBanned
         expr: cuvane_operator_banned == 1
         labels: {severity: critical}

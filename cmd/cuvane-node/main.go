@@ -17,8 +17,10 @@ import (
 const usage = `Run one Cuvane node until SIGTERM or SIGINT.
 
 Usage:
-  cuvane-node --config FILE
+  cuvane-node --config FILE [--discard-incomplete]
   cuvane-node --version
+
+--discard-incomplete sets aside and rebuilds the replicas that "cuvane operator recover inspect" found damaged.
 `
 
 func main() {
@@ -34,6 +36,7 @@ func main() {
 
 func runCommand(ctx context.Context) error {
 	configFile, printsVersion := flag.String("config", "", ""), flag.Bool("version", false, "")
+	discardsIncomplete := flag.Bool("discard-incomplete", false, "")
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage) }
 	switch flag.Parse(); {
 	case flag.NArg() > 0:
@@ -48,5 +51,5 @@ func runCommand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, settings, node.Options{})
+	return node.Run(ctx, settings, node.Options{DiscardsIncomplete: *discardsIncomplete})
 }

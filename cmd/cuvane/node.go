@@ -16,6 +16,7 @@ func init() {
 
 func newNodeCommand() *cobra.Command {
 	var configFile string
+	options := node.Options{Now: time.Now}
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node until SIGTERM or SIGINT",
@@ -25,10 +26,11 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return node.Run(command.Context(), nodeConfig, node.Options{Now: time.Now})
+			return node.Run(command.Context(), nodeConfig, options)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
+	command.Flags().BoolVar(&options.DiscardsIncomplete, "discard-incomplete", false, "set aside and rebuild the replicas that recover inspect found damaged")
 	requireFlags(command, "config")
 	return command
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // archiveRunsPerRetention is the number of archive files that a busy shard adds in one log_retention.
@@ -162,7 +161,7 @@ func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit fu
 			break
 		}
 		// ErrClosed means that the replica has moved or been rebuilt meanwhile.
-		if err := visitShard(id); !errors.Is(err, storage.ErrClosed) {
+		if err := visitShard(id); !errors.Is(err, disk.ErrClosed) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}

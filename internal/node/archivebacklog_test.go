@@ -14,7 +14,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 const backlogShardCount, backlogEntryCount, segmentEntryCount, reservedBytes = 2, 400, 10, 50
@@ -22,6 +21,7 @@ const backlogShardCount, backlogEntryCount, segmentEntryCount, reservedBytes = 2
 // segmentedStore has entries of one byte whose stamps equal their indexes. A segment holds
 // segmentEntryCount entries of each shard, and the archives stay on the same file system.
 type segmentedStore struct {
+	archivingStore
 	t                *testing.T
 	initialFreeBytes uint64
 
@@ -79,7 +79,7 @@ func (s *segmentedStore) MeasureArchive(log disk.Log, throughIndex uint64) (uint
 	defer s.mutex.Unlock()
 	shard := log.(segmentedLog).shard
 	if s.disks[shard] == nil {
-		return 0, storage.ErrClosed
+		return 0, disk.ErrClosed
 	}
 	return min(throughIndex, backlogEntryCount) - s.archivedIndexes[shard], nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +14,23 @@ import (
 )
 
 func openStore(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger, onFailure func(error)) (*storage.Store, error) {
-	return openConfiguredStore(settings, manifest, storage.Options{Logger: logger, OnFailure: onFailure})
+	store, err := openConfiguredStore(settings, manifest, storage.Options{Logger: logger, OnFailure: onFailure})
+	if errors.Is(err, storage.ErrIncompleteLogs) {
+		return nil, fmt.Errorf("%w: finish the recovery with `cuvane operator recover apply`. If `approve` says that none is needed, "+
+			"start once with --discard-incomplete, which sets those replicas aside and rebuilds them", err)
+	}
+	return store, err
+}
+
+func discardIncompleteShards(settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) error {
+	store, err := openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenExisting, Logger: logger})
+	if err != nil {
+		return err
+	}
+	for _, shard := range store.ListIncompleteShards() {
+		err = cmp.Or(err, store.SetAsideShard(shard))
+	}
+	return errors.Join(err, store.Close())
 }
 
 // openConfiguredStore completes options with the node's paths and file limit.
@@ -23,6 +40,7 @@ func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, opti
 		return nil, err
 	}
 	options.DataDir, options.AnchorFile, options.MaxStateFiles = settings.DataDir, settings.AnchorFile, descriptors.StateFiles
+	options.ArchiveDirectories = ListArchiveDirectories(settings)
 	return OpenClusterStore(manifest, options)
 }
 

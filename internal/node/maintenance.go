@@ -25,12 +25,18 @@ type task struct {
 	isFailing atomic.Bool
 }
 
+// reportNoStall is the getStall of a task whose runs may take any time.
+func reportNoStall() time.Duration { return 0 }
+
 func (n *Node) listTasks() []*task {
 	tasks := []*task{
 		{name: "heap", interval: heapTuningInterval, run: n.newHeapTuner()},
 		{name: "drain_marker", interval: drainPollInterval, run: func(context.Context) error { return n.readDrainMarker() }},
 		{name: "certificate", interval: certificatePollInterval, run: n.runCertificateTask},
 		{name: "leaving_replicas", interval: archiveCheckInterval, run: n.retirements.getFailure},
+		n.scrubber.newTask("scrub", n.scrubber.verifyShards),
+		n.scrubber.newTask("scrub_archives", n.scrubber.verifyArchives), // It is apart, because archive_dir may hang.
+		{name: "verify", interval: verifyPollInterval, run: n.scrubber.answerRequests, getStall: reportNoStall},
 	}
 	if directory := n.settings.ArchiveDir; directory != "" {
 		tasks = append(tasks, &task{name: "archive_dir", interval: archiveCheckInterval, run: n.checkArchiveDirectory}, &task{

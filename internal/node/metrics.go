@@ -192,6 +192,11 @@ func (c collector) collectShards(s sink, status *api.NodeStatus) {
 
 func (c collector) collectStorage(s sink, status *api.NodeStatus) {
 	s.addHistogram("cuvane_log_sync_duration_seconds", "Time to write and sync one group of log records.", c.store.GetSyncLatency())
+	s.addGauge("cuvane_damaged_replicas", "Replicas with damage that is not repaired yet.", float64(len(status.DamagedShards)))
+	s.addGauge("cuvane_damaged_archives", "Archive files that failed their latest check.", float64(status.DamagedArchiveCount))
+	s.addCounter("cuvane_replica_damage_total", "Times that a replica's data was found damaged.", c.set.DamageCount.Load())
+	s.addCounter("cuvane_scrub_bytes_total", "Bytes that the scrubber has checked.", c.scrubber.byteCount.Load())
+	s.addGauge("cuvane_scrub_completed_timestamp_seconds", "When the scrubber last finished all logs and states, or 0.", float64(c.scrubber.completedAt.Load()))
 	if status.DiskBytes != nil {
 		s.addGauge("cuvane_data_bytes", "The size of data_dir.", float64(*status.DiskBytes))
 	}

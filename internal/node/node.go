@@ -52,6 +52,8 @@ var defaultTuning = shard.Tuning{
 type Options struct {
 	// Now is the wall clock. Nil means time.Now.
 	Now func() time.Time
+	// DiscardsIncomplete sets aside the replicas that `operator recover inspect` has marked as incomplete.
+	DiscardsIncomplete bool
 }
 
 // Node is one running process.
@@ -78,6 +80,7 @@ type Node struct {
 	certificate atomic.Pointer[tls.Certificate]
 	tasks       []*task
 	retirements *retirements
+	scrubber    *scrubber
 	// isCertificateRenewed is set once the node has replaced its initial certificate. Only runCertificateTask uses it.
 	isCertificateRenewed bool
 	// baseIndexes holds each shard's disk.LogState.BaseIndex after the latest archive run.
@@ -148,6 +151,11 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 
+	if options.DiscardsIncomplete {
+		if err := discardIncompleteShards(settings, n.manifest, n.logger); err != nil {
+			return err
+		}
+	}
 	prepareHeap()
 	if n.store, err = openStore(settings, n.manifest, n.logger, n.fail); err != nil {
 		return err
@@ -181,6 +189,7 @@ func (n *Node) buildCore(options Options) error {
 	}
 	n.clock = clock{origin: time.Now(), now: options.Now}
 	n.retirements = &retirements{store: n.store, settings: n.settings, logger: n.logger, statfs: unix.Statfs}
+	n.scrubber = newScrubber(n.store, n.settings, n.logger)
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: n.manifest, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -9,14 +10,26 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
 func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
+	options.ShardCount = manifest.ShardCount
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
+	}
+	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
+		replayed, err := ledger.Open(ledger.Config{
+			Manifest: manifest, Shard: id, State: staged, Chains: NewChains(manifest),
+			Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(defaultTuning.CacheSize),
+		})
+		if err != nil {
+			return err
+		}
+		return shard.ReplayArchives(replayed, entries, stored)
 	}
 	return storage.Open(options)
 }

@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/storage"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -35,6 +34,7 @@ type archivingStore interface {
 	GetArchiveStall(directory string) time.Duration
 	MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error)
 	DeleteShard(cluster.Shard) error
+	SetAsideShard(cluster.Shard) error
 }
 
 // retirements removes the replicas that have moved to another node. It is safe for concurrent use.
@@ -80,7 +80,9 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 		switch err := r.archiveLog(shard, log, measureArchive); {
 		case err == nil:
 			return r.store.DeleteShard(shard)
-		case errors.Is(err, storage.ErrClosed):
+		case errors.Is(err, disk.ErrCorrupt):
+			return r.store.SetAsideShard(shard)
+		case errors.Is(err, disk.ErrClosed):
 			return err
 		default:
 			r.failures.Store(shard, fmt.Errorf("archive the log of shard %d, which has left this node: %w", shard, err))
@@ -131,7 +133,7 @@ func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchi
 
 	r.localMutex.Lock()
 	defer r.localMutex.Unlock()
-	localDirectory := filepath.Join(r.settings.DataDir, "archive")
+	localDirectory := locateLocalArchives(r.settings)
 	err := r.checkLocalSpace(measureArchive)
 	if err == nil {
 		_, err = r.store.ArchiveLog(log, math.MaxUint64, localDirectory, inspect.ReadAppliedIndex)

@@ -18,6 +18,7 @@ import (
 
 // recordingStore lists the operations that have succeeded. accessArchive gives the result of those in /archive.
 type recordingStore struct {
+	archivingStore
 	accessArchive func() error
 	startedAt     time.Time
 	operations    []string

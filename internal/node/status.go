@@ -77,6 +77,12 @@ func (n *Node) buildStatus() *api.NodeStatus {
 	for _, id := range n.listDuplicateNodes() {
 		status.DuplicateNodes = append(status.DuplicateNodes, id.String())
 	}
+	status.DamagedArchiveCount = int(n.scrubber.damagedArchiveCount.Load())
+	for id, loop := range n.set.GetShards() {
+		if loop.GetStatus().IsDamaged {
+			status.DamagedShards = append(status.DamagedShards, id)
+		}
+	}
 	for _, repeated := range n.tasks {
 		if repeated.isFailing.Load() {
 			status.FailingTasks = append(status.FailingTasks, repeated.name)

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"iter"
+	"path/filepath"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
@@ -19,4 +23,22 @@ func (s coreStorage) InstallShard(shard cluster.Shard) (disk.Installation, error
 // RetireShard has a goroutine of its own, because archive_dir may be slow or hang.
 func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 	go func() { done(s.retirements.retireShard(shard)) }()
+}
+
+// ReadArchives has a goroutine of its own for the same reason.
+func (s coreStorage) ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error])) {
+	go func() { use(s.Store.ReadArchives(shard)) }()
+}
+
+// locateLocalArchives returns the directory for the logs of leaving replicas that archive_dir does not take.
+func locateLocalArchives(settings *config.Node) string {
+	return filepath.Join(settings.DataDir, "archive")
+}
+
+// ListArchiveDirectories returns the directories to which the node writes archives.
+func ListArchiveDirectories(settings *config.Node) []string {
+	if settings.ArchiveDir == "" {
+		return []string{locateLocalArchives(settings)}
+	}
+	return []string{locateLocalArchives(settings), settings.ArchiveDir}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -16,6 +18,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/archive"
 )
 
 const (
@@ -90,7 +93,7 @@ type replayer struct {
 }
 
 func (r *replayer) applyArchives(ctx context.Context) error {
-	for entry, err := range storage.ReadArchives(r.Directory, r.Shard, 1) {
+	for entry, err := range archive.ReadEntries(vfs.Default, r.Shard, 1, r.Directory) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

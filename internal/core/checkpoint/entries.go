@@ -24,7 +24,7 @@ const (
 	maxEntriesSize = 1 << 20
 )
 
-// errUnreadableLog never stops a replica, because a checkpoint is useful without entries.
+// errUnreadableLog leaves a checkpoint without entries possible.
 var errUnreadableLog = errors.New("cannot read the log")
 
 func makeEntryKey(index uint64) []byte {

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -51,6 +52,7 @@ type Fetcher struct {
 	state        State
 	// failure says why state is Failed. err is set too if that is an error of the disk.
 	failure, err error
+	isCanceled   bool
 
 	offers   [cluster.OperatorCount]receivedOffer
 	deadline time.Duration
@@ -70,6 +72,9 @@ func NewFetcher(now time.Duration, environment Environment, after, choice uint64
 // Tick sends the requests that are due to nodes, the shard's other responsive replicas. An error is one of the disk.
 func (f *Fetcher) Tick(now time.Duration, nodes []cluster.NodeID) (State, error) {
 	switch {
+	case f.isCanceled && !f.isWriting:
+		f.err = nil
+		f.fail(errors.New("the replica has stopped"))
 	case f.state != Fetching:
 	case f.receiver != nil:
 		f.tickDownload(now, nodes)
@@ -131,6 +136,9 @@ func (f *Fetcher) describeOffers() error {
 
 func (f *Fetcher) fail(reason error) { f.state, f.failure = Failed, reason }
 
+// Cancel makes Tick return Failed as soon as no background task uses the installation.
+func (f *Fetcher) Cancel() { f.isCanceled = true }
+
 // HasStartedDownload reports whether three operators have signed a checkpoint, so that chunks were requested.
 func (f *Fetcher) HasStartedDownload() bool { return f.receiver != nil }
 
@@ -158,3 +166,6 @@ func (f *Fetcher) Abort() { f.installation.Abort() }
 
 // GetIndex returns the log index of the checkpoint. The state must be Verified.
 func (f *Fetcher) GetIndex() uint64 { return f.receiver.offer.Index }
+
+// GetTerm returns the term of the entry at GetIndex.
+func (f *Fetcher) GetTerm() uint64 { return f.receiver.offer.Term }

@@ -51,7 +51,9 @@ type Source struct {
 	environment Environment
 	identity    ed25519.PrivateKey
 	snapshots   []*snapshot
-	err         error
+	// unreadableIndex is the index of the latest checkpoint whose state could not be read.
+	unreadableIndex uint64
+	err             error
 }
 
 // NewSource returns a Source that has no checkpoint.
@@ -102,10 +104,11 @@ func (s *Source) hashWithEntries(hashed *snapshot) {
 	})
 }
 
-// handleReadError gives up a snapshot. Only an error of the state stops the replica.
+// handleReadError withdraws a snapshot. The disk itself reports damage or a failure.
 func (s *Source) handleReadError(failed *snapshot, err error) {
+	s.environment.Logger.Warn("withdrew a checkpoint", "shard", s.environment.Shard, "index", failed.offer.Index, "reason", err)
 	if failed.deadline = 0; !errors.Is(err, errUnreadableLog) {
-		s.err = cmp.Or(s.err, err)
+		s.unreadableIndex = max(s.unreadableIndex, failed.offer.Index)
 	}
 }
 
@@ -157,7 +160,8 @@ func (s *Source) continueHashing(hashed *snapshot) {
 	})
 }
 
-// HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one.
+// HandleRequest offers the oldest checkpoint that suits the request, and reports whether there is one. One with an
+// unreadable state counts, because the other replicas have it, and this one could not read a newer one either.
 func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *peerproto.CheckpointRequest) bool {
 	for _, offered := range s.snapshots {
 		if offered.offer.Index > request.After && offered.deadline != 0 {
@@ -167,7 +171,7 @@ func (s *Source) HandleRequest(now time.Duration, from cluster.NodeID, request *
 			return true
 		}
 	}
-	return false
+	return s.unreadableIndex > request.After
 }
 
 // HandleChunkRequest renews the lease and sends a chunk, unless one is already being read for that operator.
@@ -226,6 +230,14 @@ func (s *Source) ReleaseUnused(now time.Duration) (isIdle bool) {
 	}
 	_ = s.Tick(now) // The next Tick returns the error again.
 	return len(s.snapshots) == 0
+}
+
+// WithdrawAll ends all transfers, and reports whether no snapshot is left. One stays while a task reads it.
+func (s *Source) WithdrawAll() (isIdle bool) {
+	for _, held := range s.snapshots {
+		held.deadline = 0
+	}
+	return s.ReleaseUnused(0)
 }
 
 // Close releases all snapshots. None of the source's background tasks may run during or after the call.

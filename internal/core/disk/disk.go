@@ -2,6 +2,16 @@
 // Package storage implements it on segment files and Pebble, and package memorydisk in memory.
 package disk
 
+import "errors"
+
+var (
+	// ErrCorrupt reports stored bytes that fail a checksum, are missing, or are unreadable on their medium. It concerns
+	// one replica, and does not fail its store. No other error of the operating system is reported as ErrCorrupt.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrClosed reports the use of a closed store, or of a shard that was deleted or replaced.
+	ErrClosed = errors.New("store or shard is closed")
+)
+
 // Reader reads a replica's state. It is safe for concurrent use.
 type Reader interface {
 	// Get returns a value that the caller owns.
@@ -21,6 +31,19 @@ type State interface {
 	MayContain(key []byte) bool
 	NewBatch() Batch
 	NewSnapshot() Snapshot
+	// GetDamage returns the ErrCorrupt that was found in the state's files, or nil. It does not block. Only the reads
+	// that need the damaged part fail.
+	GetDamage() error
+}
+
+// A StagedState is built beside a replica's damaged state, and then replaces it. The caller must end it with Commit or Abort.
+type StagedState interface {
+	State
+	// Commit sets the replica's state aside for this one, which has applied the replica's log up to appliedIndex.
+	// It returns ErrOutOfRange and aborts if the log does not continue from there. The replica must be stopped.
+	Commit(appliedIndex uint64) error
+	// Abort discards the state. After Commit it does nothing.
+	Abort()
 }
 
 // Batch collects writes that become visible atomically. It copies its arguments.
@@ -84,6 +107,8 @@ type Log interface {
 	// any goroutine, in the order of the calls, once write is synced and the anchor records it.
 	// The caller must not modify write before then.
 	Append(write LogWrite, done func(error))
+	// GetDamage returns the ErrCorrupt that a read of an entry has met, or nil. It does not block.
+	GetDamage() error
 }
 
 // Trust says what a node's anchor proves about its data at start.

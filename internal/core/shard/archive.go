@@ -22,7 +22,7 @@ func (s *Set) GetArchivableIndex(shard cluster.Shard, isDiskLow bool) uint64 {
 // loop with the index up to which the log may be archived.
 func (s *Shard) ReleaseLog(index uint64, done func(index uint64)) {
 	s.post(func() {
-		if s.member == nil {
+		if s.member == nil || s.rebuild != nil { // A rebuilt state needs the entries after its own index.
 			done(0)
 			return
 		}

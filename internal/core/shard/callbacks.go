@@ -14,29 +14,21 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
-// host is a member as its replica sees it.
-type host struct{ *member }
-
-func (h host) Send(to cluster.NodeID, message []byte, isBulk bool) {
-	h.set.config.Network.Send(to, h.shard.id, &peerproto.ReplicaMessage{Data: message, IsBulk: isBulk})
+// replicaNetwork is the part of a replica.Host that needs no disk.
+type replicaNetwork struct {
+	set *Set
+	id  cluster.Shard
 }
 
-func (h host) Persist(write disk.LogWrite) {
-	h.writeTimes = append(h.writeTimes, h.getIdleTime())
-	h.log.Append(write, h.handleAppended)
-	// The shard would otherwise parse a large change itself, after it has waited for the commit.
-	for _, entry := range write.Entries {
-		if len(entry.Data) >= ledger.MinPreparedSize && h.status.IsCaughtUp {
-			h.set.background.Push(h.ledger.NewPreparation(entry.Data))
-		}
-	}
+func (h replicaNetwork) Send(to cluster.NodeID, message []byte, isBulk bool) {
+	h.set.config.Network.Send(to, h.id, &peerproto.ReplicaMessage{Data: message, IsBulk: isBulk})
 }
 
-func (h host) ListReplicaNodes() []cluster.NodeID {
-	return h.set.Peers.GetView().ListReplicaNodes(h.shard.id)
+func (h replicaNetwork) ListReplicaNodes() []cluster.NodeID {
+	return h.set.Peers.GetView().ListReplicaNodes(h.id)
 }
 
-func (h host) GetRoundTrip(node cluster.NodeID) time.Duration {
+func (h replicaNetwork) GetRoundTrip(node cluster.NodeID) time.Duration {
 	if peer := h.set.Peers.GetView().GetPeer(node); peer != nil {
 		return peer.RoundTrip
 	}
@@ -45,12 +37,29 @@ func (h host) GetRoundTrip(node cluster.NodeID) time.Duration {
 
 // CheckEntry refuses an entry that would move log time far past this node's own clock (I9), or that
 // the ledger could not apply.
-func (h host) CheckEntry(entry []byte) bool {
+func (h replicaNetwork) CheckEntry(entry []byte) bool {
 	stamp, hasStamp := logformat.ReadStamp(entry)
 	wallTime := h.set.config.Clock.GetWallTime()
 	//guard:require I9 sim.TestLeaderCannotAdvanceLogTime only=wallTime
 	//guard:require I9 sim.TestFollowersRefuseAnEntryOfAnUnknownVersion only=hasStamp
 	return hasStamp && (stamp <= wallTime || peers.IsClockNear(stamp, wallTime))
+}
+
+// host is a member as its replica sees it.
+type host struct{ *member }
+
+func (h host) Persist(write disk.LogWrite) {
+	if h.isStopped { // The log may belong to a restarted replica by now.
+		return
+	}
+	h.writeTimes = append(h.writeTimes, h.getIdleTime())
+	h.log.Append(write, h.handleAppended)
+	// The shard would otherwise parse a large change itself, after it has waited for the commit.
+	for _, entry := range write.Entries {
+		if len(entry.Data) >= ledger.MinPreparedSize && h.status.IsCaughtUp {
+			h.set.background.Push(h.ledger.NewPreparation(entry.Data))
+		}
+	}
 }
 
 func (h host) Apply(index uint64, entry []byte) error {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"io"
+	"iter"
 	"log/slog"
 
 	"github.com/cuvane/cuvane/api"
@@ -23,6 +24,13 @@ type Storage interface {
 	InstallShard(cluster.Shard) (disk.Installation, error)
 	// SetAsideShard removes a suspect replica's disk from use and keeps it.
 	SetAsideShard(cluster.Shard) error
+	// RepairShard completes a stopped replica's appends, and removes a damaged entry from its log together with all
+	// earlier ones. If that entry may be uncommitted, it sets the shard aside instead.
+	RepairShard(cluster.Shard) error
+	// StageState starts to build a replacement of a replica's state.
+	StageState(cluster.Shard) (disk.StagedState, error)
+	// ReadArchives passes the shard's archived entries from index 1 to use. It returns at once, and calls use from any goroutine.
+	ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error]))
 	// RetireShard removes the disk of a replica that another node has replaced. It returns at once, and
 	// calls done from any goroutine.
 	RetireShard(shard cluster.Shard, done func(error))

@@ -60,13 +60,13 @@ type lifecycle struct {
 	hasCaughtUp bool
 	// isBusy says that a background task is replacing or deleting the disk, and isRetiring that it is deleting it.
 	isBusy, isRetiring bool
-	// diskTask is that task while the background queue is full.
+	// diskTask is that task while the background queue is full, or a task reads a snapshot.
 	diskTask func()
 	rejoinAt time.Duration
 	err      error
-	// abandonedCheckpoints is set once a defect has stopped the replica, and holds its snapshots.
-	abandonedCheckpoints *checkpoint.Source
-	// isAbandoned says the same to other goroutines.
+	// stoppedCheckpoints holds the snapshots of a stopped replica, or is nil.
+	stoppedCheckpoints *checkpoint.Source
+	// isAbandoned says that a defect has stopped the replica.
 	isAbandoned atomic.Bool
 }
 
@@ -130,16 +130,18 @@ func (s *Shard) acceptsOfferFrom(node cluster.NodeID) bool {
 // advanceLifecycle opens, rebuilds or removes the node's replica.
 func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 	switch m := s.member; {
-	case s.abandonedCheckpoints != nil:
-		return s.abandonedCheckpoints.Tick(now)
+	case s.isAbandoned.Load():
+		return s.stoppedCheckpoints.Tick(now)
 	case s.diskTask != nil:
 		s.startDiskTask()
 	case s.err != nil || s.isBusy || !s.isAssigned:
-	case s.fetcher != nil:
+	case s.fetcher != nil && s.rebuild == nil:
 		return s.advanceFetch(now)
+	case s.needsRepair():
+		return s.advanceRepair(now)
 	case m == nil && (s.isStored || s.canReplay(now)):
 		s.isStored = true
-		s.member, err = openMember(s, now)
+		err = s.openReplica(now)
 	case m != nil && m.status.IsHalted: // The data is the evidence of a fork, and a recovery needs it.
 	case m == nil || m.status.NeedsRebuild:
 		return s.startFetch(now)
@@ -147,14 +149,18 @@ func (s *Shard) advanceLifecycle(now time.Duration) (err error) {
 		if err := m.ledger.Flush(); err != nil {
 			return err
 		}
-		s.isRetiring = true
-		s.replaceDisk(func(done func(error)) { s.set.config.Storage.RetireShard(s.id, done) }, func() {
-			s.isRetiring = false
-			s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
-			s.set.config.Logger.Info("handed over the replica", "shard", s.id)
-		})
+		s.retireReplica()
 	}
 	return cmp.Or(err, s.err)
+}
+
+func (s *Shard) retireReplica() {
+	s.isRetiring = true
+	s.replaceDisk(func(done func(error)) { s.set.config.Storage.RetireShard(s.id, done) }, func() {
+		s.isRetiring, s.repairState = false, repairState{}
+		s.isAssigned, s.isStored, s.rejoinAt = false, false, s.set.config.Clock.GetMonotonicTime()+rejoinDelay
+		s.set.config.Logger.Info("handed over the replica", "shard", s.id)
+	})
 }
 
 // isHandoverFinished reports whether a removed replica's successor has no more use for its heads, because
@@ -317,6 +323,7 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 }
 
 func (s *Shard) stopMember() {
+	s.member.isStopped, s.member.status.IsCaughtUp = true, false
 	s.member.stopCoordinator()
 	s.member.collector.Stop()
 	s.member.ledger.Close()
@@ -326,14 +333,15 @@ func (s *Shard) stopMember() {
 // abandonMember stops the replica until the node's next start. Stopping the node would stop every shard, at all operators.
 func (s *Shard) abandonMember(defect error) {
 	s.set.Alarms.Raise(alarm.ReplicaFailed, s.id, defect.Error())
-	s.abandonedCheckpoints = s.member.checkpoints
+	s.stoppedCheckpoints = s.member.checkpoints
 	s.isAbandoned.Store(true)
 	s.stopMember()
 }
 
 // replaceDisk stops the replica, starts change in the background, and calls finish on the event loop once that is done.
 func (s *Shard) replaceDisk(change func(done func(error)), finish func()) {
-	if s.isBusy = true; s.member != nil {
+	if s.isBusy, s.standby = true, nil; s.member != nil {
+		s.stoppedCheckpoints = s.member.checkpoints
 		s.stopMember()
 	}
 	s.diskTask = func() {
@@ -349,7 +357,7 @@ func (s *Shard) replaceDisk(change func(done func(error)), finish func()) {
 }
 
 func (s *Shard) startDiskTask() {
-	if s.set.background.Push(s.diskTask) {
-		s.diskTask = nil
+	if (s.stoppedCheckpoints == nil || s.stoppedCheckpoints.WithdrawAll()) && s.set.background.Push(s.diskTask) {
+		s.diskTask, s.stoppedCheckpoints = nil, nil
 	}
 }

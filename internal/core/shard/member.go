@@ -39,8 +39,8 @@ const (
 // member is a node's replica of one shard, with the components that act on it. It runs on the
 // shard's event loop.
 type member struct {
+	replicaNetwork
 	shard  *Shard
-	set    *Set
 	logger *slog.Logger
 	random *rand.Rand
 	log    disk.Log
@@ -70,8 +70,9 @@ type member struct {
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
 
-	now    time.Duration
-	status Status
+	now       time.Duration
+	status    Status
+	isStopped bool
 	// err is the first disk error that a callback has met.
 	err error
 	// handleAppended is the completion callback of every log write.
@@ -88,7 +89,7 @@ type member struct {
 func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	set := shard.set
 	config := &set.config
-	m := &member{shard: shard, set: set, logger: config.Logger.With("shard", shard.id), now: now}
+	m := &member{replicaNetwork: replicaNetwork{set, shard.id}, shard: shard, logger: config.Logger.With("shard", shard.id), now: now}
 	m.status.IsHosted = true
 	var seed [32]byte
 	if _, err = io.ReadFull(config.Random, seed[:]); err != nil {
@@ -104,15 +105,15 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			m.ledger.Close()
+		}
+	}()
 	m.flushedIndex = m.ledger.GetHead().Index
-	m.replica, err = replica.New(replica.Config{
-		Cluster: set.clusterID, Shard: shard.id, Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
-		Log: m.log, Trust: shard.getTrust(), Applied: m.flushedIndex, Random: config.Random, Logger: m.logger, Host: host{m},
-	}, now)
-	if err != nil {
+	if m.replica, err = shard.newReplica(now, m.log, m.flushedIndex, host{m}); err != nil {
 		return nil, err
 	}
-	m.replica.RequireRecoveryTime(config.AppliedRecoveryTimes[shard.id])
 	m.initialCommit = m.replica.GetStatus().Commit
 	if err := m.openReleaser(); err != nil {
 		return nil, err
@@ -136,6 +137,19 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 		GetResponsiveOperators: m.getResponsiveHolders,
 	})
 	return m, err
+}
+
+func (s *Shard) newReplica(now time.Duration, log disk.Log, appliedIndex uint64, replicaHost replica.Host) (*replica.Replica, error) {
+	config := &s.set.config
+	opened, err := replica.New(replica.Config{
+		Cluster: s.set.clusterID, Shard: s.id, Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
+		Log: log, Trust: s.getTrust(), Applied: appliedIndex, Random: config.Random, Logger: config.Logger.With("shard", s.id), Host: replicaHost,
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	opened.RequireRecoveryTime(config.AppliedRecoveryTimes[s.id])
+	return opened, nil
 }
 
 // getResponsiveHolders returns the other operators that have a responsive node with a replica of the shard.
@@ -195,11 +209,16 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	return hasMore, m.err
 }
 
+func (h replicaNetwork) tickReplica(ticked *replica.Replica, now time.Duration) {
+	view := h.set.Peers.GetView()
+	ticked.SetExpectedSilence(view.ExpectedSilence)
+	ticked.SetExpectedStall(view.ExpectedStall)
+	ticked.SetPeakRoundTrip(view.PeakRoundTrip)
+	ticked.Tick(now)
+}
+
 func (m *member) tick() {
-	m.replica.SetExpectedSilence(m.set.Peers.GetView().ExpectedSilence)
-	m.replica.SetExpectedStall(m.set.Peers.GetView().ExpectedStall)
-	m.replica.SetPeakRoundTrip(m.set.Peers.GetView().PeakRoundTrip)
-	m.replica.Tick(m.now)
+	m.tickReplica(m.replica, m.now)
 	m.sampleStalledWrite()
 	isHaltedAlone := m.status.IsHalted && m.hasTrustedAlternative()
 	if m.isUnfit() || isHaltedAlone {
@@ -213,6 +232,7 @@ func (m *member) tick() {
 	m.releaser.Tick()
 	m.ledger.TrimCaches()
 	m.recordReportedIndexes()
+	m.recordOwnHead()
 	m.recordError(m.checkpoints.Tick(m.now))
 	m.shard.watchers.tick(m.now)
 	m.collector.Tick(m.now)

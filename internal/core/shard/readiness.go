@@ -166,6 +166,8 @@ func describeUnreadyReplica(id cluster.Shard, status *Status, areReportsExpected
 		return fmt.Errorf("no node of this operator holds shard %d", id)
 	case status.IsHalted:
 		return fmt.Errorf("the replica of shard %d differs from three operators and has halted: see the alarm %s", id, alarm.ReplicaHalted)
+	case status.IsDamaged && !status.IsCaughtUp && !status.IsAwaitingReports:
+		return fmt.Errorf("the replica of shard %d has damaged data and awaits its repair: see the log", id)
 	case status.Leader == 0 && status.IsAwaitingReports && status.IsRestored && !areReportsExpected:
 		return fmt.Errorf("data_dir has no anchor_file, so it counts as a restored backup, and the replica of shard %d needs three other "+
 			"operators' voters that were not restored. If fewer exist, all operators run `cuvane operator recover`. "+

@@ -63,6 +63,8 @@ type Set struct {
 	Alarms       *alarm.List
 	// InputLatency is the time from when a shard is scheduled to the end of its Run.
 	InputLatency latency.Histogram
+	// DamageCount counts the times that a replica's disk was found damaged.
+	DamageCount atomic.Uint64
 
 	config      Config
 	clusterID   cluster.ID
@@ -234,10 +236,13 @@ func (s *Set) Close() (err error) {
 		if shard.fetcher != nil {
 			shard.fetcher.Abort()
 		}
+		if shard.rebuild != nil {
+			shard.rebuild.state.Abort()
+		}
 		if m := shard.member; m != nil {
 			err = cmp.Or(err, m.checkpoints.Close(), m.ledger.Flush())
-		} else if shard.abandonedCheckpoints != nil {
-			err = cmp.Or(err, shard.abandonedCheckpoints.Close())
+		} else if shard.stoppedCheckpoints != nil {
+			err = cmp.Or(err, shard.stoppedCheckpoints.Close())
 		}
 	}
 	return err

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -34,6 +36,8 @@ type Status struct {
 	IsHalted bool
 	// IsAwaitingAdmission says that the replica has not taken over from its operator's previous one (I10).
 	IsAwaitingAdmission bool
+	// IsDamaged says that the replica's disk has damage that is not repaired yet.
+	IsDamaged bool
 	// Load is the number of requests per second that the node coordinated when it last led the shard.
 	Load        uint64
 	WalletCount uint64
@@ -114,6 +118,7 @@ type Shard struct {
 	// busyTime is the total duration of all runs.
 	busyTime time.Duration
 	lifecycle
+	repairState
 }
 
 // unlockAndSchedule ends a change to the inbox.
@@ -215,6 +220,9 @@ func (s *Shard) Run() error {
 	if errors.Is(err, ledger.ErrDefect) {
 		s.abandonMember(err)
 		rejectSubmissions(s.taken.submissions)
+	} else if errors.Is(err, disk.ErrCorrupt) && s.err == nil {
+		s.handleFailedRead(startedAt, err)
+		rejectSubmissions(s.taken.submissions)
 	} else if err != nil {
 		if s.member != nil { // The pass may have answered calls from entries that it applied before the error.
 			s.mutex.Lock()
@@ -224,11 +232,14 @@ func (s *Shard) Run() error {
 		return fmt.Errorf("shard %d: %w", s.id, err) // isScheduled stays set, so the shard never runs again
 	}
 	s.taken.reset()
-	status := Status{Status: replica.Status{IsRemoved: s.isRetiring}, IsHosted: s.isAssigned}
+	status := Status{Status: replica.Status{IsRemoved: s.isRetiring, Applied: s.stoppedIndex}, IsHosted: s.isAssigned}
 	if s.member != nil {
 		status = s.member.status
 		status.WalletCount, status.LogTime = s.member.ledger.GetWalletCount(), s.member.ledger.GetHead().Time
+	} else if s.standby != nil {
+		status = s.standby.getStatus()
 	}
+	status.IsDamaged = s.isDamaged
 	if s.leader.Swap(uint32(status.Leader)) != uint32(status.Leader) {
 		s.set.isStatusStale.Store(true)
 	}
@@ -271,6 +282,9 @@ func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err erro
 		return s.member.run(input)
 	}
 	rejectSubmissions(input.submissions)
+	if input.submissions = slices.Delete(input.submissions, 0, len(input.submissions)); s.standby != nil {
+		return s.standby.run(now, input)
+	}
 	return false, nil
 }
 

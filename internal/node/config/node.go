@@ -20,12 +20,16 @@ import (
 )
 
 const (
-	maxFileSize           = 16 << 20
-	defaultLogRetention   = 6 * time.Hour
-	defaultBaseStockMiB   = 1024
-	maxBaseStockMiB       = 8192
-	minLogRetention       = time.Second
-	defaultMinFreePercent = 25
+	maxFileSize              = 16 << 20
+	defaultLogRetention      = 6 * time.Hour
+	defaultBaseStockMiB      = 1024
+	maxBaseStockMiB          = 8192
+	minLogRetention          = time.Second
+	defaultMinFreePercent    = 25
+	defaultScrubInterval     = 24 * time.Hour
+	minScrubInterval         = time.Second
+	defaultScrubMiBPerSecond = 16
+	maxScrubMiBPerSecond     = 4096
 )
 
 // Node is the configuration of one node. After Load, its paths are absolute and its defaults set.
@@ -48,6 +52,10 @@ type Node struct {
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator
 	// that is down, or zero for the default.
 	MinFreePercent int `toml:"min_free_percent,omitempty"`
+	// ScrubInterval is the pause between two checks of all stored data, in the form of LogRetention.
+	ScrubInterval string `toml:"scrub_interval,omitempty"`
+	// ScrubMiBPerSecond is the rate at which such a check reads. It is nil for the default.
+	ScrubMiBPerSecond *int `toml:"scrub_mib_per_second,omitempty"`
 
 	APIListen string `toml:"api_listen"`
 	// APIURL is the URL under which clients reach APIListen.
@@ -179,6 +187,17 @@ func (n *Node) GetLogRetention() time.Duration {
 		return retention
 	}
 	return defaultLogRetention
+}
+
+// GetScrubInterval returns ScrubInterval or its default.
+func (n *Node) GetScrubInterval() time.Duration {
+	interval, _ := time.ParseDuration(n.ScrubInterval) // zero if it is empty
+	return cmp.Or(interval, defaultScrubInterval)
+}
+
+// GetScrubBytesPerSecond returns ScrubMiBPerSecond or its default, in bytes.
+func (n *Node) GetScrubBytesPerSecond() int64 {
+	return int64(*cmp.Or(n.ScrubMiBPerSecond, new(defaultScrubMiBPerSecond))) << 20
 }
 
 // GetBaseStockBytes returns the most memory that the stock for Base payments may take.

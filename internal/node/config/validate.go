@@ -55,6 +55,12 @@ func (n *Node) validate() error {
 	if n.LogRetention != "" {
 		problems = append(problems, checkText("log_retention", n.LogRetention, n.checkLogRetention))
 	}
+	if n.ScrubMiBPerSecond != nil {
+		problems = append(problems, checkRange("scrub_mib_per_second", *n.ScrubMiBPerSecond, maxScrubMiBPerSecond))
+	}
+	if interval, _ := time.ParseDuration(n.ScrubInterval); n.ScrubInterval != "" && interval < minScrubInterval {
+		problems = append(problems, fmt.Errorf(`scrub_interval = %q: expected a duration of at least %v, such as "24h"`, n.ScrubInterval, minScrubInterval))
+	}
 	if n.MinFreePercent < 0 || n.MinFreePercent > 100 {
 		problems = append(problems, fmt.Errorf("min_free_percent = %d: expected a number from 1 to 100", n.MinFreePercent))
 	}

@@ -208,7 +208,13 @@ func readLedgerState[T any](ctx context.Context, s *Server, c *call, needsBarrie
 		return result, ErrNotLeader // The day of a budget is unknown, and this leader will hand over.
 	}
 	err := read(ctx, c.shard, func(l *ledger.Ledger) {
-		if result, getErr = get(l, now); isSettled.Swap(true) && getErr == nil {
+		if result, getErr = get(l, now); l.GetError() != nil { // The result may lack what could not be read. The replica restarts.
+			if getErr == nil {
+				discard(result)
+			}
+			getErr = ErrNotLeader
+		}
+		if isSettled.Swap(true) && getErr == nil {
 			discard(result)
 		}
 	})

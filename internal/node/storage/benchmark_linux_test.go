@@ -20,6 +20,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/keyindex"
 )
 
 var (
@@ -198,7 +199,7 @@ func measureReads(b *testing.B, store *Store) {
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{disk.FirstHashedPrefix}, random.Uint64()), random.Uint64())
 	}
 	start, missCount := time.Now(), 0
-	for ; state.(*shardState).index.view.Load().needsMerger(); missCount++ {
+	for ; state.MayContain(generateKey()); missCount++ {
 		_, _, err := state.Get(generateKey())
 		mustSucceed(b, err)
 	}
@@ -206,7 +207,7 @@ func measureReads(b *testing.B, store *Store) {
 	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(max(missCount, 1)), "unfiltered-miss-us")
 
 	var keys [][]byte
-	mustSucceed(b, state.Scan(hashedStart, hashedEnd, false, func(key, _ []byte) bool {
+	mustSucceed(b, state.Scan(keyindex.StartKey, keyindex.EndKey, false, func(key, _ []byte) bool {
 		if random.IntN(100) == 0 {
 			keys = append(keys, slices.Clone(key))
 		}
@@ -261,7 +262,7 @@ func BenchmarkInstallShard(b *testing.B) {
 func BenchmarkNode(b *testing.B) {
 	directory := b.TempDir()
 	options := Options{DataDir: filepath.Join(directory, "data"), AnchorFile: filepath.Join(directory, "anchor")}
-	environment := environment{vfs.Default, "boot", productionSizes}
+	environment := environment{vfs.Default, "boot", computeSizes(benchmarkShardCount)}
 	store, err := openStore(options, environment)
 	mustSucceed(b, err)
 	before := measureUsage(b, 0)

@@ -41,6 +41,7 @@ func (w *workload) run(fileSystem vfs.FS) (err error) {
 		func() error { return w.extend(store, 1, 40) },
 		func() error { return installState(store, 2, 5) },
 		func() error { return store.SetAsideShard(2) },
+		func() error { return store.RepairShard(0) },
 		func() error { return w.extend(store, 0, finalIndex) },
 	} {
 		if err := step(); err != nil {
@@ -151,7 +152,7 @@ func TestDiskErrorAtAnyWrite(t *testing.T) {
 				return nil
 			}))
 			isLast = !isInjected.Load()
-			if errors.Is(err, ErrCorrupt) || isLast && err != nil || err == nil && mustFail.Load() {
+			if errors.Is(err, disk.ErrCorrupt) || isLast && err != nil || err == nil && mustFail.Load() {
 				t.Fatalf("error is %v after an injected error: %t", err, !isLast)
 			}
 			checkRecovery(t, cloneAfterCrash(fileSystem, random), w.getAcknowledged())
@@ -169,7 +170,7 @@ func TestFullDiskFailsStalledCommit(t *testing.T) {
 		return nil
 	}), "boot")
 	replica := openReplica(t, store, 0)
-	mustSucceed(t, store.logs.saveCatalog())
+	mustSucceed(t, store.logs.SaveCatalog())
 	isFull.Store(true)
 	var err error
 	for index := uint64(1); err == nil; index++ {
@@ -203,5 +204,36 @@ func TestReadErrorAtOpenIsNotCorruption(t *testing.T) {
 		t.Run(fmt.Sprint(failed), func(t *testing.T) {
 			checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), w.getAcknowledged())
 		})
+	}
+}
+
+// collectCrashes returns a wrapper of fileSystem, and a function that lists what a power loss at each of its writes leaves.
+func collectCrashes(fileSystem *vfs.MemFS) (vfs.FS, func() []*vfs.MemFS) {
+	var mutex sync.Mutex
+	var crashes []*vfs.MemFS
+	random := rand.New(rand.NewPCG(1, 1))
+	return wrapWrites(fileSystem, func(int64) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes = append(crashes, cloneAfterCrash(fileSystem, random))
+		return nil
+	}), func() []*vfs.MemFS { return append(crashes, fileSystem) }
+}
+
+func TestPowerLossDuringAReplacementKeepsTheLog(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	writeEntries(t, original, 1, 10)
+	fileSystem, listCrashes := collectCrashes(original)
+	store := mustOpen(t, fileSystem, "boot")
+	mustSucceed(t, errors.Join(replaceState(store, 8), store.Close()))
+	for _, crashed := range listCrashes() {
+		store := mustOpen(t, crashed, "next boot")
+		if openReplica(t, store, 0).state.GetDamage() != nil {
+			mustSucceed(t, replaceState(store, 8))
+		}
+		if state := openReplica(t, store, 0).checkConsistent(t); state.LastIndex != 10 {
+			t.Fatalf("the log is %+v, expected last index 10", state)
+		}
+		mustSucceed(t, store.Close())
 	}
 }

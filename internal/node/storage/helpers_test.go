@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,19 +15,33 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/disktest"
+	"github.com/cuvane/cuvane/internal/node/storage/keyindex"
+	"github.com/cuvane/cuvane/internal/node/storage/statedb"
+	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 var (
 	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor", ReadAppliedIndex: readAppliedIndex}
-	testSizes   = sizes{segment: 8 << 10, memtable: 64 << 10, blockCache: 1 << 20, filters: 1 << 20, keyBuffer: 8 * hashedRecordSize, padding: 4 << 10}
+	testSizes   = sizes{wal.Sizes{Segment: 8 << 10, Padding: 4 << 10}, statedb.Sizes{Memtable: 64 << 10, Table: 16 << 10, Cache: 1 << 20, Filters: 1 << 20, KeyBuffer: 8 * keyindex.RecordSize}}
 )
 
-func mustSucceed(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+const (
+	segmentSuffix, indexSuffix, blobSuffix = ".segment", ".index", ".blob"
+	recordHeaderSize                       = 8
+	testCatalogPath                        = testLogDirectory + "/catalog"
+)
+
+var (
+	mustSucceed       = storagetest.MustSucceed
+	formatKey         = storagetest.FormatKey
+	formatHashedKey   = storagetest.FormatHashedKey
+	formatHashedValue = storagetest.FormatHashedValue
+	listMatches       = storagetest.ListMatches
+	editFile          = storagetest.EditFile
+	flipMiddleBit     = storagetest.FlipMiddleBit
+	flipBitAt         = storagetest.FlipBitAt
+)
 
 func mustOpen(t *testing.T, fileSystem vfs.FS, bootID string) *Store {
 	t.Helper()
@@ -68,16 +79,6 @@ func openReplica(t testing.TB, store *Store, shard cluster.Shard) testReplica {
 func newEntry(index uint64) disk.Entry {
 	return disk.Entry{Index: index, Term: 1 + index/10, Data: []byte(strings.Repeat(fmt.Sprintf("entry %d;", index), 40))}
 }
-
-func formatKey(index uint64) []byte { return fmt.Appendf(nil, "key-%06d", index) }
-
-// formatHashedKey returns the hashed key of index, whose value is formatHashedValue(index).
-func formatHashedKey(index uint64) []byte {
-	digest := sha256.Sum256(formatKey(index))
-	return append([]byte{disk.FirstHashedPrefix + byte(index%2)}, digest[:disk.HashedKeySize-1]...)
-}
-
-func formatHashedValue(index uint64) []byte { return binary.AppendUvarint(nil, index) }
 
 func (r testReplica) appendEntry(index uint64) error {
 	result := make(chan error, 1)
@@ -174,32 +175,4 @@ func (r testReplica) checkConsistent(t *testing.T) disk.LogState {
 		}
 	}
 	return state
-}
-
-// listMatches returns the paths in directory whose names contain substring, in ascending order.
-func listMatches(t *testing.T, fileSystem vfs.FS, directory, substring string) (paths []string) {
-	t.Helper()
-	names, err := fileSystem.List(directory)
-	mustSucceed(t, err)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.Contains(name, substring) {
-			paths = append(paths, fileSystem.PathJoin(directory, name))
-		}
-	}
-	return paths
-}
-
-func editFile(t *testing.T, fileSystem vfs.FS, path string, edit func([]byte) []byte) {
-	t.Helper()
-	data, err := readFile(fileSystem, path)
-	mustSucceed(t, err)
-	mustSucceed(t, replaceFile(fileSystem, path, func(file io.Writer) error {
-		_, err := file.Write(edit(data))
-		return err
-	}))
-}
-
-func flipMiddleBit(data []byte) []byte {
-	data[len(data)/2] ^= 1
-	return data
 }

@@ -1,20 +1,20 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// The checks in this file run before Open changes any file.
+// Open checks the cluster ID and the origin before it changes any file.
 
 // checkClusterID compares the cluster ID in the catalog, if that could be read and has one.
 func (s *Store) checkClusterID() error {
-	stored, expected := s.logs.catalog, s.options.ClusterID
+	stored, expected := s.logs.Catalog, s.options.ClusterID
 	if stored == nil || expected == (cluster.ID{}) || s.lacksClusterID() {
 		return nil
 	}
@@ -27,38 +27,18 @@ func (s *Store) checkClusterID() error {
 
 // lacksClusterID reports whether Open has a cluster ID to record in the catalog.
 func (s *Store) lacksClusterID() bool {
-	return s.logs.catalog.ClusterID == cluster.ID{} && s.options.ClusterID != cluster.ID{}
-}
-
-// inspectStates calls inspect with a read-only database, which starts no compaction and has no hashed keys.
-// An error of that database does not fail the store, so that Open can still set the data aside.
-func (s *Store) inspectStates(inspect func(*stateStore) error) error {
-	// In this mode Pebble has no error value for a missing directory.
-	path := filepath.Join(s.directory, stateDirectoryName)
-	if _, err := s.fileSystem.Stat(path); err != nil {
-		return classifyReadError(path, err)
-	}
-	states := &stateStore{failure: newFailureLatch(func(error) {})}
-	options := s.newPebbleOptions(states.failure)
-	options.ReadOnly = true
-	if err := states.openDatabase(s.directory, options); err != nil {
-		return err
-	}
-	// pebble.Open checks only its tables, and a read or a compaction would panic at a missing blob file.
-	for file := range states.database.DebugCurrentVersion().BlobFiles.All() {
-		path := filepath.Join(s.directory, stateDirectoryName, file.Physical.FileNum.String()+blobSuffix)
-		if _, err := s.fileSystem.Stat(path); err != nil {
-			return errors.Join(classifyReadError(path, err), states.database.Close())
-		}
-	}
-	return errors.Join(inspect(states), states.database.Close())
+	return s.logs.Catalog.ClusterID == cluster.ID{} && s.options.ClusterID != cluster.ID{}
 }
 
 // checkOrigin returns ErrOtherCluster if a shard shows another cluster, and none shows this one. It also refuses a
 // restored backup whose origin cannot be checked, except to the commands that may need it as a shard's last copy.
-func (s *Store) checkOrigin(states *stateStore, hasAnchor bool) (result error) {
-	for generation, log := range s.logs.catalog.Logs {
-		switch origin, err := s.options.FindOrigin(log.Shard, &shardLog{logs: s.logs, generation: generation}, states.newShardState(generation)); {
+func (s *Store) checkOrigin(hasAnchor bool) (result error) {
+	for generation, log := range s.logs.Catalog.Logs {
+		var origin disk.Origin
+		switch err := s.engine.Inspect(s.locateStoredState(log.Shard, generation), func(state disk.Reader) (err error) {
+			origin, err = s.options.FindOrigin(log.Shard, s.logs.NewLog(generation), state)
+			return err
+		}); {
 		case err != nil || origin == disk.OriginThisCluster:
 			return err
 		//guard:reject I8 TestDataOfAnotherClusterIsRefusedUnchanged
@@ -72,60 +52,51 @@ func (s *Store) checkOrigin(states *stateStore, hasAnchor bool) (result error) {
 	return result
 }
 
-func (s *Store) checkStates(states *stateStore) error {
-	for generation, log := range s.logs.catalog.Logs {
-		if err := s.checkLogContinuesState(log, states.newShardState(generation)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkLogContinuesState reports corruption if the log starts after the state, ends before it, or has other entries than it has applied.
-func (s *Store) checkLogContinuesState(log *catalogLog, state *shardState) error {
-	pin, _, err := state.store.newShardState(0).Get(state.generation.encodeKey(nil))
-	if err != nil {
-		return err
-	}
-	if pinnedIndex, _ := binary.Uvarint(pin); pinnedIndex < log.BaseIndex {
-		return newCorruptionError("state of shard %d covers index %d, but its log starts after %d", log.Shard, pinnedIndex, log.BaseIndex)
-	}
-	if s.options.ReadAppliedIndex == nil || s.hasLostRecords {
+// checkLogContinuesState reports corruption if the log ends before the state, or has other entries than that has applied.
+// Any log may then have lost records. Damage in the state is left to the shard's repair.
+func (s *Store) checkLogContinuesState(opened *openedShard) error {
+	if s.hasLostRecords {
 		return nil
 	}
-	appliedIndex, err := s.options.ReadAppliedIndex(state)
-	if err == nil && appliedIndex > log.LastIndex {
-		return newCorruptionError("%w: state of shard %d covers index %d, but its log ends at %d", errLostRecords, log.Shard, appliedIndex, log.LastIndex)
+	log := s.logs.Catalog.Logs[opened.log.Generation]
+	appliedIndex, err := s.readAppliedIndex(opened.state)
+	if appliedIndex > log.LastIndex {
+		return storefs.NewCorruptionError("%w: state of shard %d covers index %d, but its log ends at %d", wal.ErrLostRecords, log.Shard, appliedIndex, log.LastIndex)
 	}
-	if err != nil || appliedIndex <= log.getCommitIndex() {
+	if err != nil || appliedIndex <= log.GetCommitIndex() {
 		return err
 	}
-	return s.checkUncommittedEntries(log, state)
+	return s.checkUncommittedEntries(log, opened)
+}
+
+// readAppliedIndex returns zero if that index is damaged, or Options.ReadAppliedIndex is not set.
+func (s *Store) readAppliedIndex(state disk.Reader) (uint64, error) {
+	if s.options.ReadAppliedIndex == nil {
+		return 0, nil
+	}
+	index, err := s.options.ReadAppliedIndex(state)
+	if errors.Is(err, disk.ErrCorrupt) {
+		return 0, nil
+	}
+	return index, err
 }
 
 // checkUncommittedEntries detects a zeroed or missing end whose records replaced entries after the stored commit index.
 // An anchor of this boot would have shown that. A start after a reboot is exempt too, because the comparison
 // can fail for intact data, and would then set aside that of all nodes at once.
-func (s *Store) checkUncommittedEntries(log *catalogLog, state *shardState) error {
+func (s *Store) checkUncommittedEntries(log *wal.CatalogLog, opened *openedShard) error {
 	mayLackRecords := s.options.Mode == OpenAndRepair && s.trust != disk.TrustProven || s.options.Mode == OpenOrReplace && s.trust == disk.TrustRestored
 	if !mayLackRecords || s.options.IsStateOfLog == nil {
 		return nil
 	}
-	switch isMatch, err := s.options.IsStateOfLog(state, inspectedLog{&shardLog{logs: s.logs, generation: state.generation}}); {
-	case errors.Is(err, ErrCorrupt): // repairLog discards a damaged applied entry with all earlier ones.
+	switch isMatch, err := s.options.IsStateOfLog(opened.state, opened.log); {
+	case errors.Is(err, disk.ErrCorrupt): // RepairLog discards a damaged applied entry with all earlier ones.
 		return nil
 	case err != nil:
 		return err
 	//guard:reject I8 TestZeroedEndRevivesNoReplacedEntry
 	case !isMatch:
-		return newCorruptionError("%w: state of shard %d does not match its log after commit index %d", errLostRecords, log.Shard, log.getCommitIndex())
+		return storefs.NewCorruptionError("%w: state of shard %d does not match its log after commit index %d", wal.ErrLostRecords, log.Shard, log.GetCommitIndex())
 	}
 	return nil
-}
-
-// An inspectedLog is a log whose read errors do not fail the store.
-type inspectedLog struct{ *shardLog }
-
-func (l inspectedLog) Entries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
-	return l.TryEntries(low, high, maxBytes)
 }

@@ -3,20 +3,21 @@ package storage
 import (
 	"errors"
 	"maps"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 // readTree returns the content of each file under path.
 func readTree(t *testing.T, fileSystem vfs.FS, path string) map[string]string {
 	info, err := fileSystem.Stat(path)
 	if mustSucceed(t, err); !info.IsDir() {
-		data, err := readFile(fileSystem, path)
+		data, err := storefs.ReadFile(fileSystem, path)
 		mustSucceed(t, err)
 		return map[string]string{path: string(data)}
 	}
@@ -48,10 +49,9 @@ func TestDataOfAnotherClusterIsRefusedUnchanged(t *testing.T) {
 		content     []byte
 	}{
 		"cluster ID":                      {1, testOptions.AnchorFile, nil},
-		"cluster ID, corruption marker":   {1, filepath.Join(testOptions.DataDir, storeDirectoryName, corruptionMarkerName), nil},
-		"cluster ID, different anchor":    {1, testOptions.AnchorFile, (&anchor{storeID: storeID{1}}).encode(nil)},
+		"cluster ID, different anchor":    {1, testOptions.AnchorFile, (&wal.Anchor{StoreID: wal.StoreID{1}}).Encode(nil)},
 		"no cluster ID":                   {0, testOptions.AnchorFile, nil},
-		"no cluster ID, different anchor": {0, testOptions.AnchorFile, (&anchor{storeID: storeID{1}}).encode(nil)},
+		"no cluster ID, different anchor": {0, testOptions.AnchorFile, (&wal.Anchor{StoreID: wal.StoreID{1}}).Encode(nil)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
@@ -89,4 +89,31 @@ func TestArchivedBackupOfUnknownOriginIsRefused(t *testing.T) {
 		t.Errorf("error = %v, expected ErrOtherCluster", err)
 	}
 	mustSucceed(t, useAsCluster(t, fileSystem, 1, disk.OriginUnknown, disk.OriginThisCluster))
+}
+
+func TestStoreWithoutClusterIDIsSetAsideIfABlobFileIsDamaged(t *testing.T) {
+	for name, edit := range map[string]func([]byte) []byte{
+		"missing": nil, "truncated": func(data []byte) []byte { return data[:10] },
+		"value": func(data []byte) []byte { clear(data[100:200]); return data },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem, options := vfs.NewMem(), testOptions
+			writeEntries(t, fileSystem, 1, 50)
+			if path := listMatches(t, fileSystem, testStateDirectory, ".blob")[0]; edit == nil {
+				mustSucceed(t, fileSystem.Remove(path))
+			} else {
+				editFile(t, fileSystem, path, edit)
+			}
+			options.ClusterID = cluster.ID{1}
+			options.FindOrigin = func(_ cluster.Shard, _ disk.Log, state disk.Reader) (disk.Origin, error) {
+				_, _, err := state.Get(formatKey(1))
+				return disk.OriginThisCluster, err
+			}
+			store, err := openStore(options, environment{fileSystem, "boot", testSizes})
+			if mustSucceed(t, err); len(store.ListShards()) != 0 || len(listMatches(t, fileSystem, testOptions.DataDir, "set-aside")) != 1 {
+				t.Error("Open did not set the damaged data aside")
+			}
+			mustSucceed(t, store.Close())
+		})
+	}
 }

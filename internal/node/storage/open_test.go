@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	testLogDirectory   = "/node/data/store/log"
-	testStateDirectory = "/node/data/store/state"
+	testStateDirectory = "/node/data/store/states/shard-00000-1"
 )
 
 // writeEntries opens the store, extends shard 0 and closes the store.
@@ -108,11 +109,11 @@ func backUp(t *testing.T, fileSystem vfs.FS, directory string) (restore func()) 
 	}
 }
 
+func findLast(t *testing.T, fileSystem vfs.FS, directory, substring string) string {
+	return slices.Max(listMatches(t, fileSystem, directory, substring))
+}
+
 func TestBadDataIsSetAsideAtOpen(t *testing.T) {
-	findLast := func(t *testing.T, fileSystem vfs.FS, directory, substring string) string {
-		paths := listMatches(t, fileSystem, directory, substring)
-		return paths[len(paths)-1]
-	}
 	for name, damage := range map[string]func(*testing.T, vfs.FS){
 		"restored backup": func(t *testing.T, fileSystem vfs.FS) {
 			restore := backUp(t, fileSystem, testOptions.DataDir)
@@ -123,12 +124,6 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 			restore := backUp(t, fileSystem, testOptions.DataDir)
 			mustSucceed(t, fileSystem.RemoveAll(testOptions.DataDir))
 			writeEntries(t, fileSystem, 1, 1)
-			restore()
-		},
-		"state older than the log's base": func(t *testing.T, fileSystem vfs.FS) {
-			restore := backUp(t, fileSystem, testStateDirectory)
-			store := mustOpen(t, fileSystem, "boot")
-			mustSucceed(t, errors.Join(installState(store, 0, 20), store.Close()))
 			restore()
 		},
 		"truncated segment": func(t *testing.T, fileSystem vfs.FS) {
@@ -142,31 +137,13 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 			restore()
 			mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
 		},
-		"missing format marker": func(t *testing.T, fileSystem vfs.FS) {
-			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, "marker.format-version")))
-		},
-		"missing blob file": func(t *testing.T, fileSystem vfs.FS) {
-			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, blobSuffix)))
-		},
 		"missing segment": func(t *testing.T, fileSystem vfs.FS) {
 			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testLogDirectory, segmentSuffix)))
 		},
-		"damaged catalog": func(t *testing.T, fileSystem vfs.FS) {
-			editFile(t, fileSystem, filepath.Join(testLogDirectory, catalogFileName), flipMiddleBit)
+		"two damaged catalogs": func(t *testing.T, fileSystem vfs.FS) {
+			editFile(t, fileSystem, testCatalogPath, flipMiddleBit)
+			editFile(t, fileSystem, testCatalogPath+".copy", flipMiddleBit)
 		},
-		"missing table": func(t *testing.T, fileSystem vfs.FS) {
-			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testStateDirectory, ".sst")))
-		},
-		"truncated table": func(t *testing.T, fileSystem vfs.FS) {
-			editFile(t, fileSystem, findLast(t, fileSystem, testStateDirectory, ".sst"), func(data []byte) []byte { return data[:len(data)/2] })
-		},
-		"damaged manifest": func(t *testing.T, fileSystem vfs.FS) {
-			editFile(t, fileSystem, fileSystem.PathJoin(testStateDirectory, "MANIFEST-000001"), func(data []byte) []byte {
-				data[10] ^= 1
-				return data
-			})
-		},
-		"missing state": func(t *testing.T, fileSystem vfs.FS) { mustSucceed(t, fileSystem.RemoveAll(testStateDirectory)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
@@ -177,62 +154,13 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 	}
 }
 
-// TestDamageFoundByReadIsRemembered damages files that Open need not read.
-func TestDamageFoundByReadIsRemembered(t *testing.T) {
-	damages := map[string]func([]byte) []byte{
-		"flipped bit": func(data []byte) []byte {
-			data[20] ^= 1
-			return data
-		},
-		"truncated": func(data []byte) []byte { return data[:len(data)/2] },
-		"missing":   nil,
-	}
-	for suffix, directory := range map[string]string{
-		segmentSuffix: testLogDirectory, indexSuffix: testLogDirectory, ".sst": testStateDirectory, ".blob": testStateDirectory,
-	} {
-		for name, damage := range damages {
-			t.Run(name+suffix, func(t *testing.T) {
-				fileSystem := vfs.NewCrashableMem()
-				writeEntries(t, fileSystem, 1, 60)
-				writeEntries(t, fileSystem, 61, 61)
-				if path := listMatches(t, fileSystem, directory, suffix)[0]; damage == nil {
-					mustSucceed(t, errors.Join(fileSystem.Remove(path), syncDirectory(fileSystem, directory)))
-				} else {
-					editFile(t, fileSystem, path, damage)
-				}
-				checkDamageIsFound(t, fileSystem)
-			})
-		}
-	}
-}
-
-func checkDamageIsFound(t *testing.T, fileSystem *vfs.MemFS) {
-	store, err := openStore(testOptions, environment{fileSystem, "boot", testSizes})
-	if err == nil && store.Trust() == disk.TrustNone {
-		mustSucceed(t, store.Close())
-		return
-	}
-	if err == nil {
-		replica := openReplica(t, store, 0)
-		_, err = replica.log.Entries(1, 61, 1<<20)
-		err = errors.Join(err, replica.state.Scan(nil, nil, false, func(_, _ []byte) bool { return true }))
-		if appendErr := replica.appendEntry(62); !errors.Is(appendErr, ErrCorrupt) || !errors.Is(store.Close(), ErrCorrupt) {
-			t.Errorf("append returned %v, expected ErrCorrupt from it and from Close", appendErr)
-		}
-	}
-	if !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error is %v, expected ErrCorrupt", err)
-	}
-	checkSetAside(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
-}
-
 func TestStoreWithoutCatalogIsEmptyOnlyWithoutSegments(t *testing.T) {
 	options := testOptions
 	options.Mode = OpenExisting
-	for removedPath, expected := range map[string]error{testLogDirectory: ErrNoStore, filepath.Join(testLogDirectory, catalogFileName): ErrCorrupt} {
+	for removedPath, expected := range map[string]error{testLogDirectory: ErrNoStore, testCatalogPath: disk.ErrCorrupt} {
 		fileSystem := vfs.NewMem()
 		writeEntries(t, fileSystem, 1, 5)
-		mustSucceed(t, errors.Join(fileSystem.RemoveAll(removedPath), fileSystem.Remove(options.AnchorFile)))
+		mustSucceed(t, errors.Join(fileSystem.RemoveAll(removedPath+".copy"), fileSystem.RemoveAll(removedPath), fileSystem.Remove(options.AnchorFile)))
 		if _, err := openStore(options, environment{fileSystem, "boot", testSizes}); !errors.Is(err, expected) || strings.Contains(err.Error(), "anchor") {
 			t.Errorf("without %s: error = %v, expected %v without advice about the anchor", removedPath, err, expected)
 		}
@@ -249,10 +177,10 @@ func TestOpenAdvisesRemovingTheAnchorOnlyForAMismatch(t *testing.T) {
 		if writeEntries(t, fileSystem, 6, 6); isRestored {
 			restore()
 		} else {
-			mustSucceed(t, fileSystem.RemoveAll(testStateDirectory))
+			mustSucceed(t, errors.Join(fileSystem.Remove(testCatalogPath), fileSystem.Remove(testCatalogPath+".copy")))
 		}
 		_, err := openStore(options, environment{fileSystem, "boot", testSizes})
-		if !errors.Is(err, ErrCorrupt) || strings.Contains(err.Error(), "remove anchor file") != isRestored {
+		if !errors.Is(err, disk.ErrCorrupt) || strings.Contains(err.Error(), "remove anchor file") != isRestored {
 			t.Errorf("isRestored = %t: error = %v", isRestored, err)
 		}
 	}

@@ -1,15 +1,14 @@
 // Package storage keeps the logs and the states of all shards of one node.
 //
-// The logs share append-only segment files and one group commit. After each sync, the end of the
-// log is mirrored in an anchor file outside the data directory, which reveals a rolled-back disk.
-// The states share one Pebble database. It has no write-ahead log, since a replica applies its log
-// again after a crash. Hashed keys, which find a payment by its request ID, are in sorted files beside it.
+// Package wal holds the logs, package statedb each shard's state, and package archive the entries that have left a log.
 //
-// After a disk error the store fails: every later write returns that error, and the process must
-// exit. Nothing that was acknowledged is lost, and the next Open finds the data sound.
+// Damage fails only the reads that meet it, and marks the shard's log or state for a repair. After any other disk error
+// the store fails: every later write returns that error, and the process must exit. Nothing that was acknowledged is
+// lost, and the next Open finds the data sound.
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,10 +16,15 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/latency"
+	"github.com/cuvane/cuvane/internal/node/storage/statedb"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 // Store is a node's storage. It is safe for concurrent use. Its methods may wait for the group
@@ -30,14 +34,13 @@ type Store struct {
 	options   Options
 	directory string
 	trust     disk.Trust
-	failure   *failureLatch
+	failure   *storefs.FailureLatch
 	locks     []io.Closer
 	// hasLostRecords says that OpenAndRepair could not replay all synced records.
 	hasLostRecords bool
 
-	logs      *logStore
-	committer *committer
-	states    *stateStore
+	logs   *wal.Store
+	engine *statedb.Engine
 
 	// archiveWriters maps each directory of ArchiveLog to its *archiveWriter.
 	archiveWriters sync.Map
@@ -45,13 +48,14 @@ type Store struct {
 	// mutex guards the fields below and is held while the set of shards changes.
 	mutex          sync.Mutex
 	shards         map[cluster.Shard]*openedShard
-	lastGeneration generation
-	isClosed       atomic.Bool // compactions read it without the mutex
+	lastGeneration wal.Generation
+	isClosed       bool
 }
 
+// An openedShard is never modified, so a handle of an earlier one can be told from a current one.
 type openedShard struct {
-	log   *shardLog
-	state *shardState
+	log   *wal.Log
+	state *statedb.State
 }
 
 // Trust returns what the anchor proved about the data when the store was opened.
@@ -61,23 +65,26 @@ func (s *Store) Trust() disk.Trust { return s.trust }
 // vouches for the data. It holds until the next reboot. Without it, a store that opened with
 // TrustUnproven or TrustRestored opens with the same value again.
 func (s *Store) ConfirmTrust() error {
-	return s.runExclusive(func() error { return s.committer.anchor.setProvenBoot(s.hashBootID()) })
+	return s.runExclusive(func() error { return s.logs.SetProvenBoot(s.hashBootID()) })
 }
 
 // DeferSyncs makes all later appends wait for StartSync, so that a burst of them takes one sync.
 // Otherwise the first append starts a sync and the others wait for a second one. The other methods of
 // Store never wait for StartSync.
-func (s *Store) DeferSyncs() { s.committer.deferSyncs() }
+func (s *Store) DeferSyncs() { s.logs.DeferSyncs() }
 
 // StartSync commits the appends that are queued now, without waiting for the disk.
-func (s *Store) StartSync() { s.committer.startSync() }
+func (s *Store) StartSync() { s.logs.StartSync() }
+
+// GetSyncLatency returns how long the group commits have taken.
+func (s *Store) GetSyncLatency() latency.Snapshot { return s.logs.GetSyncLatency() }
 
 // runExclusive calls operation with the mutex held, unless the store is closed.
 func (s *Store) runExclusive(operation func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed.Load() {
-		return ErrClosed
+	if s.isClosed {
+		return disk.ErrClosed
 	}
 	return operation()
 }
@@ -93,8 +100,7 @@ func (s *Store) ListShards() []cluster.Shard {
 func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, err error) {
 	err = s.runExclusive(func() error {
 		if s.shards[shard] == nil {
-			g := s.allocateGeneration()
-			if err := s.replaceGeneration(shard, record{kind: recordCreate, generation: g, shard: shard}, s.states.newShardState(g)); err != nil {
+			if err := s.createShard(shard); err != nil {
 				return fmt.Errorf("create shard %d: %w", shard, err)
 			}
 		}
@@ -104,17 +110,25 @@ func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, 
 	return log, state, err
 }
 
-// GetLog returns the shard's log, or ErrClosed if the shard is absent.
+// GetLog returns the shard's log, or disk.ErrClosed if the shard is absent.
 func (s *Store) GetLog(shard cluster.Shard) (disk.Log, error) {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	return opened.log, nil
+}
+
+func (s *Store) getShard(shard cluster.Shard) (*openedShard, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if opened := s.shards[shard]; opened != nil {
-		return opened.log, nil
+		return opened, nil
 	}
-	return nil, fmt.Errorf("shard %d: %w", shard, ErrClosed)
+	return nil, fmt.Errorf("shard %d: %w", shard, disk.ErrClosed)
 }
 
-// findLogOwner returns the shard that has log, or ErrClosed if log has been deleted or replaced.
+// findLogOwner returns the shard that has log, or disk.ErrClosed if log has been deleted or replaced.
 func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -123,37 +137,10 @@ func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) 
 			return shard, opened, nil
 		}
 	}
-	return 0, nil, ErrClosed
+	return 0, nil, disk.ErrClosed
 }
 
-// SetAsideShard is DeleteShard, except that it first keeps a copy of the store in a "set-aside"
-// directory in DataDir. The copy consists of hard links, so it takes space only as the store changes,
-// and it must be copied elsewhere before it is opened.
-func (s *Store) SetAsideShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error {
-		if s.shards[shard] == nil {
-			return nil
-		}
-		directory := s.formatSetAsidePath(fmt.Sprintf("shard-%d", shard))
-		if err := s.linkFiles(directory); err != nil {
-			return fmt.Errorf("set shard %d aside in %s: %w", shard, directory, err)
-		}
-		s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
-		return s.deleteShard(shard)
-	})
-}
-
-func (s *Store) linkFiles(directory string) error {
-	if err := createDirectory(s.fileSystem, directory); err != nil {
-		return err
-	}
-	if err := s.states.linkFiles(directory); err != nil {
-		return err
-	}
-	return s.logs.linkFiles(filepath.Join(directory, logDirectoryName))
-}
-
-// DeleteShard deletes the shard's log and state, if it exists. Their handles return ErrClosed, and
+// DeleteShard deletes the shard's log and state, if it exists. Their handles return disk.ErrClosed, and
 // the next OpenShard returns an empty shard.
 func (s *Store) DeleteShard(shard cluster.Shard) error {
 	return s.runExclusive(func() error { return s.deleteShard(shard) })
@@ -163,56 +150,85 @@ func (s *Store) deleteShard(shard cluster.Shard) error {
 	if s.shards[shard] == nil {
 		return nil
 	}
-	return s.replaceGeneration(shard, record{kind: recordDelete, generation: s.shards[shard].log.generation}, nil)
+	return s.replaceGeneration(shard, wal.Record{Kind: wal.RecordDelete, Generation: s.shards[shard].log.Generation}, nil)
 }
 
-func (s *Store) allocateGeneration() generation {
+func (s *Store) createShard(shard cluster.Shard) error {
+	g := s.allocateGeneration()
+	state, err := s.engine.Create(locateState(s.directory, shard, g))
+	if err != nil {
+		return err
+	}
+	return s.replaceGeneration(shard, wal.Record{Kind: wal.RecordCreate, Generation: g, Shard: shard}, state)
+}
+
+func (s *Store) allocateGeneration() wal.Generation {
 	s.lastGeneration++
 	return s.lastGeneration
+}
+
+// locateState returns where the store in directory keeps the state of a generation.
+func locateState(directory string, shard cluster.Shard, g wal.Generation) statedb.Location {
+	return statedb.Location{Directory: filepath.Join(directory, statesDirectoryName, fmt.Sprintf("shard-%05d-%d", shard, g)), Generation: uint32(g)}
 }
 
 // replaceGeneration commits change, which creates or deletes the shard, and then deletes the data of
 // the shard's previous generation. If a crash prevents that, the next Open does it. state is that of the
 // new generation, or nil for a deletion.
-func (s *Store) replaceGeneration(shard cluster.Shard, change record, state *shardState) error {
-	if err := s.committer.commit(change); err != nil {
+func (s *Store) replaceGeneration(shard cluster.Shard, change wal.Record, state *statedb.State) error {
+	if err := s.logs.Commit(change); err != nil {
+		return err
+	}
+	// Until the catalog is saved, only that record names the generation's shard, so its damage would lose the shard.
+	if err := s.logs.SaveCatalog(); err != nil {
 		return err
 	}
 	previous := s.shards[shard]
 	delete(s.shards, shard)
 	if state != nil {
-		s.registerShard(shard, state)
+		s.registerShard(shard, change.Generation, state)
 	}
 	if previous == nil {
 		return nil
 	}
-	previous.state.close()
-	s.states.runs.retireRuns(previous.state.index.view.Load().runs)
-	return errors.Join(s.states.deleteGeneration(previous.log.generation), s.logs.saveCatalog())
+	if err := previous.state.Close(); err != nil {
+		return err
+	}
+	return s.fileSystem.RemoveAll(locateState(s.directory, shard, previous.log.Generation).Directory)
 }
 
-func (s *Store) registerShard(shard cluster.Shard, state *shardState) {
-	s.shards[shard] = &openedShard{&shardLog{s.logs, s.committer, state.generation}, state}
-	state.startMerger()
+func (s *Store) registerShard(shard cluster.Shard, g wal.Generation, state *statedb.State) {
+	s.shards[shard] = &openedShard{s.logs.NewLog(g), state}
 }
 
-// Close completes the queued appends, makes the states durable and releases the store. All snapshots
-// must be closed. If the store has failed, Close returns that error, and the data directory stays
-// locked until the process exits, because Pebble cannot be stopped after a fatal error.
+// Close completes the queued appends, makes the states durable and releases the store. If the store has failed,
+// Close returns that error, and the data directory stays locked until the process exits, because Pebble cannot be
+// stopped after a fatal error.
 func (s *Store) Close() error {
 	return s.runExclusive(func() error {
-		s.isClosed.Store(true)
-		for _, opened := range s.shards {
-			opened.state.close()
-		}
+		s.isClosed = true
 		// With a complete catalog, damage in the newest segment affects only the logs of the damaged records.
-		err := errors.Join(s.committer.close(), s.states.close(), s.logs.saveCatalog())
-		if failure := s.failure.get(); failure != nil {
-			return failure
-		}
-		for _, lock := range s.locks {
-			err = errors.Join(err, lock.Close())
-		}
-		return err
+		err := errors.Join(s.logs.Close(), s.closeStates(), s.logs.SaveCatalog(), s.releaseResources())
+		return cmp.Or(s.failure.Get(), err)
 	})
+}
+
+func (s *Store) closeStates() error {
+	var closings errgroup.Group
+	closings.SetLimit(maxConcurrentStates)
+	for _, opened := range s.shards {
+		closings.Go(opened.state.Close)
+	}
+	return closings.Wait()
+}
+
+func (s *Store) releaseResources() (err error) {
+	if s.failure.Get() != nil {
+		return nil
+	}
+	s.engine.Close()
+	for _, lock := range s.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }

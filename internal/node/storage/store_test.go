@@ -1,10 +1,8 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -13,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/disktest"
+	"github.com/cuvane/cuvane/internal/node/storage/archive"
 )
 
 const testArchiveDirectory = "/archive"
@@ -22,8 +21,8 @@ func checkClosed(t *testing.T, replica testReplica) {
 	_, getErr := readAppliedIndex(replica.state)
 	_, snapshotErr := readAppliedIndex(replica.state.NewSnapshot())
 	for i, err := range []error{getErr, snapshotErr, replica.appendEntry(1), replica.applyEntry(1)} {
-		if !errors.Is(err, ErrClosed) {
-			t.Errorf("operation %d returned %v, expected ErrClosed", i, err)
+		if !errors.Is(err, disk.ErrClosed) {
+			t.Errorf("operation %d returned %v, expected disk.ErrClosed", i, err)
 		}
 	}
 }
@@ -72,8 +71,8 @@ func TestInstallShard(t *testing.T) {
 	}
 	aborted, err := store.InstallShard(0)
 	mustSucceed(t, errors.Join(err, aborted.Set([]byte("a"), nil)))
-	if aborted.Abort(); !errors.Is(aborted.Commit(disk.LogState{}), ErrClosed) {
-		t.Error("an aborted installation did not return ErrClosed")
+	if aborted.Abort(); !errors.Is(aborted.Commit(disk.LogState{}), disk.ErrClosed) {
+		t.Error("an aborted installation did not return disk.ErrClosed")
 	}
 	if files := listMatches(t, fileSystem, "/node/data/store/incoming", ""); old.checkConsistent(t).LastIndex != 5 || len(files) > 0 {
 		t.Errorf("unfinished installations changed the shard or left the files %v", files)
@@ -94,7 +93,7 @@ func TestInstallShard(t *testing.T) {
 // readArchivedRange checks the archived entries of shard 0 from firstIndex and returns the last one's index.
 func readArchivedRange(fileSystem vfs.FS, firstIndex uint64) (uint64, error) {
 	lastIndex := firstIndex - 1
-	for entry, err := range readArchives(fileSystem, testArchiveDirectory, 0, firstIndex) {
+	for entry, err := range archive.ReadEntries(fileSystem, 0, firstIndex, testArchiveDirectory) {
 		if err != nil {
 			return lastIndex, err
 		}
@@ -132,31 +131,11 @@ func TestArchiveLog(t *testing.T) {
 	}
 	archives := listMatches(t, fileSystem, testArchiveDirectory, "shard-00000")
 	editFile(t, fileSystem, archives[1], flipMiddleBit)
-	if lastIndex, err := readArchivedRange(fileSystem, 1); !errors.Is(err, ErrCorrupt) || lastIndex != 50 {
-		t.Errorf("damaged archives end at %d with error %v, expected 50 and ErrCorrupt", lastIndex, err)
+	if lastIndex, err := readArchivedRange(fileSystem, 1); !errors.Is(err, disk.ErrCorrupt) || lastIndex != 50 {
+		t.Errorf("damaged archives end at %d with error %v, expected 50 and disk.ErrCorrupt", lastIndex, err)
 	}
 	mustSucceed(t, fileSystem.Remove(archives[1]))
 	if lastIndex, err := readArchivedRange(fileSystem, 1); err == nil || lastIndex != 50 {
 		t.Errorf("archives with a gap end at %d with error %v, expected 50 and an error", lastIndex, err)
 	}
-}
-
-// FuzzDecodeRecord gives its input a valid header, so that it reaches the payload decoder.
-func FuzzDecodeRecord(f *testing.F) {
-	seed := record{kind: recordAppend, generation: 7, write: disk.LogWrite{Entries: []disk.Entry{newEntry(1), newEntry(2)}, Metadata: []byte{}}}
-	f.Add(appendRecord(nil, &seed, 0)[recordHeaderSize:], uint64(1<<40))
-	f.Fuzz(func(t *testing.T, payload []byte, position uint64) {
-		header := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
-		decoded, size := decodeRecord(append(binary.BigEndian.AppendUint32(header, computeRecordChecksum(payload, position)), payload...), position)
-		if size == 0 {
-			return
-		}
-		encoded := appendRecord(nil, &decoded, position)
-		if again, _ := decodeRecord(encoded, position); !reflect.DeepEqual(again, decoded) || len(encoded) > boundRecordSize(&decoded.write) {
-			t.Errorf("record %+v takes %d bytes and decodes to %+v", decoded, len(encoded), again)
-		}
-		if _, size := decodeRecord(encoded, position+1); size != 0 {
-			t.Error("record is also valid at the next position")
-		}
-	})
 }

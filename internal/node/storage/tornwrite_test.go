@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
 func readLastSegment(t *testing.T, fileSystem vfs.FS) (path string, data []byte) {
 	paths := listMatches(t, fileSystem, testLogDirectory, segmentSuffix)
 	path = paths[len(paths)-1]
-	data, err := readFile(fileSystem, path)
+	data, err := storefs.ReadFile(fileSystem, path)
 	mustSucceed(t, err)
 	return path, data
 }
@@ -60,5 +62,7 @@ func TestRecordsThatRevertedToPaddingAreFound(t *testing.T) {
 	path, data := readLastSegment(t, fileSystem)
 	keptSize := len(bytes.TrimRight(data, "\x00")) / 2
 	editFile(t, fileSystem, path, func(data []byte) []byte { return slices.Concat(data[:keptSize], make([]byte, len(data)-keptSize)) })
-	checkDamageIsFound(t, fileSystem)
+	store := mustOpen(t, fileSystem, "boot")
+	expectDamage(t, store, PartLog)
+	mustSucceed(t, store.Close())
 }

@@ -201,6 +201,12 @@ func (r *Report) checkNode(node *Node) {
 	if !status.IsReady {
 		r.addProblem("node %s is not ready: %s", name, cmp.Or(status.UnreadyReason, "see its log"))
 	}
+	if len(status.DamagedShards) > 0 {
+		r.addProblem("node %s has damaged data in %s, which it is trying to repair: see its log, and check its disk", name, formatShards(status.DamagedShards))
+	}
+	if status.DamagedArchiveCount > 0 {
+		r.addProblem("node %s has damaged archive files (count %d): see its log", name, status.DamagedArchiveCount)
+	}
 	for _, task := range status.FailingTasks {
 		r.addProblem("the %s task of node %s is failing: see its log", task, name)
 	}

@@ -14,13 +14,14 @@ var archiveSeedCount = flag.Uint64("archive-seeds", limitUnderRace(12), "number 
 
 // archiveLog archives a shard's log as a node does: up to index, and as far as the replica and its stored state allow.
 func (n *node) archiveLog(id cluster.Shard, index uint64) {
-	p, stored := n.process, n.storage.disks[id]
+	p, stored, repairCount := n.process, n.storage.disks[id], n.storage.repairCount
 	p.set.GetShards()[id].ReleaseLog(index, func(releasedIndex uint64) {
 		p.schedule(n.world.drawDuration(n.world.syncLatency), func() {
-			if stored == nil || stored != n.storage.disks[id] {
+			if stored == nil || stored != n.storage.disks[id] || repairCount != n.storage.repairCount {
 				return
 			}
-			if last := min(releasedIndex, must(inspect.ReadAppliedIndex(stored.State()))); last > must(stored.Log().Load()).BaseIndex {
+			appliedIndex, _ := inspect.ReadAppliedIndex(stored.State()) // zero if it is damaged
+			if last := min(releasedIndex, appliedIndex); last > must(stored.Log().Load()).BaseIndex {
 				n.world.coverage["log archived"]++
 				stored.ArchiveLog(last)
 			}

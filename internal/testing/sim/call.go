@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/coordinator"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/shard"
@@ -91,7 +92,7 @@ func (c *call) startAttempt() {
 		c.run(leader.set, func(outcome ledger.Outcome, err error) {
 			switch {
 			case leader.isStopped:
-			case errors.Is(err, coordinator.ErrNotLeader), outcome.Problem != nil && outcome.Problem.Code == api.ProblemUnavailable:
+			case errors.Is(err, coordinator.ErrNotLeader), errors.Is(err, disk.ErrCorrupt), outcome.Problem != nil && outcome.Problem.Code == api.ProblemUnavailable:
 				retryAfter(retryDelay)
 			case err != nil:
 				w.fail("node %v answered a valid call with: %v", leader.id, err)

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"errors"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/shard"
 )
 
@@ -38,6 +41,8 @@ type storage struct {
 	syncDelay               time.Duration
 	stalledUntil            time.Duration
 	isSyncScheduled, isFull bool
+	// repairCount counts the calls of RepairShard, each of which cancels an archive in progress.
+	repairCount int
 }
 
 func newStorage(n *node) *storage {
@@ -111,7 +116,7 @@ func (s *storage) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) {
 	if s.disks[id] == nil {
 		s.disks[id] = memorydisk.New()
 	}
-	return syncingLog{s.disks[id].Log(), s}, s.disks[id].State(), nil
+	return syncingLog{s.disks[id].DamageableLog(), s}, s.disks[id].State(), nil
 }
 
 func (s *storage) ListShards() (ids []cluster.Shard) {
@@ -141,4 +146,27 @@ func (s *storage) RetireShard(id cluster.Shard, done func(error)) {
 	s.node.world.coverage["replica moved"]++
 	s.disks[id] = nil
 	done(nil)
+}
+
+func (s *storage) RepairShard(id cluster.Shard) error {
+	stored := s.disks[id]
+	s.repairCount++
+	if stored.Sync(); s.isFull {
+		return errDiskFull
+	}
+	if appliedIndex, _ := inspect.ReadAppliedIndex(stored.State()); !stored.RepairLog(appliedIndex) {
+		return s.SetAsideShard(id)
+	}
+	return nil
+}
+
+func (s *storage) StageState(id cluster.Shard) (disk.StagedState, error) {
+	s.node.world.coverage["state staged"]++
+	return s.disks[id].StageState(), nil
+}
+
+func (s *storage) ReadArchives(id cluster.Shard, use func(iter.Seq2[disk.Entry, error])) {
+	use(func(yield func(disk.Entry, error) bool) {
+		slices.Values(s.disks[id].ListArchivedEntries())(func(entry disk.Entry) bool { return yield(entry, nil) })
+	})
 }

@@ -22,6 +22,9 @@ type Disk struct {
 	current   *tree
 	durable   *tree
 	unflushed [][]operation // the batches that lead from durable to current
+
+	archived []disk.Entry
+	damage
 }
 
 // New returns an empty Disk.
@@ -73,6 +76,7 @@ func (d *Disk) ArchiveLog(index uint64) {
 	}
 	d.flushBatches(len(d.unflushed))
 	count := index - d.logState.BaseIndex
+	d.archived = append(d.archived, d.entries[:count]...)
 	d.logState.BaseIndex, d.logState.BaseTerm, d.entries = index, d.entries[count-1].Term, d.entries[count:]
 }
 
@@ -109,5 +113,7 @@ func (d *Disk) Clone() *Disk {
 		entries:  slices.Clone(d.entries),
 		current:  d.current.Clone(),
 		durable:  d.current.Clone(),
+		archived: slices.Clone(d.archived),
+		damage:   d.damage,
 	}
 }

@@ -43,7 +43,7 @@ type state struct{ *Disk }
 func (s state) Get(key []byte) ([]byte, bool, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return snapshot{s.current}.Get(key)
+	return snapshot{s.current, s.damagedKeys}.Get(key)
 }
 
 // Scan reads from a snapshot, so that visit may use the state.
@@ -54,8 +54,8 @@ func (s state) Scan(lower, upper []byte, descending bool, visit func(key, value 
 func (state) Prefetch([]byte) {}
 
 func (s state) MayContain(key []byte) bool {
-	_, found, _ := s.Get(key)
-	return found
+	_, found, err := s.Get(key)
+	return found || err != nil
 }
 
 func (s state) NewBatch() disk.Batch { return &batch{disk: s.Disk} }
@@ -63,17 +63,27 @@ func (s state) NewBatch() disk.Batch { return &batch{disk: s.Disk} }
 func (s state) NewSnapshot() disk.Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return snapshot{s.current.Clone()}
+	return snapshot{s.current.Clone(), s.damagedKeys}
 }
 
-type snapshot struct{ tree *tree }
+type snapshot struct {
+	tree        *tree
+	damagedKeys *damagedKeys
+}
 
 func (s snapshot) Get(key []byte) ([]byte, bool, error) {
+	if err := s.damagedKeys.checkKey(key); err != nil {
+		return nil, false, err
+	}
 	item, found := s.tree.Get(operation{key: key})
 	return bytes.Clone(item.value), found, nil
 }
 
-func (s snapshot) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
+func (s snapshot) Scan(lower, upper []byte, descending bool, visitIntact func(key, value []byte) bool) (err error) {
+	visit := func(key, value []byte) bool {
+		err = s.damagedKeys.checkKey(key)
+		return err == nil && visitIntact(key, value)
+	}
 	isBelowUpper := func(item operation) bool { return upper == nil || bytes.Compare(item.key, upper) < 0 }
 	visitDescending := func(item operation) bool {
 		return !isBelowUpper(item) || bytes.Compare(item.key, lower) >= 0 && visit(item.key, item.value)
@@ -88,7 +98,7 @@ func (s snapshot) Scan(lower, upper []byte, descending bool, visit func(key, val
 	default:
 		s.tree.DescendLessOrEqual(operation{key: upper}, visitDescending)
 	}
-	return nil
+	return err
 }
 
 func (snapshot) Close() error { return nil }

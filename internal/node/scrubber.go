@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+const (
+	// scrubPollInterval is the delay of the first pass, and the period at which the scrubber checks whether another is due.
+	scrubPollInterval = time.Second
+	// damagedScrubInterval replaces scrub_interval after a pass that has found damage, since it stops at a log's first.
+	damagedScrubInterval = 10 * time.Second
+	// scrubBurstSize is the number of bytes that a pass reads between two pauses.
+	scrubBurstSize = 256 << 10
+)
+
+// A scrubber reads all stored data at a limited rate, so that damage is repaired before a rebuild or a payment needs that data.
+type scrubber struct {
+	store    *storage.Store
+	settings *config.Node
+	logger   *slog.Logger
+
+	// pauseMutex is held during a pause, so that simultaneous passes share the rate.
+	pauseMutex sync.Mutex
+	byteCount  atomic.Uint64
+	// completedAt is the Unix time of the end of the latest complete pass over the store, or zero.
+	completedAt         atomic.Int64
+	damagedArchiveCount atomic.Int64
+}
+
+func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger) *scrubber {
+	return &scrubber{store: store, settings: settings, logger: logger}
+}
+
+// A verification checks one part of the node's data.
+type verification func(storefs.ReadPacer) ([]storage.Damage, error)
+
+// newTask returns a task that runs verify at the start and then at intervals.
+func (s *scrubber) newTask(name string, verify verification) *task {
+	var dueAt time.Time
+	return &task{name: name, interval: scrubPollInterval, getStall: reportNoStall, run: func(ctx context.Context) error {
+		if time.Now().Before(dueAt) {
+			return nil
+		}
+		found, err := verify(func(byteCount int) error { return s.waitForBytes(ctx, byteCount) })
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		interval := s.settings.GetScrubInterval()
+		if len(found) > 0 {
+			interval = min(interval, damagedScrubInterval)
+		}
+		dueAt = time.Now().Add(interval)
+		return nil
+	}}
+}
+
+func (s *scrubber) waitForBytes(ctx context.Context, byteCount int) error {
+	total := s.byteCount.Add(uint64(byteCount))
+	if burstCount := total/scrubBurstSize - (total-uint64(byteCount))/scrubBurstSize; burstCount > 0 {
+		s.pauseMutex.Lock()
+		defer s.pauseMutex.Unlock()
+		select {
+		case <-time.After(time.Duration(burstCount) * (scrubBurstSize * time.Second / time.Duration(s.settings.GetScrubBytesPerSecond()))):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// verifyShards leaves the report and the repair of what it finds to each shard's event loop.
+func (s *scrubber) verifyShards(pace storefs.ReadPacer) ([]storage.Damage, error) {
+	found, err := s.store.VerifyShards(pace)
+	if err == nil {
+		s.completedAt.Store(time.Now().Unix())
+	}
+	return found, err
+}
+
+func (s *scrubber) verifyArchives(pace storefs.ReadPacer) ([]storage.Damage, error) {
+	found, err := s.store.VerifyArchives(pace)
+	count := int64(len(found))
+	if (err == nil || count > s.damagedArchiveCount.Load()) && s.damagedArchiveCount.Swap(count) != count {
+		for _, damage := range found {
+			s.logger.Error("an archive is damaged; replace it with a backup or with another node's archives", "shard", damage.Shard, "error", damage.Cause)
+		}
+	}
+	return found, err
+}

@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
+	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// archivedRange is the archive of the entries after baseIndex of a log whose entry i has terms[i-1].
+type archivedRange struct {
+	baseIndex uint64
+	terms     []uint64
+}
+
+const testArchiveDirectory = "/archive"
+
+// write adds the archive to testArchiveDirectory.
+func (a archivedRange) write(t *testing.T, fileSystem vfs.FS) {
+	stored, base := memorydisk.New(), disk.LogState{BaseIndex: a.baseIndex}
+	for i, term := range a.terms {
+		stored.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: uint64(i + 1), Term: term}}}, func(err error) { storagetest.MustSucceed(t, err) })
+		if uint64(i+1) == a.baseIndex {
+			base.BaseTerm = term
+		}
+	}
+	stored.Sync()
+	_, err := Write(fileSystem, testArchiveDirectory, 0, stored.Log(), base, uint64(len(a.terms)), io.Discard)
+	storagetest.MustSucceed(t, err)
+}
+
+func TestVerifyFileFindsEveryFlippedBitAndTruncation(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	archivedRange{0, []uint64{1, 2, 2}}.write(t, fileSystem)
+	path := storagetest.ListMatches(t, fileSystem, testArchiveDirectory, ".archive")[0]
+	intact, readErr := storefs.ReadFile(fileSystem, path)
+	_, err := VerifyFile(fileSystem, path)
+	storagetest.MustSucceed(t, errors.Join(readErr, err))
+	for offset := range intact {
+		for _, damaged := range [][]byte{intact[:offset], storagetest.FlipBitAt(uint64(offset))(slices.Clone(intact))} {
+			storagetest.MustSucceed(t, storefs.WriteFile(fileSystem, path, damaged))
+			if _, err := VerifyFile(fileSystem, path); !errors.Is(err, disk.ErrCorrupt) {
+				t.Errorf("offset %d of %d bytes: error = %v, expected disk.ErrCorrupt", offset, len(damaged), err)
+			}
+		}
+	}
+}
+
+func TestArchivesOfDifferentLogsAreKeptAndNotJoined(t *testing.T) {
+	lost, recovered := []uint64{1, 2, 2, 2, 2}, []uint64{1, 2, 9, 9, 9}
+	for name, test := range map[string]struct {
+		archives             []archivedRange
+		hasV1Names, isOneLog bool
+	}{
+		"same range":               {archives: []archivedRange{{0, lost}, {0, recovered}}},
+		"overlap":                  {archives: []archivedRange{{0, lost[:4]}, {1, recovered}}},
+		"contained":                {archives: []archivedRange{{0, lost}, {2, recovered[:3]}}},
+		"recovered after lost":     {archives: []archivedRange{{0, lost[:3]}, {3, recovered}}},
+		"lost after recovered":     {archives: []archivedRange{{0, recovered[:3]}, {3, lost}}, hasV1Names: true},
+		"one log":                  {archives: []archivedRange{{0, lost[:2]}, {1, recovered[:4]}, {2, recovered}}, isOneLog: true},
+		"one log, version 1 names": {archives: []archivedRange{{0, lost[:2]}, {2, recovered}}, hasV1Names: true, isOneLog: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := vfs.NewMem()
+			for _, archive := range test.archives {
+				archive.write(t, fileSystem)
+			}
+			paths := storagetest.ListMatches(t, fileSystem, testArchiveDirectory, ".archive")
+			if len(paths) != len(test.archives) {
+				t.Fatalf("archives are %v, expected %d files", paths, len(test.archives))
+			}
+			for i := 0; i < len(paths) && test.hasV1Names; i++ {
+				v1Name := fmt.Sprintf("shard-00000-%020d-%020d.archive", test.archives[i].baseIndex+1, len(test.archives[i].terms))
+				storagetest.MustSucceed(t, fileSystem.Rename(paths[i], filepath.Join(testArchiveDirectory, v1Name)))
+			}
+			var last disk.Entry
+			var lastErr error
+			for entry, err := range ReadEntries(fileSystem, 0, 1, testArchiveDirectory) {
+				last, lastErr = entry, err
+			}
+			if test.isOneLog && (lastErr != nil || last.Index != 5) || !test.isOneLog && !strings.Contains(fmt.Sprint(lastErr), "different logs") {
+				t.Errorf("archives end at entry %d with error %v, and isOneLog is %t", last.Index, lastErr, test.isOneLog)
+			}
+		})
+	}
+}

@@ -1,0 +1,237 @@
+// Package keyindex holds the hashed keys of one shard outside the database's tree, where they would make every
+// flush overlap all others and cause most compactions (journal/hashed-keys.md).
+//
+// A batch stores all its hashed records as one journal value in the database, so they are as atomic and
+// as durable as its other writes. They also enter a keyBuffer. A full buffer is merged with the newest
+// runs into a new run. Once that file is synced, one batch replaces the shard's list of runs and
+// deletes the buffer's journal values. Every version of the database thus leads to all its keys.
+package keyindex
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/lib/prefetch"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// An Index holds the hashed keys of one shard.
+type Index struct {
+	directory runDirectory
+	view      atomic.Pointer[View]
+	// mutex is held to replace view, and to become a reader of its runs. It guards isMerging.
+	mutex     sync.Mutex
+	isMerging bool
+	// nextSerial numbers the journal values. Only the pending commit uses it.
+	nextSerial uint64
+}
+
+// The bounds of the range of all hashed keys.
+var (
+	StartKey = []byte{disk.FirstHashedPrefix}
+	EndKey   = []byte{disk.LastHashedPrefix + 1}
+)
+
+// A Budget bounds what the indexes of all shards use.
+type Budget struct {
+	// bufferCapacity is the number of records in a keyBuffer.
+	bufferCapacity int
+	freeFilterSize atomic.Int64
+	// mergeFiles bounds the files that the merges have open to maxMergeFiles.
+	mergeFiles    *semaphore.Weighted
+	maxMergeFiles int64
+	pacer         storefs.WritePacer
+}
+
+// NewBudget takes the bytes of one buffer and of all filters.
+func NewBudget(bufferSize int, filterSize, maxMergeFiles int64) *Budget {
+	budget := &Budget{
+		bufferCapacity: bufferSize / RecordSize, mergeFiles: semaphore.NewWeighted(maxMergeFiles), maxMergeFiles: maxMergeFiles,
+		pacer: storefs.NewWritePacer(maxMergeFiles),
+	}
+	budget.freeFilterSize.Store(filterSize)
+	return budget
+}
+
+// New returns an empty index whose runs belong in directory.
+func New(fileSystem vfs.FS, directory string, budget *Budget) *Index {
+	x := &Index{directory: runDirectory{Budget: budget, fileSystem: fileSystem, path: directory}}
+	x.view.Store(new(View))
+	return x
+}
+
+// Close returns the index's filters to the budget. No merge may be running.
+func (x *Index) Close() {
+	for _, r := range x.view.Load().runs {
+		x.directory.freeFilterSize.Add(r.FilterSize)
+	}
+}
+
+// GetNextSerial returns the serial number of the journal value for the next AddRecords.
+func (x *Index) GetNextSerial() uint64 { return x.nextSerial }
+
+// MayContain is disk.State.MayContain.
+func (x *Index) MayContain(key []byte) bool {
+	return len(key) == disk.HashedKeySize && x.view.Load().MayContain(DecodeKey(key))
+}
+
+// A View is an immutable version of an Index. Its buffers and runs are ordered oldest first.
+type View struct {
+	buffers []keyBuffer
+	runs    []filteredRun
+	// These usually back the slices, which saves a lookup a dependent cache miss.
+	bufferArray [1]keyBuffer
+	runArray    [6]filteredRun
+}
+
+// A filteredRun is a run with its filter, which is empty until it has been loaded.
+type filteredRun struct {
+	filter Filter
+	*run
+}
+
+// updateView replaces the view by a copy that change has modified.
+func (x *Index) updateView(change func(*View)) {
+	next := new(View)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	current := x.view.Load()
+	next.buffers, next.runs = append(next.bufferArray[:0], current.buffers...), append(next.runArray[:0], current.runs...)
+	change(next)
+	x.view.Store(next)
+}
+
+// AcquireView returns a view whose files remain until the caller calls its Release.
+func (x *Index) AcquireView() *View {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	view := x.view.Load()
+	for _, r := range view.runs {
+		r.readerCount.Add(1)
+	}
+	return view
+}
+
+// Release ends the use of an acquired view.
+func (v *View) Release() {
+	for _, r := range v.runs {
+		r.readerCount.Add(-1)
+	}
+}
+
+// AddRecords makes the records of the journal value nextSerial visible. Calls must not overlap. A merge
+// never takes the newest buffer, so that one is filled without the mutex.
+func (x *Index) AddRecords(records []Record) {
+	var buffer keyBuffer
+	if buffers := x.view.Load().buffers; len(buffers) > 0 {
+		buffer = buffers[len(buffers)-1]
+	}
+	isNew := len(buffer.records)+len(records) > cap(buffer.records)
+	if isNew {
+		buffer = newKeyBuffer(max(x.directory.bufferCapacity, len(records)), x.nextSerial)
+	}
+	buffer.addRecords(records)
+	x.nextSerial++
+	buffer.endSerial = x.nextSerial
+	x.updateView(func(v *View) {
+		if !isNew {
+			v.buffers = v.buffers[:len(v.buffers)-1]
+		}
+		v.buffers = append(v.buffers, buffer)
+	})
+}
+
+// Prefetch is disk.State.Prefetch.
+func (x *Index) Prefetch(key []byte) {
+	if len(key) != disk.HashedKeySize {
+		return
+	}
+	view, record := x.view.Load(), DecodeKey(key)
+	prefetch.Value(view)
+	for i := range view.buffers {
+		view.buffers[i].prefetchSlot(record)
+	}
+	for i := range view.runs {
+		prefetch.Value(view.runs[i].filter.locateBlock(record.GetHash()))
+	}
+}
+
+// Get takes no lock and reads no file if the filters exclude key.
+func (x *Index) Get(key []byte) ([]byte, bool, error) {
+	if len(key) != disk.HashedKeySize || !x.view.Load().MayContain(DecodeKey(key)) {
+		return nil, false, nil
+	}
+	view := x.AcquireView()
+	defer view.Release()
+	return view.Get(key)
+}
+
+func (v *View) MayContain(key Record) bool {
+	for i := range v.runs {
+		if v.runs[i].filter.MayContain(key.GetHash()) {
+			return true
+		}
+	}
+	_, found := v.findBuffered(key)
+	return found
+}
+
+func (v *View) findBuffered(key Record) (record Record, found bool) {
+	for i := 0; i < len(v.buffers) && !found; i++ {
+		record, found = v.buffers[i].findRecord(key)
+	}
+	return record, found
+}
+
+// Get requires an acquired view.
+func (v *View) Get(encodedKey []byte) (value []byte, found bool, err error) {
+	if len(encodedKey) != disk.HashedKeySize {
+		return nil, false, nil
+	}
+	key := DecodeKey(encodedKey)
+	record, found := v.findBuffered(key)
+	for _, r := range slices.Backward(v.runs) {
+		if !found && err == nil && r.filter.MayContain(key.GetHash()) {
+			record, found, err = r.findRecord(key)
+		}
+	}
+	if found {
+		_, value = record.splitFields(new([RecordSize]byte))
+	}
+	return value, found, err
+}
+
+// Scan visits the keys of an acquired view in order. It skips most of those below lower.
+func (v *View) Scan(lower []byte, descending bool, visit func(key, value []byte) bool) error {
+	var buffer [RecordSize]byte
+	return mergeRecords(v.buffers, v.runs, lower, descending, func(record Record) bool {
+		return visit(record.splitFields(&buffer))
+	})
+}
+
+// mergeRecords visits the records of buffers and runs in order, until visit returns false. It skips the
+// pages whose keys are all below lower.
+func mergeRecords(buffers []keyBuffer, runs []filteredRun, lower []byte, descending bool, visit func(Record) bool) error {
+	var sources []recordSource
+	for i := range buffers {
+		sources = append(sources, buffers[i].newSource(descending))
+	}
+	for _, r := range runs {
+		file, err := r.openFile()
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		firstPage, err := r.findFirstPage(file, lower)
+		if err != nil {
+			return err
+		}
+		sources = append(sources, r.newSource(file, firstPage, descending))
+	}
+	return mergeSources(sources, descending, visit)
+}

@@ -1,0 +1,117 @@
+package keyindex
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+const RecordSize = disk.HashedKeySize + 1 + disk.MaxHashedValueSize
+
+// A Record holds a hashed key, the length of its value, and the value padded with zeros. Its words
+// are big-endian, so they compare as the key does.
+type Record struct{ high, middle, low uint64 }
+
+// NewRecord returns an error unless disk.IsValidRecord holds.
+func NewRecord(key, value []byte) (Record, error) {
+	if !disk.IsValidRecord(key, value) {
+		return Record{}, fmt.Errorf("hashed key has %d bytes and a value of %d, expected %d and at most %d",
+			len(key), len(value), disk.HashedKeySize, disk.MaxHashedValueSize)
+	}
+	record := DecodeKey(key)
+	record.low |= uint64(len(value)) << 48
+	for i, digit := range value {
+		record.low |= uint64(digit) << (40 - 8*i)
+	}
+	return record, nil
+}
+
+// DecodeKey returns a record with an empty value. key must have disk.HashedKeySize bytes.
+func DecodeKey(key []byte) Record {
+	return Record{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:]), uint64(key[16]) << 56}
+}
+
+// Append appends the stored form of r to data.
+func (r Record) Append(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.high), r.middle), r.low)
+}
+
+// decodeRecords appends the records that data holds to records.
+func decodeRecords(records []Record, data []byte) []Record {
+	for ; len(data) >= RecordSize; data = data[RecordSize:] {
+		records = append(records, Record{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])})
+	}
+	return records
+}
+
+// splitFields returns the key and the value as slices of buffer.
+func (r Record) splitFields(buffer *[RecordSize]byte) (key, value []byte) {
+	r.Append(buffer[:0])
+	return buffer[:disk.HashedKeySize], buffer[disk.HashedKeySize+1:][:buffer[disk.HashedKeySize]]
+}
+
+// GetHash returns the first 64 bits of the key after its prefix.
+func (r Record) GetHash() uint64 { return r.high<<8 | r.middle>>56 }
+
+// getPosition maps the hashed keys, in order, evenly onto all 64-bit integers.
+func (r Record) getPosition() uint64 {
+	position, _ := bits.Div64(r.high>>56-disk.FirstHashedPrefix, r.GetHash(), disk.LastHashedPrefix-disk.FirstHashedPrefix+1)
+	return position
+}
+
+func compareKeys(a, b Record) int {
+	if a.high != b.high {
+		return cmp.Compare(a.high, b.high)
+	}
+	return cmp.Or(cmp.Compare(a.middle, b.middle), cmp.Compare(a.low>>56, b.low>>56))
+}
+
+// A recordSource returns the next records of a sorted sequence, or none at its end. They are valid until
+// its next call.
+type recordSource func() ([]Record, error)
+
+// mergeSources visits each distinct key of sources, which all ascend or all descend, in that order
+// until visit returns false.
+func mergeSources(sources []recordSource, descending bool, visit func(Record) bool) error {
+	type cursor struct {
+		source  recordSource
+		records []Record
+	}
+	// cursors is sorted by the cursors' first records.
+	var cursors []*cursor
+	// placeFirst restores that order after the first cursor has advanced, or drops it at its end.
+	placeFirst := func() (err error) {
+		first := cursors[0]
+		if len(first.records) == 0 {
+			if first.records, err = first.source(); len(first.records) == 0 {
+				cursors = cursors[1:]
+				return err
+			}
+		}
+		for i := 1; i < len(cursors) && compareKeys(cursors[i].records[0], first.records[0]) < 0 != descending; i++ {
+			cursors[i-1], cursors[i] = cursors[i], first
+		}
+		return nil
+	}
+	for _, source := range sources {
+		cursors = slices.Insert(cursors, 0, &cursor{source: source})
+		if err := placeFirst(); err != nil {
+			return err
+		}
+	}
+	for previous := (Record{}); len(cursors) > 0; {
+		record := cursors[0].records[0]
+		if compareKeys(record, previous) != 0 && !visit(record) {
+			return nil
+		}
+		previous, cursors[0].records = record, cursors[0].records[1:]
+		if err := placeFirst(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/archive"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
+)
+
+// The values of Damage.Part.
+const (
+	PartLog     = "log"
+	PartState   = "state"
+	PartArchive = "archive"
+)
+
+// Damage describes a damaged part of one shard's data.
+type Damage struct {
+	Shard cluster.Shard
+	Part  string
+	Cause error
+}
+
+// VerifyShards checks every checksum of the logs and states, and rewrites the catalog. It returns their damage, which
+// their GetDamage methods then report too. An error means that the check did not finish.
+func (s *Store) VerifyShards(pace storefs.ReadPacer) (found []Damage, err error) {
+	var logs []*wal.Log
+	var shards []cluster.Shard
+	for _, shard := range s.ListShards() {
+		opened, err := s.getShard(shard)
+		if err == nil {
+			err = opened.state.Verify(pace)
+		}
+		if errors.Is(err, disk.ErrClosed) { // The shard has left, or has new files.
+			continue
+		} else if err != nil {
+			return found, err
+		}
+		if cause := opened.state.GetDamage(); cause != nil {
+			found = append(found, Damage{shard, PartState, cause})
+		}
+		logs, shards = append(logs, opened.log), append(shards, shard)
+	}
+	err = s.logs.VerifyLogs(logs, pace)
+	for i, log := range logs {
+		if cause := log.GetDamage(); cause != nil {
+			found = append(found, Damage{shards[i], PartLog, cause})
+		}
+	}
+	return found, cmp.Or(err, s.runExclusive(s.logs.SaveCatalog))
+}
+
+// VerifyArchives is VerifyShards for the archives in Options.ArchiveDirectories.
+func (s *Store) VerifyArchives(pace storefs.ReadPacer) (found []Damage, err error) {
+	for _, directory := range s.options.ArchiveDirectories {
+		damaged, directoryErr := s.verifyArchiveDirectory(directory, pace)
+		found, err = append(found, damaged...), errors.Join(err, directoryErr)
+	}
+	return found, err
+}
+
+func (s *Store) verifyArchiveDirectory(directory string, pace storefs.ReadPacer) (found []Damage, err error) {
+	names, err := storefs.ListDirectory(s.fileSystem, directory)
+	for _, name := range names {
+		switch shard, err := archive.VerifyFile(storefs.PaceReads(s.fileSystem, pace), filepath.Join(directory, name)); {
+		case errors.Is(err, fs.ErrNotExist): // The operator may move archives elsewhere at any time.
+		case errors.Is(err, disk.ErrCorrupt):
+			found = append(found, Damage{shard, PartArchive, err})
+		case err != nil:
+			return found, err
+		}
+	}
+	return found, err
+}

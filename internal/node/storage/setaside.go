@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+func (s *Store) setAside(cause error) error {
+	target := s.formatSetAsidePath("store")
+	if err := s.fileSystem.Rename(s.directory, target); err != nil {
+		return err
+	}
+	s.options.Logger.Error("set the data aside; starting with an empty store", "directory", target, "error", cause)
+	return storefs.SyncDirectory(s.fileSystem, s.options.DataDir)
+}
+
+func (s *Store) formatSetAsidePath(subject string) string {
+	timestamp := time.Now().UTC().Format("20060102T150405.000000000Z")
+	return filepath.Join(s.options.DataDir, "set-aside-"+subject+"-"+timestamp)
+}
+
+// SetAsideShard is DeleteShard, except that it first keeps a store with only this shard in a "set-aside"
+// directory in DataDir. That consists of hard links, so it takes space only as the store changes,
+// and it must be copied elsewhere before it is opened.
+func (s *Store) SetAsideShard(shard cluster.Shard) error {
+	return s.runExclusive(func() error { return s.setAsideShard(shard) })
+}
+
+func (s *Store) setAsideShard(shard cluster.Shard) error {
+	if s.shards[shard] == nil {
+		return nil
+	}
+	directory, err := s.closeAndCopyShard(shard)
+	if err != nil {
+		return err
+	}
+	s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
+	return s.deleteShard(shard)
+}
+
+// closeAndCopyShard closes the shard's state, and returns the directory of the copy.
+func (s *Store) closeAndCopyShard(shard cluster.Shard) (string, error) {
+	opened, directory := s.shards[shard], s.formatSetAsidePath(fmt.Sprintf("shard-%d", shard))
+	source, target := locateState(s.directory, shard, opened.log.Generation), locateState(directory, shard, opened.log.Generation)
+	err := opened.state.Close()
+	if err == nil {
+		err = errors.Join(storefs.LinkTree(s.fileSystem, source.Directory, target.Directory), opened.log.CopyFiles(filepath.Join(directory, logDirectoryName)))
+	}
+	if err != nil {
+		return "", fmt.Errorf("set shard %d aside in %s: %w", shard, directory, err)
+	}
+	return directory, nil
+}
+
+// copyStore keeps a copy of the stored files, before the group commit has started. Only a complete copy gets the name directory.
+func (s *Store) copyStore(directory string) error {
+	temporary := filepath.Join(s.directory, incomingDirectoryName)
+	err := s.logs.CopyFiles(filepath.Join(temporary, logDirectoryName))
+	for _, name := range []string{statesDirectoryName, sharedStateDirectoryName, sharedRunDirectoryName} {
+		err = errors.Join(err, storefs.LinkTree(s.fileSystem, filepath.Join(s.directory, name), filepath.Join(temporary, name)))
+	}
+	if err != nil {
+		return err
+	}
+	return s.moveDirectory(temporary, directory)
+}
+
+// moveDirectory durably renames source.
+func (s *Store) moveDirectory(source, target string) error {
+	if err := s.fileSystem.Rename(source, target); err != nil {
+		return err
+	}
+	return errors.Join(storefs.SyncDirectory(s.fileSystem, filepath.Dir(target)), storefs.SyncDirectory(s.fileSystem, filepath.Dir(source)))
+}

@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/statedb"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
+)
+
+// A stagedState is a state in the incoming directory, which the next Open removes. It implements disk.StagedState.
+type stagedState struct {
+	*statedb.State
+	store      *Store
+	shard      cluster.Shard
+	generation wal.Generation
+	directory  string
+}
+
+// StageState returns an empty state that can replace the shard's.
+func (s *Store) StageState(shard cluster.Shard) (disk.StagedState, error) {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	return s.stageGeneration(shard, opened.log.Generation)
+}
+
+func (s *Store) stageGeneration(shard cluster.Shard, g wal.Generation) (*stagedState, error) {
+	staged := &stagedState{store: s, shard: shard, generation: g}
+	return staged, s.runExclusive(func() (err error) {
+		staged.directory = filepath.Join(s.directory, incomingDirectoryName, fmt.Sprint(s.allocateGeneration()))
+		staged.State, err = s.engine.Create(statedb.Location{Directory: staged.directory, Generation: uint32(g)})
+		return err
+	})
+}
+
+// Commit leaves the shard without a state if a crash interrupts it. That is damage, and is repaired again.
+func (t *stagedState) Commit(appliedIndex uint64) error {
+	defer t.Abort()
+	if err := t.complete(appliedIndex); err != nil {
+		return err
+	}
+	s := t.store
+	return s.runExclusive(func() error {
+		stored, err := s.logs.NewLog(t.generation).Load()
+		//guard:reject I8 TestStagedStateMustContinueWithTheLog only=BaseIndex
+		if err != nil || appliedIndex < stored.BaseIndex || appliedIndex > stored.LastIndex {
+			return fmt.Errorf("%w: the log of shard %d does not continue after index %d", disk.ErrOutOfRange, t.shard, appliedIndex)
+		}
+		current, kept := locateState(s.directory, t.shard, t.generation).Directory, s.formatSetAsidePath(fmt.Sprintf("state-%d", t.shard))
+		if err := s.shards[t.shard].state.Close(); err != nil {
+			return err
+		}
+		if err := s.moveDirectory(current, kept); err == nil {
+			s.options.Logger.Warn("set a damaged state aside", "shard", t.shard, "directory", kept)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		state, err := t.publish(stored.BaseIndex)
+		if err == nil {
+			s.registerShard(t.shard, t.generation, state)
+		}
+		return err
+	})
+}
+
+// complete closes the state, which needs no entry up to baseIndex.
+func (t *stagedState) complete(baseIndex uint64) error {
+	return errors.Join(t.PinBaseIndex(baseIndex), t.Close())
+}
+
+// publish moves the completed state to the directory of its generation, and opens it there.
+func (t *stagedState) publish(baseIndex uint64) (*statedb.State, error) {
+	s, location := t.store, locateState(t.store.directory, t.shard, t.generation)
+	if err := cmp.Or(storefs.CreateDirectory(s.fileSystem, filepath.Dir(location.Directory)), s.moveDirectory(t.directory, location.Directory)); err != nil {
+		return nil, err
+	}
+	return s.engine.Open(location, baseIndex)
+}
+
+func (t *stagedState) Abort() {
+	if t.Close() == nil {
+		_ = t.store.fileSystem.RemoveAll(t.directory)
+	}
+}

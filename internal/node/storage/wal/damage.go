@@ -1,0 +1,90 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// verificationReadSize bounds the entries that one read of a verification holds in memory.
+const verificationReadSize = 1 << 20
+
+// entryDamage describes an entry that could not be read.
+type entryDamage struct {
+	index uint64
+	cause error
+}
+
+// GetDamage implements disk.Log.
+func (l *Log) GetDamage() error {
+	if damage := l.damage.Load(); damage != nil {
+		return damage.cause
+	}
+	return nil
+}
+
+// VerifyLogs reads the entries that logs hold now, each log up to its first damage, which Log.GetDamage then returns.
+// It proceeds by segments, so that each is read from the disk once and not once for each log.
+func (l *Store) VerifyLogs(logs []*Log, pace storefs.ReadPacer) error {
+	nextIndexes := make([]uint64, len(logs))
+	for _, endPosition := range slices.Concat(l.getSegmentStarts(), []uint64{l.CloneCatalog().EndPosition}) {
+		for i, log := range logs {
+			for isDone := false; !isDone && log.GetDamage() == nil; {
+				entries, err := log.readBefore(nextIndexes[i], endPosition)
+				if errors.Is(err, disk.ErrOutOfRange) { // The log's range has just changed.
+					continue
+				}
+				byteCount := 0
+				for _, entry := range entries {
+					nextIndexes[i], byteCount = entry.Index+1, byteCount+recordHeaderSize+positionSize+len(entry.Data)
+				}
+				if isDone = len(entries) == 0; !isDone {
+					err = pace(byteCount)
+				}
+				if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrClosed) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// readBefore returns some entries from low on, or none if the log has no such entry before endPosition.
+func (l *Log) readBefore(low, endPosition uint64) ([]disk.Entry, error) {
+	state, err := l.Load()
+	if low = max(low, state.BaseIndex+1); err != nil || low > state.LastIndex {
+		return nil, err
+	}
+	// The read of the first entry repeats any error of the index file, and detects a position that damage has raised.
+	positions, _ := l.logs.findPositions(l.Generation, low, state.LastIndex+1)
+	count, _ := slices.BinarySearch(positions, endPosition)
+	entries, err := l.TryEntries(low, low+uint64(max(count, 1)), verificationReadSize)
+	return entries[:min(count, len(entries))], err
+}
+
+// FindBaseAfterDamage returns the base with which the log would not hold the entry of GetDamage.
+// Only committed entries can be dropped: those up to appliedIndex or the stored commit index. The log then still ends at the
+// same index and term, so its replica may vote. If there is no such base, isFound is false. No append may be in progress.
+func (l *Log) FindBaseAfterDamage(appliedIndex uint64) (index, term uint64, isFound bool, err error) {
+	damage, log := l.damage.Load(), l.logs.CloneCatalog().Logs[l.Generation]
+	if damage == nil || log.CheckRange(damage.index, damage.index+1) != nil {
+		return log.BaseIndex, log.BaseTerm, true, nil
+	}
+	if _, err := l.readRange(damage.index, damage.index+1, 0); !errors.Is(err, disk.ErrCorrupt) {
+		return log.BaseIndex, log.BaseTerm, true, err
+	}
+	commitIndex := min(max(log.GetCommitIndex(), appliedIndex), log.LastIndex)
+	for index := damage.index + 1; index <= commitIndex; index++ {
+		if entries, err := l.readRange(index, index+1, 0); err == nil {
+			return index, entries[0].Term, true, nil
+		} else if !errors.Is(err, disk.ErrCorrupt) {
+			return 0, 0, false, err
+		}
+	}
+	//guard:require I8 storage.TestDamagedUncommittedEntryCostsOnlyItsReplica only=commitIndex
+	isFound = commitIndex == log.LastIndex && log.LastTerm != 0
+	return log.LastIndex, log.LastTerm, isFound, nil
+}

@@ -1,0 +1,155 @@
+package wal
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+const (
+	// A record starts with the size and the checksum of its payload.
+	recordHeaderSize = 8
+	maxRecordSize    = 1 << 30
+)
+
+// RecordKind says what a Record changes.
+type RecordKind uint8
+
+const (
+	// RecordAppend applies Write to the generation's log.
+	RecordAppend RecordKind = iota + 1
+	// RecordCreate makes the generation the shard's current one, with the given base and with the
+	// hard state and the metadata of Write. It deletes the shard's previous generation.
+	RecordCreate
+	// RecordDelete deletes the generation.
+	RecordDelete
+	// RecordMoveBase drops the generation's entries up to BaseIndex.
+	RecordMoveBase
+	// RecordPrepare creates the generation's log with the given base, for appends that precede its RecordCreate.
+	// Without that record, the next Open drops the log.
+	RecordPrepare
+)
+
+// A Record is one atomic change to the logs of a store.
+type Record struct {
+	Kind                RecordKind
+	Generation          Generation
+	Shard               cluster.Shard
+	BaseIndex, BaseTerm uint64
+	Write               disk.LogWrite
+}
+
+// computeRecordChecksum includes the position, so that a valid record is invalid anywhere else.
+func computeRecordChecksum(payload []byte, position uint64) uint32 {
+	return storefs.UpdateChecksum(uint32(position), payload)
+}
+
+// AppendRecord appends the encoding of r, which will be stored at position, to buffer.
+func AppendRecord(buffer []byte, r *Record, position uint64) []byte {
+	start := len(buffer)
+	var firstIndex, metadataTag uint64
+	if len(r.Write.Entries) > 0 {
+		firstIndex = r.Write.Entries[0].Index
+	}
+	if r.Write.Metadata != nil {
+		metadataTag = 1 + uint64(len(r.Write.Metadata))
+	}
+	buffer = append(buffer, make([]byte, recordHeaderSize)...)
+	for _, field := range [...]uint64{
+		uint64(r.Kind), uint64(r.Generation), uint64(r.Shard), r.BaseIndex, r.BaseTerm,
+		r.Write.HardState.Term, r.Write.HardState.Vote, r.Write.HardState.Commit, firstIndex, metadataTag,
+	} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	buffer = append(buffer, r.Write.Metadata...)
+	for i := range r.Write.Entries {
+		entry := &r.Write.Entries[i]
+		buffer = binary.AppendUvarint(buffer, entry.Term)
+		buffer = binary.AppendUvarint(buffer, uint64(entry.Type))
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(entry.Data))), entry.Data...)
+	}
+	payload := buffer[start+recordHeaderSize:]
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(payload)))
+	binary.BigEndian.PutUint32(buffer[start+4:], computeRecordChecksum(payload, position))
+	return buffer
+}
+
+// boundRecordSize returns an upper bound of the encoded size of a record that holds write.
+func boundRecordSize(write *disk.LogWrite) int {
+	size := recordHeaderSize + 10*binary.MaxVarintLen64 + len(write.Metadata)
+	for i := range write.Entries {
+		size += 3*binary.MaxVarintLen64 + len(write.Entries[i].Data)
+	}
+	return size
+}
+
+// decodeRecordSize returns the size, with the header, of the record that starts with header.
+func decodeRecordSize(header []byte) int {
+	return recordHeaderSize + int(binary.BigEndian.Uint32(header))
+}
+
+// decodeRecord decodes the record at the start of data, which was read from position. The record
+// aliases data. The size is 0 if data does not start with a complete and valid record.
+func decodeRecord(data []byte, position uint64) (r Record, size int) {
+	if len(data) < recordHeaderSize || len(data) < decodeRecordSize(data) {
+		return Record{}, 0
+	}
+	size = decodeRecordSize(data)
+	d := payloadDecoder{rest: data[recordHeaderSize:size]}
+	if computeRecordChecksum(d.rest, position) != binary.BigEndian.Uint32(data[4:]) {
+		return Record{}, 0
+	}
+	r.Kind = RecordKind(d.readInteger(math.MaxUint8))
+	r.Generation = Generation(d.readInteger(math.MaxUint32))
+	r.Shard = cluster.Shard(d.readInteger(math.MaxUint16))
+	var index uint64
+	for _, field := range [...]*uint64{
+		&r.BaseIndex, &r.BaseTerm, &r.Write.HardState.Term, &r.Write.HardState.Vote, &r.Write.HardState.Commit, &index,
+	} {
+		*field = d.readInteger(math.MaxUint64)
+	}
+	if metadataTag := d.readInteger(maxRecordSize); metadataTag > 0 {
+		r.Write.Metadata = d.readBytes(metadataTag - 1)
+	}
+	for ; len(d.rest) > 0; index++ {
+		r.Write.Entries = append(r.Write.Entries, disk.Entry{
+			Index: index,
+			Term:  d.readInteger(math.MaxUint64),
+			Type:  uint8(d.readInteger(math.MaxUint8)),
+			Data:  d.readBytes(d.readInteger(maxRecordSize)),
+		})
+	}
+	if d.hasFailed {
+		return Record{}, 0
+	}
+	return r, size
+}
+
+// A payloadDecoder consumes a payload. After a fault it is empty and returns zeros.
+type payloadDecoder struct {
+	rest      []byte
+	hasFailed bool
+}
+
+func (d *payloadDecoder) readInteger(limit uint64) uint64 {
+	value, size := binary.Uvarint(d.rest)
+	if size <= 0 || value > limit {
+		d.rest, d.hasFailed = nil, true
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return value
+}
+
+func (d *payloadDecoder) readBytes(length uint64) []byte {
+	if length > uint64(len(d.rest)) {
+		d.rest, d.hasFailed = nil, true
+		return nil
+	}
+	data := d.rest[:length:length]
+	d.rest = d.rest[length:]
+	return data
+}

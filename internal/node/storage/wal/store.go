@@ -1,0 +1,244 @@
+// Package wal keeps the Raft logs of all shards of one node.
+//
+// The logs share append-only segment files and one group commit. After each sync, the end of the
+// log is mirrored in an anchor file outside the data directory, which reveals a rolled-back disk.
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+// The files of the log directory.
+const (
+	// catalogFileName holds a checksum and a catalog in JSON.
+	catalogFileName = "catalog"
+	// catalogCopyName is written after it, with the same content, because all logs depend on the catalog.
+	catalogCopyName = "catalog.copy"
+	// A segment holds records of all shards. It is named after its first position and ends where the
+	// next one starts; any bytes after that are zeros or the remains of an interrupted write.
+	segmentSuffix = ".segment"
+	// An index file is named after its generation and holds one record position for each entry.
+	indexSuffix  = ".index"
+	positionSize = 8
+)
+
+// ErrLostRecords reports damage that may have cost any log its last records.
+var ErrLostRecords = errors.New("log records are missing")
+
+// A Store holds the logs of all shards in append-only segments. No record is ever moved,
+// and nothing that the state database does can stall an append.
+type Store struct {
+	fileSystem vfs.FS
+	directory  string
+	sizes      Sizes
+	// committer is set by Start.
+	*committer
+	failure *storefs.FailureLatch
+
+	// mutex guards Catalog and segmentStarts. It is never held during I/O. Other packages use Catalog only before Start.
+	mutex         sync.Mutex
+	Catalog       *Catalog
+	segmentStarts []uint64
+
+	// saveMutex is held while the catalog and the index files are written and files are removed.
+	saveMutex sync.Mutex
+}
+
+// Sizes holds the sizes, in bytes, that tests shrink.
+type Sizes struct {
+	Segment uint64
+	// Padding is how far a small append extends a segment beyond its records.
+	Padding int
+}
+
+// NewStore returns the logs in directory. The caller calls Create or Load, and then Start.
+func NewStore(fileSystem vfs.FS, directory string, sizes Sizes, failure *storefs.FailureLatch) *Store {
+	return &Store{fileSystem: fileSystem, directory: directory, sizes: sizes, failure: failure}
+}
+
+func (l *Store) formatPath(number uint64, suffix string) string {
+	return filepath.Join(l.directory, fmt.Sprintf("%020d%s", number, suffix))
+}
+
+// listFiles returns the numbers of the files that have the suffix, in ascending order.
+func (l *Store) listFiles(suffix string) ([]uint64, error) {
+	names, err := l.fileSystem.List(l.directory)
+	var numbers []uint64
+	for _, name := range names {
+		digits, hasSuffix := strings.CutSuffix(name, suffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// Create writes the catalog of an empty store.
+func (l *Store) Create(clusterID cluster.ID) error {
+	l.segmentStarts = nil
+	l.Catalog = &Catalog{Version: FormatVersion, ClusterID: clusterID, Logs: map[Generation]*CatalogLog{}}
+	_, _ = rand.Read(l.Catalog.StoreID[:]) // it never fails
+	if err := storefs.CreateDirectory(l.fileSystem, l.directory); err != nil {
+		return err
+	}
+	return l.writeCatalogFile(l.Catalog)
+}
+
+// Load reads the catalog file and replays the records after it. It writes nothing.
+func (l *Store) Load() (err error) {
+	if l.Catalog, err = l.readCatalogFile(catalogFileName); errors.Is(err, disk.ErrCorrupt) {
+		l.Catalog, err = l.readCatalogFile(catalogCopyName)
+	}
+	if err != nil {
+		return err
+	}
+	if l.segmentStarts, err = l.listFiles(segmentSuffix); err != nil {
+		return err
+	}
+	firstSegment := findSegment(l.segmentStarts, l.Catalog.EndPosition)
+	if firstSegment < 0 && (l.Catalog.EndPosition > 0 || len(l.segmentStarts) > 0) {
+		return storefs.NewCorruptionError("no segment in %s holds position %d", l.directory, l.Catalog.EndPosition)
+	}
+	for i := max(firstSegment, 0); i < len(l.segmentStarts); i++ {
+		if start := l.segmentStarts[i]; i > firstSegment && start != l.Catalog.EndPosition {
+			return storefs.NewCorruptionError("%w: those in %s end at position %d, but the next segment starts at %d", ErrLostRecords, l.directory, l.Catalog.EndPosition, start)
+		}
+		if err := l.replaySegment(l.segmentStarts[i]); err != nil {
+			return err
+		}
+	}
+	maps.DeleteFunc(l.Catalog.Logs, func(_ Generation, log *CatalogLog) bool { return log.IsPrepared })
+	return nil
+}
+
+// findSegment returns the index of the last start that is at most position, or -1.
+func findSegment(starts []uint64, position uint64) int {
+	index, _ := slices.BinarySearch(starts, position+1)
+	return index - 1
+}
+
+func (l *Store) readCatalogFile(name string) (*Catalog, error) {
+	path := filepath.Join(l.directory, name)
+	data, err := storefs.ReadFile(l.fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, storefs.NewCorruptionError("%w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if len(data) < crc32.Size || storefs.ComputeChecksum(data[crc32.Size:]) != binary.BigEndian.Uint32(data) {
+		return nil, storefs.NewCorruptionError("%s fails its checksum", path)
+	}
+	var loaded Catalog
+	if err := json.Unmarshal(data[crc32.Size:], &loaded); err != nil || loaded.Version < 1 || loaded.Version > FormatVersion {
+		return nil, errors.Join(fmt.Errorf("%s has format version %d, expected %d", path, loaded.Version, FormatVersion), err)
+	}
+	for _, log := range loaded.Logs {
+		log.staged = log.LogState
+	}
+	return &loaded, nil
+}
+
+// replaySegment applies the segment's records from the catalog's end to the first invalid one.
+// Whether that is an interrupted write or damage shows in the next segment's start, or in the anchor.
+func (l *Store) replaySegment(start uint64) error {
+	path := l.formatPath(start, segmentSuffix)
+	data, err := storefs.ReadFile(l.fileSystem, path)
+	if err != nil {
+		return err
+	}
+	c := l.Catalog
+	if uint64(len(data)) < c.EndPosition-start {
+		return storefs.NewCorruptionError("%w: %s has %d bytes, expected at least %d", ErrLostRecords, path, len(data), c.EndPosition-start)
+	}
+	for {
+		replayed, size := decodeRecord(data[c.EndPosition-start:], c.EndPosition)
+		if size == 0 {
+			return nil
+		}
+		if err := c.stage(&replayed); err != nil {
+			return storefs.NewCorruptionError("record at position %d of %s: %w", c.EndPosition, path, err)
+		}
+		c.apply(&replayed, c.EndPosition)
+		c.EndPosition += uint64(size)
+	}
+}
+
+// SyncTail makes the replayed records after syncedPosition durable. It writes them again, because
+// after a failed sync Linux keeps them in the page cache but no longer tries to write them.
+func (l *Store) SyncTail(syncedPosition uint64) error {
+	if len(l.segmentStarts) == 0 {
+		return nil
+	}
+	start := l.segmentStarts[len(l.segmentStarts)-1]
+	position := max(syncedPosition, start)
+	if position == l.Catalog.EndPosition {
+		return nil
+	}
+	file, err := l.fileSystem.OpenReadWrite(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	tail := make([]byte, l.Catalog.EndPosition-position)
+	size, err := file.ReadAt(tail, int64(position-start))
+	if err == nil || errors.Is(err, io.EOF) { // ReplayPastDamage accepts a truncated segment.
+		_, err = file.WriteAt(tail[:size], int64(position-start))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// createSegment starts a segment at the catalog's end. It replaces one that holds no valid record.
+func (l *Store) createSegment() (vfs.File, error) {
+	start := l.Catalog.EndPosition
+	file, err := l.fileSystem.Create(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := storefs.SyncDirectory(l.fileSystem, l.directory); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.Contains(l.segmentStarts, start) {
+		l.segmentStarts = append(l.segmentStarts, start)
+	}
+	return file, nil
+}
+
+// CloneCatalog returns the catalog of the durable records.
+func (l *Store) CloneCatalog() *Catalog {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.Catalog.clone()
+}
+
+// CheckCreated reports whether there is a catalog or a segment. A process that is killed in create leaves neither.
+func (l *Store) CheckCreated() (bool, error) {
+	starts, err := l.listFiles(segmentSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil || len(starts) > 0 {
+		return len(starts) > 0, err
+	}
+	return storefs.CheckExists(l.fileSystem, filepath.Join(l.directory, catalogFileName))
+}

@@ -1,0 +1,162 @@
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+// flipMiddleBit damages, in place, the largest file that matches pattern.
+func (f *fixture) flipMiddleBit(pattern string) string {
+	path := slices.MaxFunc(must(filepath.Glob(pattern)), func(a, b string) int { return cmp.Compare(must(os.Stat(a)).Size(), must(os.Stat(b)).Size()) })
+	data, file := bytes.TrimRight(must(os.ReadFile(path)), "\x00"), must(os.OpenFile(path, os.O_WRONLY, 0))
+	must(file.WriteAt([]byte{data[len(data)/2] ^ 1}, int64(len(data)/2)))
+	f.check(file.Close())
+	return path
+}
+
+func (f *fixture) damageState(index, shard int, pattern string) {
+	f.flipMiddleBit(filepath.Join(f.nodes[index-1].DataDir, "store", "states", fmt.Sprintf("shard-%05d-*", shard), pattern))
+}
+
+func (f *fixture) runVerify(index, expectedCode int, expectedText string) {
+	f.Helper()
+	f.runCommand(expectedCode, expectedText, "operator", "verify", "--config", f.nodes[index-1].ConfigFile)
+}
+
+// waitUntilRepaired waits until each node has set damaged data aside by itself, and reports no more.
+func (f *fixture) waitUntilRepaired(indexes ...int) {
+	f.Helper()
+	for _, index := range indexes {
+		f.waitUntil(fmt.Sprintf("node %d has set data aside", index), func() bool { return f.countSetAside(index) > 0 })
+		f.waitForStatus(index, "is repaired", func(status *api.NodeStatus) bool { return status.IsReady && len(status.DamagedShards) == 0 })
+	}
+}
+
+func (f *fixture) checkVotersKeptTheirIDs(indexes ...int) {
+	f.Helper()
+	for _, index := range indexes {
+		if bytes.Contains(must(os.ReadFile(f.nodes[index-1].LogFile)), []byte("joining as a learner")) {
+			f.Errorf("a replica of node %d has lost its vote", index)
+		}
+	}
+}
+
+// The damage is in the same shard, so only two operators can sign a checkpoint of it.
+func TestTwoFlippedBitsAndAnEmptyDiskLoseNothing(t *testing.T) {
+	for _, pattern := range []string{"*.blob", "*.sst", "MANIFEST-*"} {
+		t.Run(pattern, func(t *testing.T) {
+			f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
+			f.payMany(100)
+			f.waitUntilArchived()
+			f.wipeNode(5)
+			for index := 1; index <= 2; index++ {
+				f.check(f.Stop(index))
+				f.damageState(index, 0, pattern)
+			}
+			f.startNodes(1, 2, 5)
+			f.waitUntilRepaired(1, 2)
+			f.checkVotersKeptTheirIDs(1, 2)
+			f.checkWithOnly(1, 2, 5)
+		})
+	}
+}
+
+func TestFiveOperatorsWithDamageLoseNothing(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(100)
+	for index := 1; index <= 5; index++ {
+		f.check(f.Stop(index))
+	}
+	for shard := range shardCount {
+		f.damageState(shard+1, shard, []string{"*.blob", "*.sst"}[shard%2])
+	}
+	f.damageLogEntry(5, "order-50")
+	f.runVerify(2, 1, "shard 1, state")
+	f.runVerify(5, 1, "shard 2, log")
+	f.startNodes(1, 2, 3, 4, 5)
+	stopLoad := f.startLoad()
+	f.waitUntilRepaired(1, 2, 3, 4, 5)
+	for index := 1; index <= 5; index++ {
+		f.runVerify(index, 0, "No damage")
+		if count := f.scrapeMetrics(index)["cuvane_replica_damage_total"].GetMetric()[0].GetCounter().GetValue(); count != 1 {
+			t.Errorf("node %d counts %v damaged replicas, expected 1", index, count)
+		}
+	}
+	stopLoad()
+	f.checkVotersKeptTheirIDs(1, 2, 3, 4, 5)
+	f.checkWithOnly(1, 2, 5)
+}
+
+// Node 1 came from a checkpoint, so it cannot replay its history, and only two other operators are up.
+func TestScrubberReportsDamageUntilItIsRepaired(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: func(id cluster.NodeID, settings *config.Node) {
+		enableArchiving(id, settings)
+		settings.ScrubInterval = "1s"
+	}})
+	f.payMany(20)
+	f.waitUntilArchived()
+	f.wipeNode(1)
+	f.check(os.RemoveAll(f.nodes[0].DataDir + "-archive"))
+	f.startNodes(1)
+	f.payMany(100)
+	f.waitUntilArchived()
+	f.check(errors.Join(f.Kill(4), f.Kill(5), f.Stop(1)))
+	f.damageState(1, 0, "*.blob")
+	f.check(f.Restart(1))
+	f.waitForStatus(1, "reports the damage", func(status *api.NodeStatus) bool { return slices.Equal(status.DamagedShards, []int{0}) })
+	f.runVerify(1, 1, "shard 0, state")
+	f.startNodes(4, 5)
+	f.waitUntilRepaired(1)
+
+	archive := f.flipMiddleBit(f.nodes[1].DataDir + "-archive/*.archive")
+	f.waitForStatus(2, "reports the archive", func(status *api.NodeStatus) bool { return status.DamagedArchiveCount == 1 })
+	f.runCommand(2, "node 2.1 has damaged archive files", "status", "--dev", f.getPath("dev.json"))
+	f.runVerify(2, 1, archive)
+	f.flipMiddleBit(archive)
+	f.runVerify(2, 0, "No damage")
+	f.waitForStatus(2, "reports no archive", func(status *api.NodeStatus) bool { return status.DamagedArchiveCount == 0 })
+	f.checkWithOnly(1, 2, 3)
+}
+
+func TestRecoveryReplaysTheArchivesOfADamagedSurvivor(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
+	f.payMany(20)
+	f.waitUntilArchived()
+	f.check(f.Stop(5))
+	f.damageState(5, 3, "*.blob")
+	f.runRecoveryStep(0, "with 4 logs", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.runVerify(5, 0, "No damage")
+	f.startNodes(5)
+	f.checkWithOnly(3, 4, 5)
+}
+
+func TestNodeWithIncompleteLogsStartsOnlyAfterDiscardingThem(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(20)
+	f.waitUntilApplied()
+	f.check(f.Stop(5))
+	f.damageLogEntry(5, "order-15")
+	f.damageState(5, 3, "MANIFEST-*")
+	f.runRecoveryStep(0, "it is no voter", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.runCommand(1, "of shards [3]", "node", "--config", f.nodes[4].ConfigFile)
+
+	discarding := exec.CommandContext(t.Context(), f.binary, "node", "--config", f.nodes[4].ConfigFile, "--discard-incomplete")
+	f.check(discarding.Start())
+	f.waitForStatus(5, "is ready", func(status *api.NodeStatus) bool { return status.IsReady })
+	f.check(errors.Join(discarding.Process.Signal(syscall.SIGTERM), discarding.Wait()))
+	f.startNodes(5)
+	f.checkWithOnly(3, 4, 5)
+}
