@@ -36,6 +36,7 @@ func TestStatusFindsProblems(t *testing.T) {
 		{func(n []health.Node) { *n[0].Status.ClockOffsetMilliseconds = -31_000 }, health.Degraded, "off by -31.0 s"},
 		{func(n []health.Node) { n[0].Status.BannedOperators = []int{4} }, health.Degraded, "node 1.1 has banned operator 4"},
 		{func(n []health.Node) { n[0].Status.FailingTasks = []string{"certificate"} }, health.Degraded, "the certificate task of node 1.1 is failing"},
+		{func(n []health.Node) { n[0].Status.DamagedShards = []int{1} }, health.Degraded, "node 1.1 has damaged data in shard 1"},
 		{func(n []health.Node) { n[0].Status.Alarms = []api.Alarm{{Kind: "head_conflict", Message: "\x1b[2J"}} }, health.Degraded, "alarm head_conflict"},
 		{func(n []health.Node) { n[0].Status, n[1].Status, n[2].Operator = nil, nil, 4 }, health.Unavailable, "fewer than 3 caught-up voters, in 2 shards (0 1)"},
 		{func(n []health.Node) {

@@ -160,8 +160,8 @@ func (r *archiveRun) visitOldEntries(ctx context.Context, cutoff int64, visit fu
 		if ctx.Err() != nil {
 			break
 		}
-		// ErrClosed means that the replica has moved or been rebuilt meanwhile.
-		if err := visitShard(id); !errors.Is(err, disk.ErrClosed) {
+		// ErrClosed means that the replica has moved or been rebuilt meanwhile. The replica itself reports damage.
+		if err := visitShard(id); !errors.Is(err, disk.ErrClosed) && !errors.Is(err, disk.ErrCorrupt) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}

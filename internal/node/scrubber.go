@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,16 +26,16 @@ type scrubber struct {
 	settings *config.Node
 	logger   *slog.Logger
 
-	// pauseMutex is held during a pause, so that simultaneous passes share the rate.
-	pauseMutex sync.Mutex
-	byteCount  atomic.Uint64
+	// pauses is full during a pause, so that simultaneous passes share the rate.
+	pauses    chan struct{}
+	byteCount atomic.Uint64
 	// completedAt is the Unix time of the end of the latest complete pass over the store, or zero.
 	completedAt         atomic.Int64
 	damagedArchiveCount atomic.Int64
 }
 
 func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger) *scrubber {
-	return &scrubber{store: store, settings: settings, logger: logger}
+	return &scrubber{store: store, settings: settings, logger: logger, pauses: make(chan struct{}, 1)}
 }
 
 // A verification checks one part of the node's data.
@@ -65,8 +64,8 @@ func (s *scrubber) newTask(name string, verify verification) *task {
 func (s *scrubber) waitForBytes(ctx context.Context, byteCount int) error {
 	total := s.byteCount.Add(uint64(byteCount))
 	if burstCount := total/scrubBurstSize - (total-uint64(byteCount))/scrubBurstSize; burstCount > 0 {
-		s.pauseMutex.Lock()
-		defer s.pauseMutex.Unlock()
+		s.pauses <- struct{}{}
+		defer func() { <-s.pauses }()
 		select {
 		case <-time.After(time.Duration(burstCount) * (scrubBurstSize * time.Second / time.Duration(s.settings.GetScrubBytesPerSecond()))):
 		case <-ctx.Done():

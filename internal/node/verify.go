@@ -94,7 +94,7 @@ func (s *scrubber) buildReport(ctx context.Context) *verifyReport {
 	for _, verify := range []verification{s.verifyShards, s.verifyArchives} {
 		found, err := verify(func(int) error { return ctx.Err() })
 		for _, damage := range found {
-			report.Findings = append(report.Findings, fmt.Sprintf("shard %d, %s: %v", damage.Shard, damage.Part, damage.Cause))
+			report.Findings = append(report.Findings, damage.String())
 		}
 		if err != nil {
 			report.Error = fmt.Sprint("the verification did not finish: ", err)

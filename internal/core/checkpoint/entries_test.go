@@ -125,3 +125,23 @@ func TestSourcesFallBackToTheStateAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedReadOfTheStateWithdrawsTheOffer(t *testing.T) {
+	state, damaged := drawState(1, 6), memorydisk.New()
+	batch := damaged.State().NewBatch()
+	batch.Set([]byte("key"), nil)
+	mustSucceed(batch.Commit())
+	damaged.DamageState(nil)
+	x := newTransfer(64<<10, state, state, state, state)
+	x.fetcher.after = checkpointIndex
+	for i, offered := range []disk.State{damaged.State(), state, state, state} {
+		x.sources[x.nodes[i]].Add(0, nil, offered, peerproto.CheckpointOffer{Index: testLastIndex, BaseIndex: testLastIndex})
+	}
+	if x.run() != Verified {
+		t.Fatalf("the fetch failed with %v", x.fetcher.GetFailure())
+	}
+	source := x.sources[x.nodes[0]]
+	if err := source.Tick(0); err != nil || slices.ContainsFunc(source.snapshots, func(s *snapshot) bool { return s.offer.Index == testLastIndex }) {
+		t.Errorf("the damaged source returned %v and has %d snapshots, expected no error and no offer", err, len(source.snapshots))
+	}
+}

@@ -76,6 +76,8 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`manifest_file`, "log_level = \"loud\"\nmanifest_file", `log_level = "loud"`},
 		{`manifest_file`, "log_retention = \"7d\"\nmanifest_file", `log_retention = "7d": expected a duration`},
 		{`manifest_file`, "log_retention = \"6h\"\nmanifest_file", `log_retention = "6h": archive_dir is required`},
+		{`manifest_file`, "scrub_interval = \"7d\"\nmanifest_file", `scrub_interval = "7d": expected a duration`},
+		{`manifest_file`, "scrub_mib_per_second = 0\nmanifest_file", `scrub_mib_per_second = 0: expected`},
 		{`manifest_file`, "archive_dir = \"/var/lib/cuvane/data/old\"\nmanifest_file", `archive_dir = "/var/lib/cuvane/data/old": expected a path outside`},
 		{`data.anchor`, `data/anchor`, `anchor_file = "/var/lib/cuvane/data/anchor": expected a path outside data_dir`},
 		{`"/var/lib/cuvane/data.anchor"`, `"operator.key"`, "expected a path other than key_file"},

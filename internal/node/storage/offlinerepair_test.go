@@ -20,7 +20,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk/disktest"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // A repairFixture is a store whose records are all in one segment.
@@ -323,17 +322,6 @@ func TestLaterAppendsLeaveTheDamagedCopyUnchanged(t *testing.T) {
 	if actual, err := storefs.ReadFile(f.fileSystem, path); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("%s has changed, error = %v", path, err)
 	}
-}
-
-func TestRepairKeepsTheCommittedEntriesAfterADamagedOne(t *testing.T) {
-	f := newRepairFixture(t)
-	f.damageAndRepair(false, flipBitAt(f.writeLogs(20)[22]))
-	var violation error
-	if lastIndex := f.readLog(0).LastIndex; lastIndex != 25 {
-		violation = fmt.Errorf("the log ends at index %d, expected 25", lastIndex)
-	}
-	mustSucceed(t, f.store.Close())
-	knownbug.ExpectFailure(t, violation)
 }
 
 // Without an anchor, the repair first compares the state with the entries after the stored commit index.

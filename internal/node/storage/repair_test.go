@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -196,6 +198,8 @@ func TestDamagedCatalogIsReplacedByItsCopy(t *testing.T) {
 	for _, path := range []string{testCatalogPath, testCatalogPath + ".copy"} {
 		editFile(t, fileSystem, path, flipMiddleBit)
 		store := mustOpen(t, fileSystem, "boot")
+		expectDamage(t, store, PartCatalog)
+		expectDamage(t, store)
 		if state := openReplica(t, store, 0).checkConsistent(t); state.LastIndex != 5 {
 			t.Errorf("after damage of %s the log is %+v, expected last index 5", path, state)
 		}
@@ -221,4 +225,26 @@ func TestVerificationIsPacedAndCanBeStopped(t *testing.T) {
 		}
 	}
 	mustSucceed(t, store.Close())
+}
+
+// A record that the catalog does not cover could be any shard's, so its damage would cost all logs.
+func TestCatalogCoversARecordSoonAfterItsAppend(t *testing.T) {
+	for pause, entryCount := range map[time.Duration]uint64{3 * time.Second: 1, 500 * time.Millisecond: 23} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := vfs.NewCrashableMem()
+			f := &repairFixture{T: t, fileSystem: fileSystem}
+			mustSucceed(t, f.openStore(OpenOrReplace))
+			mustOpenShard(t, f.store, 0)
+			synctest.Wait()
+			for index := range entryCount {
+				f.appendEntry(0, newEntry(index+1), index+1)
+				time.Sleep(pause)
+			}
+			f.fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+			damageEntry(t, f.fileSystem, 1)
+			mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
+			expectDamage(t, f.store, PartLog)
+			mustSucceed(t, f.store.Close())
+		})
+	}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -18,6 +19,8 @@ const (
 	PartLog     = "log"
 	PartState   = "state"
 	PartArchive = "archive"
+	// PartCatalog belongs to no shard.
+	PartCatalog = "catalog"
 )
 
 // Damage describes a damaged part of one shard's data.
@@ -25,6 +28,13 @@ type Damage struct {
 	Shard cluster.Shard
 	Part  string
 	Cause error
+}
+
+func (d Damage) String() string {
+	if d.Part == PartCatalog {
+		return fmt.Sprintf("%s, now replaced: %v", d.Part, d.Cause)
+	}
+	return fmt.Sprintf("shard %d, %s: %v", d.Shard, d.Part, d.Cause)
 }
 
 // VerifyShards checks every checksum of the logs and states, and rewrites the catalog. It returns their damage, which
@@ -52,6 +62,10 @@ func (s *Store) VerifyShards(pace storefs.ReadPacer) (found []Damage, err error)
 		if cause := log.GetDamage(); cause != nil {
 			found = append(found, Damage{shards[i], PartLog, cause})
 		}
+	}
+	if cause := s.logs.VerifyCatalog(); cause != nil {
+		s.options.Logger.Error("replacing a damaged catalog; check the disk", "error", cause)
+		found = append(found, Damage{Part: PartCatalog, Cause: cause})
 	}
 	return found, cmp.Or(err, s.runExclusive(s.logs.SaveCatalog))
 }

@@ -223,8 +223,8 @@ func (s *Store) closeStates() error {
 }
 
 func (s *Store) releaseResources() (err error) {
-	if s.failure.Get() != nil {
-		return nil
+	if err := s.failure.Get(); err != nil {
+		return err
 	}
 	s.engine.Close()
 	for _, lock := range s.locks {

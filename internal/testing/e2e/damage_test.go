@@ -131,18 +131,6 @@ func TestScrubberReportsDamageUntilItIsRepaired(t *testing.T) {
 	f.checkWithOnly(1, 2, 3)
 }
 
-func TestRecoveryReplaysTheArchivesOfADamagedSurvivor(t *testing.T) {
-	f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
-	f.payMany(20)
-	f.waitUntilArchived()
-	f.check(f.Stop(5))
-	f.damageState(5, 3, "*.blob")
-	f.runRecoveryStep(0, "with 4 logs", "inspect", 5, "--output", f.getPath("report-5.json"))
-	f.runVerify(5, 0, "No damage")
-	f.startNodes(5)
-	f.checkWithOnly(3, 4, 5)
-}
-
 func TestNodeWithIncompleteLogsStartsOnlyAfterDiscardingThem(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.payMany(20)

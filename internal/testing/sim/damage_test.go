@@ -24,12 +24,12 @@ var (
 	allKeys   = []byte{}
 )
 
-// damageState restarts the node with latent damage in its state of a shard.
-func (n *node) damageState(id cluster.Shard, prefix []byte) {
+// damageState restarts the node with latent damage in its state of shard 0.
+func (n *node) damageState(prefix []byte) {
 	mustSucceed(n.process.set.Close())
-	n.storage.disks[id].FlushState()
+	n.storage.disks[0].FlushState()
 	n.kill()
-	n.storage.disks[id].DamageState(prefix)
+	n.storage.disks[0].DamageState(prefix)
 	n.start()
 }
 
@@ -90,8 +90,8 @@ func TestTwoDamagedStatesAndAnEmptyDiskLoseNothing(t *testing.T) {
 		s.pay(first, api.StatusSigned)
 		s.archiveAllLogs()
 		start, ids := s.getTime(), []replica.ID{s.nodes[0].getStatus(0).ID, s.nodes[1].getStatus(0).ID}
-		s.nodes[0].damageState(0, prefix)
-		s.nodes[1].damageState(0, prefix)
+		s.nodes[0].damageState(prefix)
+		s.nodes[1].damageState(prefix)
 		s.replaceDisk(s.nodes[4])
 		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
 		s.history.RecordOutage(start, s.getTime())
@@ -111,7 +111,7 @@ func TestFiveDamagedStatesAreReplayed(t *testing.T) {
 		s.pay(first, api.StatusSigned)
 		s.archiveAllLogs()
 		for _, n := range s.nodes {
-			n.damageState(0, prefix)
+			n.damageState(prefix)
 		}
 		s.waitUntilRepaired()
 		s.requireSameSignature(first)
@@ -136,7 +136,7 @@ func TestDamagedReplicaKeepsItsLogAndVoteUntilThreeOthersSignACheckpoint(t *test
 		before := damaged.getStatus(0)
 		s.nodes[3].kill()
 		s.nodes[4].kill()
-		damaged.damageState(0, prefix)
+		damaged.damageState(prefix)
 		for _, n := range s.nodes[1:3] {
 			n.kill()
 			n.start()
@@ -164,7 +164,7 @@ func TestArchivesWithoutTheirStartAreNotReplayed(t *testing.T) {
 		s.archiveAllLogs()
 		s.nodes[3].kill()
 		s.nodes[4].kill()
-		damaged.damageState(0, allKeys)
+		damaged.damageState(allKeys)
 		s.runFor(10 * time.Second)
 		s.require(damaged.getStatus(0).IsDamaged, "the state was replaced")
 	})
@@ -196,7 +196,7 @@ func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 		id := lagging.getStatus(0).ID
 		s.archivePastNode(lagging)
 		s.archiveAllLogs()
-		lagging.damageState(0, prefix)
+		lagging.damageState(prefix)
 		s.network.heal()
 		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
 		s.require(s.coverage["replica set aside"] == 1 && lagging.getStatus(0).ID == id, "expected one replica to be set aside, and to keep its ID")

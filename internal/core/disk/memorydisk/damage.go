@@ -31,7 +31,7 @@ func (k *damagedKeys) checkKey(key []byte) error {
 
 // checkEntry requires the mutex.
 func (d *Disk) checkEntry(index uint64) error {
-	if index != d.damagedIndex || d.logState.CheckRange(index, index+1) != nil {
+	if index != d.damagedIndex || index <= d.logState.BaseIndex || index > d.logState.LastIndex {
 		return nil
 	}
 	d.logDamage = fmt.Errorf("%w: entry %d", disk.ErrCorrupt, index)

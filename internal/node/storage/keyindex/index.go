@@ -77,7 +77,7 @@ func (x *Index) GetNextSerial() uint64 { return x.nextSerial }
 
 // MayContain is disk.State.MayContain.
 func (x *Index) MayContain(key []byte) bool {
-	return len(key) == disk.HashedKeySize && x.view.Load().MayContain(DecodeKey(key))
+	return len(key) == disk.HashedKeySize && x.view.Load().mayContain(DecodeKey(key))
 }
 
 // A View is an immutable version of an Index. Its buffers and runs are ordered oldest first.
@@ -163,7 +163,7 @@ func (x *Index) Prefetch(key []byte) {
 
 // Get takes no lock and reads no file if the filters exclude key.
 func (x *Index) Get(key []byte) ([]byte, bool, error) {
-	if len(key) != disk.HashedKeySize || !x.view.Load().MayContain(DecodeKey(key)) {
+	if len(key) != disk.HashedKeySize || !x.view.Load().mayContain(DecodeKey(key)) {
 		return nil, false, nil
 	}
 	view := x.AcquireView()
@@ -171,7 +171,7 @@ func (x *Index) Get(key []byte) ([]byte, bool, error) {
 	return view.Get(key)
 }
 
-func (v *View) MayContain(key Record) bool {
+func (v *View) mayContain(key Record) bool {
 	for i := range v.runs {
 		if v.runs[i].filter.MayContain(key.GetHash()) {
 			return true

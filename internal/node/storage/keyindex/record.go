@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
+// RecordSize is the size of a stored Record.
 const RecordSize = disk.HashedKeySize + 1 + disk.MaxHashedValueSize
 
 // A Record holds a hashed key, the length of its value, and the value padded with zeros. Its words

@@ -13,8 +13,9 @@ import (
 const (
 	// compactionCategory is what Pebble v2.1.7 passes to Create for a compaction's output.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	optionsPrefix                            = "OPTIONS-"
 )
+
+const optionsPrefix = "OPTIONS-"
 
 // pebbleFileSystem fails the store and halts the calling goroutine when the creation, a write, a sync or the close
 // of a written file fails. Pebble v2.1.7 panics on some of these errors, such as a failed sync of a

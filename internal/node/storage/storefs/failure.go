@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
+// NewCorruptionError is fmt.Errorf with disk.ErrCorrupt.
 func NewCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", disk.ErrCorrupt, fmt.Errorf(format, arguments...))
 }
@@ -40,6 +41,7 @@ type FailureLatch struct {
 	onFailure func(error)
 }
 
+// NewFailureLatch returns a latch that passes its first error to onFailure.
 func NewFailureLatch(onFailure func(error)) *FailureLatch {
 	return &FailureLatch{failed: make(chan struct{}), onFailure: onFailure}
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -70,7 +71,7 @@ func (l *Log) readBefore(low, endPosition uint64) ([]disk.Entry, error) {
 // same index and term, so its replica may vote. If there is no such base, isFound is false. No append may be in progress.
 func (l *Log) FindBaseAfterDamage(appliedIndex uint64) (index, term uint64, isFound bool, err error) {
 	damage, log := l.damage.Load(), l.logs.CloneCatalog().Logs[l.Generation]
-	if damage == nil || log.CheckRange(damage.index, damage.index+1) != nil {
+	if damage == nil || damage.index <= log.BaseIndex || damage.index > log.LastIndex {
 		return log.BaseIndex, log.BaseTerm, true, nil
 	}
 	if _, err := l.readRange(damage.index, damage.index+1, 0); !errors.Is(err, disk.ErrCorrupt) {
@@ -87,4 +88,17 @@ func (l *Log) FindBaseAfterDamage(appliedIndex uint64) (index, term uint64, isFo
 	//guard:require I8 storage.TestDamagedUncommittedEntryCostsOnlyItsReplica only=commitIndex
 	isFound = commitIndex == log.LastIndex && log.LastTerm != 0
 	return log.LastIndex, log.LastTerm, isFound, nil
+}
+
+// VerifyCatalog returns the damage of either catalog file, now or at Load. The next save replaces both.
+func (l *Store) VerifyCatalog() error {
+	l.saveMutex.Lock()
+	defer l.saveMutex.Unlock()
+	damage := l.catalogDamage
+	l.catalogDamage = nil
+	for _, name := range []string{catalogFileName, catalogCopyName} {
+		_, err := l.readCatalogFile(name)
+		damage = cmp.Or(damage, err)
+	}
+	return damage
 }

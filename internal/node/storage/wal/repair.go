@@ -71,7 +71,7 @@ func (r *damagedReplay) applyRecord(next *Record) {
 	if log := r.Catalog.Logs[next.Generation]; log != nil && next.Kind == RecordAppend && r.hasGap {
 		firstIndex, endIndex := log.LastIndex+1, log.LastIndex+1
 		// Only the leader of a later term replaces entries, and only uncommitted ones.
-		//guard:reject I8 TestRepairKeepsNoEntryThatALostRecordReplaced only=hasRecordAfterGap
+		//guard:reject I8 storage.TestRepairKeepsNoEntryThatALostRecordReplaced only=hasRecordAfterGap
 		if !r.hasRecordAfterGap[next.Generation] && !log.IsPrepared && r.readTerm(next.Generation, log.LastIndex) != next.Write.HardState.Term {
 			firstIndex = log.GetCommitIndex() + 1
 		}

@@ -61,6 +61,8 @@ type Store struct {
 
 	// saveMutex is held while the catalog and the index files are written and files are removed.
 	saveMutex sync.Mutex
+	// catalogDamage is what Load has found in one of the two catalog files. After Start, saveMutex guards it.
+	catalogDamage error
 }
 
 // Sizes holds the sizes, in bytes, that tests shrink.
@@ -106,8 +108,12 @@ func (l *Store) Create(clusterID cluster.ID) error {
 
 // Load reads the catalog file and replays the records after it. It writes nothing.
 func (l *Store) Load() (err error) {
-	if l.Catalog, err = l.readCatalogFile(catalogFileName); errors.Is(err, disk.ErrCorrupt) {
-		l.Catalog, err = l.readCatalogFile(catalogCopyName)
+	copied, copyErr := l.readCatalogFile(catalogCopyName)
+	switch l.Catalog, err = l.readCatalogFile(catalogFileName); {
+	case errors.Is(err, disk.ErrCorrupt) && copyErr == nil:
+		l.Catalog, l.catalogDamage, err = copied, err, nil
+	case errors.Is(copyErr, disk.ErrCorrupt) && !errors.Is(copyErr, fs.ErrNotExist): // Earlier versions have no copy.
+		l.catalogDamage = copyErr
 	}
 	if err != nil {
 		return err
