@@ -110,7 +110,7 @@ func (l *Store) Create(clusterID cluster.ID) error {
 func (l *Store) Load() (err error) {
 	copied, copyErr := l.readCatalogFile(catalogCopyName)
 	switch l.Catalog, err = l.readCatalogFile(catalogFileName); {
-	case errors.Is(err, disk.ErrCorrupt) && copyErr == nil:
+	case (errors.Is(err, disk.ErrCorrupt) || storefs.IsDamage(err)) && copyErr == nil:
 		l.Catalog, l.catalogDamage, err = copied, err, nil
 	case errors.Is(copyErr, disk.ErrCorrupt) && !errors.Is(copyErr, fs.ErrNotExist): // Earlier versions have no copy.
 		l.catalogDamage = copyErr
@@ -167,17 +167,13 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 // replaySegment applies the segment's records from the catalog's end to the first invalid one.
 // Whether that is an interrupted write or damage shows in the next segment's start, or in the anchor.
 func (l *Store) replaySegment(start uint64) error {
-	path := l.formatPath(start, segmentSuffix)
-	data, err := storefs.ReadFile(l.fileSystem, path)
+	c, path := l.Catalog, l.formatPath(start, segmentSuffix)
+	data, err := l.readSegmentTail(path, int64(c.EndPosition-start))
 	if err != nil {
 		return err
 	}
-	c := l.Catalog
-	if uint64(len(data)) < c.EndPosition-start {
-		return storefs.NewCorruptionError("%w: %s has %d bytes, expected at least %d", ErrLostRecords, path, len(data), c.EndPosition-start)
-	}
 	for {
-		replayed, size := decodeRecord(data[c.EndPosition-start:], c.EndPosition)
+		replayed, size := decodeRecord(data, c.EndPosition)
 		if size == 0 {
 			return nil
 		}
@@ -185,8 +181,27 @@ func (l *Store) replaySegment(start uint64) error {
 			return storefs.NewCorruptionError("record at position %d of %s: %w", c.EndPosition, path, err)
 		}
 		c.apply(&replayed, c.EndPosition)
-		c.EndPosition += uint64(size)
+		c.EndPosition, data = c.EndPosition+uint64(size), data[size:]
 	}
+}
+
+// readSegmentTail reads nothing before offset, so that an unreadable sector there costs only the logs that it touches.
+func (l *Store) readSegmentTail(path string, offset int64) ([]byte, error) {
+	file, err := l.fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < offset {
+		return nil, storefs.NewCorruptionError("%w: %s has %d bytes, expected at least %d", ErrLostRecords, path, info.Size(), offset)
+	}
+	data := make([]byte, info.Size()-offset)
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(data))), data)
+	return data, err
 }
 
 // SyncTail makes the replayed records after syncedPosition durable. It writes them again, because
