@@ -72,7 +72,7 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 	l.store.SetShared(l.store.MakeProposalKey(b.Number, c.ID), data)
 	l.verdicts = append(append(append(l.verdicts, verdictProposal), c.ID[:]...), byte(len(c.Calls)))
 	pending := l.store.DescribeChange(c, summary.CreatedAt)
-	if !hasVoted && l.meta.Version >= logformat.EntryVersion2 {
+	if !hasVoted && l.hasRule(rule.PendingChangeEvents) {
 		l.appendEvent(b, record.Event{Pending: pending})
 	}
 	return answer{pending: pending}

@@ -47,6 +47,8 @@ const (
 	WalletLifecycle Rule = 2
 	// A platform key may freeze a business.
 	PlatformFreeze Rule = 2
+	// A vote that does not complete its quorum is an event.
+	PendingChangeEvents Rule = 2
 )
 
 // The rules of entry version 3.
