@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *
 		return nil, fmt.Errorf("%s: %w", nodeURL, err)
 	}
 	c.transport.usesHTTP1.Store(httpResponse.ProtoMajor == 1)
-	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, max(maxResponseSize, request.responseSizeLimit)), &progressWriter{report: reportProgress}))
+	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, cmp.Or(request.responseSizeLimit, maxResponseSize)), &progressWriter{report: reportProgress}))
 	_ = httpResponse.Body.Close()
 	if errors.Is(err, errDownloadCanceled) {
 		pool.CloseIdle() // Resetting the stream does not discard the data in the buffers on the way.

@@ -48,6 +48,7 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 		err       error
 	}
 	results, statement := make(chan result, maxNodeCount), api.AppendAuditStatement(nil, c.clusterID, business, head)
+	manifest := c.manifests.chain.Load().GetNewest() // The chain may grow during the call, and no quorum mixes epochs (K3).
 	var signatures []api.OperatorSignature
 	var failures []error
 	for askedCount := 0; len(failures) < c.router.countNodes(); {
@@ -55,7 +56,7 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 		for _, node := range c.router.listNodes()[askedCount:] {
 			askedCount++
 			go func() {
-				signature, err := c.requestAttestation(ctx, node.url, request, statement)
+				signature, err := c.requestAttestation(ctx, node.url, request, manifest, statement)
 				if err != nil {
 					err = fmt.Errorf("node %s: %w", node.url, err)
 				}
@@ -83,7 +84,9 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 }
 
 // requestAttestation asks one node until it signs, rejects the call, or ctx ends.
-func (c *Client) requestAttestation(ctx context.Context, nodeURL string, request *call, statement []byte) (signed api.OperatorSignature, err error) {
+func (c *Client) requestAttestation(
+	ctx context.Context, nodeURL string, request *call, manifest *cluster.Manifest, statement []byte,
+) (signed api.OperatorSignature, err error) {
 	for {
 		var answer *response
 		if answer, err = c.send(ctx, nodeURL, request, c.signCall(request, time.Now())); err == nil {
@@ -97,8 +100,8 @@ func (c *Client) requestAttestation(ctx context.Context, nodeURL string, request
 			return signed, newAbandonedError(cause, err)
 		}
 	}
-	if err == nil && c.manifests.chain.Load().GetNewest().FindSigners(statement, []api.OperatorSignature{signed}) == 0 {
-		err = fmt.Errorf("the signature is not one by operator %d", signed.Operator)
+	if err == nil && manifest.FindSigners(statement, []api.OperatorSignature{signed}) == 0 {
+		err = fmt.Errorf("the signature is not one by operator %d in key epoch %d", signed.Operator, manifest.Epoch)
 	}
 	return signed, err
 }

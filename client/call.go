@@ -42,7 +42,7 @@ type call struct {
 	// resolvesConflict marks a call whose caller learns the outcome of a request_id_conflict by reading the payment,
 	// and replaces rejected bytes.
 	resolvesConflict bool
-	// responseSizeLimit replaces maxResponseSize if it is larger.
+	// responseSizeLimit replaces maxResponseSize unless it is zero.
 	responseSizeLimit int64
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
 	hold time.Duration

@@ -72,7 +72,6 @@ type session struct {
 	clusterID              api.Hash
 	manifest               *cluster.Manifest // the first one, for the settings that no epoch changes
 	manifests              manifestTracker
-	configuredNodeCount    int
 	transport              *transport
 	router                 *router
 	hedgeDelay, timeout    time.Duration
@@ -121,7 +120,7 @@ func newClient(config Config) (*Client, error) {
 		timeout:             min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
 		transactionLifetime: defaultTransactionLifetime,
 	}}
-	c.manifests.pinnedHash, c.configuredNodeCount = config.ManifestHash, nodes.countNodes()
+	c.manifests.pinnedHash = config.ManifestHash
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))
 	return c.WithKey(config.Key), nil

@@ -25,12 +25,15 @@ func (c *Client) discoverOperators(ctx context.Context) {
 // refreshCluster reads the list of nodes, and then several nodes' chains of manifests.
 func (c *Client) refreshCluster(ctx context.Context) error {
 	startedAt := time.Now()
-	description, err := c.GetCluster(ctx)
-	if err != nil {
+	if _, err := c.GetCluster(ctx); err != nil {
 		return err
 	}
 	elapsed := time.Since(startedAt)
-	return c.compareChains(ctx, description.Nodes, min(elapsed+c.hedgeDelay, c.timeout-elapsed))
+	timeout := min(elapsed+c.hedgeDelay, c.timeout-elapsed)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2) // The caller's next calls may have the same deadline.
+	}
+	return c.compareChains(ctx, timeout)
 }
 
 // refreshNodes periodically calls refreshCluster in the background, because operators add and move nodes, and change keys.

@@ -69,10 +69,18 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{nodes: servertest.Start(t), agentKey: client.GenerateKey()}
-	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply { return forward() })
+	var requestCount atomic.Int32
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		requestCount.Add(1)
+		return forward()
+	})
 	f.config = client.Config{ClusterID: f.nodes.ID, RootCAs: x509.NewCertPool(), Key: client.GenerateKey(), HedgeDelay: time.Hour}
 	f.startProxies(t)
 	f.admin = must(client.Connect(t.Context(), f.config))
+	// Connect returns before its last reads of the nodes' chains, which must not reach a test's interceptor.
+	for start := time.Now(); int(requestCount.Load()) <= len(f.nodes.Nodes) && time.Since(start) < 5*time.Second; {
+		time.Sleep(time.Millisecond)
+	}
 	f.approver, f.agent = f.admin.WithKey(client.GenerateKey()), f.admin.WithKey(f.agentKey)
 	must(f.admin.WithKey(client.PrivateKey(f.nodes.PlatformKey)).PutBusiness(t.Context(), "acme", api.BusinessPolicy{
 		Version: 1, Admins: []api.Key{f.admin.PublicKey()}, Approvers: []api.Key{f.approver.PublicKey()},

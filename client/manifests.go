@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,9 @@ var (
 	// Config.ManifestHash to the hash that the operators confirm.
 	ErrManifestConflict = cluster.ErrManifestConflict
 )
+
+// maxDescriptionSize bounds what one node can make every client decode. It allows for about 1,000 key epochs.
+const maxDescriptionSize = 4 << 20
 
 // manifestTracker holds the longest chain that a session has seen. It is only ever extended.
 type manifestTracker struct {
@@ -69,7 +71,7 @@ func (c *Client) adoptChain(description *api.Cluster) error {
 }
 
 func newClusterCall() *call {
-	return &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true}
+	return &call{method: http.MethodGet, target: "/v1/cluster", isPublic: true, responseSizeLimit: maxDescriptionSize}
 }
 
 // readChain makes one attempt to adopt the chain of one node.
@@ -88,13 +90,13 @@ func (c *Client) readChain(nodeURL string) error {
 // compareChains reads the chains of several nodes, so that two operators cannot hide an epoch. It returns once
 // three are valid, all reads have ended, or timeout has passed. Later answers still extend the session's chain.
 // The error is a conflict or that of ctx.
-func (c *Client) compareChains(ctx context.Context, described []api.Node, timeout time.Duration) error {
-	urls := c.selectComparedURLs(described)
-	results, deadline := make(chan error, len(urls)), time.After(timeout)
-	for _, nodeURL := range urls {
-		go func() { results <- c.readChain(nodeURL) }()
+func (c *Client) compareChains(ctx context.Context, timeout time.Duration) error {
+	nodes := c.router.selectComparedNodes()
+	results, deadline := make(chan error, len(nodes)), time.After(timeout)
+	for _, compared := range nodes {
+		go func() { results <- c.readChain(compared.url) }()
 	}
-	for endedCount, validCount := 0, 0; endedCount < len(urls) && validCount < cluster.Threshold; endedCount++ {
+	for endedCount, validCount := 0, 0; endedCount < len(nodes) && validCount < cluster.Threshold; endedCount++ {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -111,24 +113,6 @@ func (c *Client) compareChains(ctx context.Context, described []api.Node, timeou
 		}
 	}
 	return nil
-}
-
-// selectComparedURLs adds a described node of each operator only to fewer than three configured ones. The
-// description is one node's word, and could list that node's own aliases, which would answer first.
-func (c *Client) selectComparedURLs(described []api.Node) (urls []string) {
-	for _, configured := range c.router.listNodes()[:c.configuredNodeCount] {
-		urls = append(urls, configured.url)
-	}
-	if len(urls) >= cluster.Threshold {
-		return urls
-	}
-	for operator := range cluster.AllOperators.All() {
-		index := slices.IndexFunc(described, func(node api.Node) bool { return node.Operator == int(operator) })
-		if index >= 0 && !slices.Contains(urls, described[index].URL) {
-			urls = append(urls, described[index].URL)
-		}
-	}
-	return urls
 }
 
 // followEpoch reads a node's chain in the background if err says that its answer named a later epoch. The call

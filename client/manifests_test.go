@@ -2,10 +2,14 @@ package client_test
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,5 +167,83 @@ func TestAddressProofNeedsQuorumOfNewestEpoch(t *testing.T) {
 		if wallet := must(f.admin.GetWallet(t.Context(), "acme", "travel")); wallet.Address != authentic.Address || !slices.Equal(wallet.UnconfirmedOperators, []int{2, 3}) {
 			t.Errorf("case %d: address %s lacks operators %v, expected %s without 2 and 3", i, wallet.Address, wallet.UnconfirmedOperators, authentic.Address)
 		}
+	}
+}
+
+func TestAttestationsAreOfOneEpoch(t *testing.T) {
+	f := newFixture(t)
+	first, head := f.nodes.GetFirstEpoch(), must(f.admin.GetAuditRecords(t.Context(), "acme", 0, 1)).Head
+	var oldAttestations sync.WaitGroup
+	oldAttestations.Add(2)
+	changeEpoch := sync.OnceFunc(func() {
+		oldAttestations.Wait()
+		time.Sleep(100 * time.Millisecond) // The client verifies those two meanwhile.
+		f.nodes.SetEpoch(first.DraftSuccessor("rrrcn"))
+		must(f.admin.GetCluster(t.Context()))
+	})
+	f.intercept(func(node int, request *http.Request, forward func() reply) reply {
+		if isAttestation := strings.HasSuffix(request.URL.Path, "/attestation"); isAttestation && node < 2 {
+			defer oldAttestations.Done()
+		} else if isAttestation {
+			changeEpoch()
+		}
+		return forward()
+	})
+	if signatures, err := f.admin.AttestHistory(t.Context(), "acme", head); err == nil {
+		signers := first.Manifest.FindSigners(api.AppendAuditStatement(nil, f.nodes.ID, "acme", head), signatures)
+		t.Errorf("AttestHistory returns %d signatures, of which %d are of the first epoch: expected an error", len(signatures), signers.Len())
+	}
+}
+
+func TestHungNodeDoesNotExhaustConnectDeadline(t *testing.T) {
+	t.Parallel()
+	manifest := clustertest.NewFirstEpoch().Manifest
+	config := client.Config{ClusterID: manifest.ComputeHash(), RootCAs: x509.NewCertPool(), HedgeDelay: time.Hour}
+	var requestCount atomic.Int32
+	for range 3 {
+		node := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/cluster" && requestCount.Add(1) == 4 {
+				_ = http.NewResponseController(writer).Flush()
+				<-request.Context().Done()
+			}
+			_ = json.MarshalWrite(writer, api.Cluster{Manifest: manifest.Encode()})
+		}))
+		t.Cleanup(node.Close)
+		config.RootCAs.AddCert(node.Certificate())
+		config.URLs = append(config.URLs, node.URL)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4800*time.Millisecond) // An attempt's own timeout is longer.
+	defer cancel()
+	connected, err := client.Connect(ctx, config)
+	if err != nil {
+		t.Fatalf("Connect = %v, expected the two other nodes to suffice", err)
+	}
+	connected.Close()
+}
+
+func TestConnectIgnoresDescribedURLWithPath(t *testing.T) {
+	f := newFixture(t)
+	description := must(f.admin.GetCluster(t.Context()))
+	for i := range description.Nodes {
+		description.Nodes[i].URL += "/other?"
+	}
+	f.intercept(func(_ int, request *http.Request, _ func() reply) reply {
+		if request.URL.Path == "/other" {
+			t.Errorf("the client requests %s, which a node chose", request.RequestURI)
+		}
+		return reply{status: http.StatusOK, body: string(must(json.Marshal(description)))}
+	})
+	expectConnection(t, f.config, f.nodes.GetFirstEpoch())
+}
+
+func TestDescriptionSizeIsBounded(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
+		answer := forward()
+		answer.body += strings.Repeat(" ", 4<<20)
+		return answer
+	})
+	if _, err := client.Connect(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("Connect = %v, expected an error for the response's size", err)
 	}
 }

@@ -27,8 +27,10 @@ type router struct {
 	nodes   []*node
 	leaders map[cluster.Shard]*node
 	budgets map[cluster.Shard]*shardBudgets
-	// operators are those of which a description has listed a node.
-	operators cluster.OperatorSet
+	// configuredCount is the number of nodes, from the first, that Config.URLs names.
+	configuredCount int
+	// operatorNodes holds, at index i-1, the node of operator i that a description has listed last, or nil.
+	operatorNodes [cluster.OperatorCount]*node
 	// probeLatency is that of the latest answered probe. It is the estimate for a node that has answered none.
 	probeLatency time.Duration
 }
@@ -53,6 +55,7 @@ func newRouter(urls []string) (*router, error) {
 			return nil, newNodeURLError(nodeURL)
 		}
 	}
+	r.configuredCount = len(r.nodes)
 	return r, nil
 }
 
@@ -83,7 +86,7 @@ func (r *router) update(description *api.Cluster) {
 	for i := range nodes {
 		nodes[i] = r.addNodeLocked(description.Nodes[i].URL)
 		if operator := description.Nodes[i].Operator; nodes[i] != nil && operator >= 1 && operator <= cluster.OperatorCount {
-			r.operators = r.operators.With(cluster.Operator(operator))
+			r.operatorNodes[operator-1] = nodes[i]
 		}
 	}
 	for shard, index := range description.Leaders[:min(len(description.Leaders), cluster.MaxShardCount)] {
@@ -125,7 +128,22 @@ func (r *router) chooseNode(shard cluster.Shard, excluded []*node) *node {
 func (r *router) knowsAllOperators() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.operators.Len() == cluster.OperatorCount
+	return !slices.Contains(r.operatorNodes[:], nil)
+}
+
+// selectComparedNodes returns the nodes whose chains of manifests the client reads. It adds a described node of
+// each operator only to fewer than three configured ones. A description is one node's word, and could list that
+// node's own aliases, which would answer first.
+func (r *router) selectComparedNodes() []*node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	nodes := slices.Clone(r.nodes[:r.configuredCount])
+	for _, described := range r.operatorNodes {
+		if r.configuredCount < cluster.Threshold && described != nil && !slices.Contains(nodes, described) {
+			nodes = append(nodes, described)
+		}
+	}
+	return nodes
 }
 
 func (r *router) listNodes() []*node {
