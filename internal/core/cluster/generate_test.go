@@ -3,11 +3,15 @@ package cluster_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/binary"
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -43,6 +47,8 @@ func generateVectors() *vectors {
 	v.addInvalidEncodings(first)
 	v.addMerges(first)
 	v.addReceipts(first)
+	v.addMalformedManifests(first)
+	v.addApprovalCounts(first)
 	return v
 }
 
@@ -205,6 +211,60 @@ func (v *vectors) addInvalidEncodings(first *clustertest.Epoch) {
 	v.addChain("manifest with whitespace", e, bytes.Replace(valid, []byte(`"Operator 5"`), []byte(` "Operator5"`), 1), "encoding is not canonical")
 }
 
+// certifyEncoding returns the certificate of e with another encoding of the manifest, whose hash all approvals and
+// attestations sign.
+func certifyEncoding(e *clustertest.Epoch, encoding []byte) []byte {
+	certificate, hash, keys := e.Certify(), sha256.Sum256(encoding), e.Predecessor.Identities
+	for i, key := range []ed25519.PrivateKey{keys[0], keys[1], keys[2], e.Predecessor.PlatformKey} {
+		approval := binary.BigEndian.AppendUint64(append([]byte("cuvane-epoch-approval-v1\n"), hash[:]...), clustertest.ApprovalTime)
+		certificate.Proposal.Approvals[i].Signature = [64]byte(ed25519.Sign(key, approval))
+		certificate.Attestations[i] = [64]byte(ed25519.Sign(key, append([]byte("cuvane-epoch-attestation-v1\n"), hash[:]...)))
+	}
+	encoded := certificate.Encode()
+	return slices.Concat(binary.BigEndian.AppendUint16(encoded[:1], uint16(len(encoding))), encoding, encoded[3+len(e.Manifest.Encode()):])
+}
+
+// addMalformedManifests adds certificates in which every signature is valid.
+func (v *vectors) addMalformedManifests(first *clustertest.Epoch) {
+	e := first.DraftSuccessor("rrrcn")
+	quoteKey := func(key [32]byte) string { return fmt.Sprintf(`"%x"`, key) }
+	other, newcomer := e.Manifest.Operators[0], e.Manifest.Operators[4]
+	identity, encryption, platform := quoteKey(newcomer.IdentityKey), quoteKey(newcomer.EncryptionKey), quoteKey(e.Manifest.PlatformKeys[0])
+	const name, canonicalError, nameError = `"Operator 5"`, "encoding is not canonical", "expected 1 to 128 bytes of UTF-8"
+	for _, test := range []struct{ name, original, replacement, expectedError string }{
+		{"one identity key in two slots", identity, quoteKey(other.IdentityKey), "operators 1 and 5 have the same"},
+		{"one encryption key in two slots", encryption, quoteKey(other.EncryptionKey), "operators 1 and 5 have the same"},
+		{"identity key of small order", identity, quoteKey([32]byte{1}), "identity_key = "},
+		{"encryption key of small order", encryption, quoteKey([32]byte{1}), "encryption_key = "},
+		{"removed key returns in uppercase", identity, strings.ToUpper(quoteKey(first.Manifest.Operators[4].IdentityKey)), canonicalError},
+		{"platform key of small order", platform, quoteKey([32]byte{1}), "platform_keys[0] = "},
+		{"no platform key", platform, "", "platform_keys has 0 keys"},
+		{"repeated platform key", platform, platform + "," + platform, "twice"},
+		{"empty name", name, `""`, nameError},
+		{"name of 129 bytes", name, `"a` + strings.Repeat("Å", 64) + `"`, nameError},
+		{"name with a control character", name, "\"\u0085\"", nameError},
+		{"name with a lone surrogate", name, `"\ud800"`, "name"},
+		{"unknown field", name, name + `,"weight":2`, "manifest"},
+		{"other field order", `"operator":5,"state":"replaced"`, `"state":"replaced","operator":5`, canonicalError},
+		{"zero hash of abandoned wallets", `"shard_count"`, `"abandoned_wallets":` + quoteKey([32]byte{}) + `,"shard_count"`, canonicalError},
+	} {
+		encoding := strings.Replace(string(e.Manifest.Encode()), test.original, test.replacement, 1)
+		v.addChain(test.name, e, certifyEncoding(e, []byte(encoding)), test.expectedError)
+	}
+}
+
+func (v *vectors) addApprovalCounts(first *clustertest.Epoch) {
+	second := first.DraftSuccessor("rrrcc")
+	otherKey, otherPublicKey := clustertest.DeriveKey("other platform key")
+	second.Manifest.PlatformKeys = append(second.Manifest.PlatformKeys, otherPublicKey)
+	e, approvers := second.DraftSuccessor("rrrcc"), append(second.Identities[:], second.PlatformKey, otherKey)
+	for i, expectedError := range []string{"", "7 approvals: expected at most 6"} {
+		certificate := e.Certify()
+		certificate.Proposal.Approvals = e.SignApprovals(approvers[:6+i]...)
+		v.addChain(fmt.Sprint(6+i, " approvals"), e, certificate.Encode(), expectedError)
+	}
+}
+
 func (v *vectors) addMerges(first *clustertest.Epoch) {
 	second, competitor := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcv")
 	add := func(name string, known *clustertest.Epoch, offered []int, newest *clustertest.Epoch) {
@@ -227,15 +287,15 @@ func (v *vectors) addMerges(first *clustertest.Epoch) {
 
 func (v *vectors) addReceipts(first *clustertest.Epoch) {
 	second, competitor := first.DraftSuccessor("rrrcn"), first.DraftSuccessor("rrrcv")
-	// Operator i signs in signingEpochs[i-1], unless that is nil.
+	// Operator i%5+1 signs in signingEpochs[i], unless that is nil.
 	add := func(name, expectedError string, known *clustertest.Epoch, namedEpoch api.KeyEpoch, signingEpochs ...*clustertest.Epoch) {
 		receipt := api.Receipt{Epoch: namedEpoch, Level: api.LevelCleared}
 		wallet := api.Wallet{ID: "travel", Chain: api.ChainSolana, Address: api.Address{Chain: api.ChainSolana, Bytes: v.ClusterID}, Proof: api.AddressProof{Epoch: namedEpoch}}
 		leaf := api.HashWalletLeaf("acme", wallet.ID, wallet.Address)
 		for i, e := range signingEpochs {
 			if e != nil {
-				receipt.Signatures = append(receipt.Signatures, e.SignStatement(api.AppendReceiptStatement(nil, v.ClusterID, 0, leaf, receipt.Level), i+1)...)
-				wallet.Proof.Signatures = append(wallet.Proof.Signatures, e.SignStatement(api.AppendWalletsStatement(nil, v.ClusterID, leaf), i+1)...)
+				receipt.Signatures = append(receipt.Signatures, e.SignStatement(api.AppendReceiptStatement(nil, v.ClusterID, 0, leaf, receipt.Level), i%5+1)...)
+				wallet.Proof.Signatures = append(wallet.Proof.Signatures, e.SignStatement(api.AppendWalletsStatement(nil, v.ClusterID, leaf), i%5+1)...)
 			}
 		}
 		v.Receipts = append(v.Receipts, receiptVector{expectation{name, expectedError}, v.indexChain(known), leaf, string(must(api.Encode(receipt))), must(api.Encode(wallet))})
@@ -248,4 +308,6 @@ func (v *vectors) addReceipts(first *clustertest.Epoch) {
 	add("quorum with a departed key", "2 operators", second, 1, second, second, nil, nil, first)
 	add("quorum with a carried key's earlier signature", "2 operators", second, 1, second, second, nil, first)
 	add("same keys under a competing manifest", "0 operators", second, 1, competitor, competitor, competitor)
+	add("valid signature after an operator's invalid one", "", second, 1, first, second, second, nil, nil, second)
+	add("third valid signature is the sixth", "2 operators", second, 1, first, second, nil, nil, nil, first, first, nil, nil, nil, second, nil, second)
 }

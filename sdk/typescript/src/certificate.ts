@@ -9,9 +9,12 @@ import {
   type EpochManifest,
   type Slot,
 } from "./lineage.js";
+import { validateSuccessor } from "./successor.js";
 import { verifyZip215 } from "./zip215.js";
 
 const ENCODING_VERSION = 1;
+/** Allows for every operator and one platform key. */
+const MAX_APPROVAL_COUNT = OPERATORS.length + 1;
 
 /** A successor manifest with the signatures, by keys of its predecessor, that authorize and select it. */
 export interface Certificate {
@@ -36,6 +39,7 @@ export function parseCertificate(encoding: Uint8Array): Certificate {
     throw new Error(`encoding version = ${version}: expected ${ENCODING_VERSION}`);
   }
   const manifest = parseManifest(readField("manifest", readField("manifest", 2).readUint16BE()));
+  validateSuccessor(manifest);
   const rotations = listRotatedSlots(manifest).map((slot) => ({
     slot,
     previousSignature: readField("rotations", 64),
@@ -91,6 +95,9 @@ function verifyRotations(predecessor: EpochManifest, { rotations }: Certificate)
 /** Requires three rotating operators, and a platform key or a fourth operator. */
 function verifyApprovals(predecessor: EpochManifest, { manifest, approvals }: Certificate): void {
   const { epoch, operators, platform_keys: platformKeys } = predecessor;
+  if (approvals.length > MAX_APPROVAL_COUNT) {
+    throw new Error(`the proposal has ${approvals.length} approvals: expected at most ${MAX_APPROVAL_COUNT}`);
+  }
   for (const { key, time, signature } of approvals) {
     if (!platformKeys.includes(key) && !operators.some(({ identity_key }) => identity_key === key)) {
       throw new Error(`the approval by key ${key} is not by an operator or a platform key of epoch ${epoch}`);

@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { runUntilAborted } from "./abort.js";
 import { executeCall, type Call, type Session } from "./execution.js";
-import { OPERATORS, THRESHOLD } from "./lineage.js";
+import { THRESHOLD } from "./lineage.js";
 import { Manifest } from "./manifest.js";
 import { ManifestChain, ManifestConflictError, UnknownEpochError } from "./manifestchain.js";
 import { InvalidReceiptError } from "./receipt.js";
@@ -13,7 +13,15 @@ import type { ClusterDescription } from "./types.js";
 /** These bound the time between two reads of the list of nodes. */
 const MIN_INTERVAL_MS = 500;
 const MAX_INTERVAL_MS = 60_000;
-const CLUSTER_REQUEST = { method: "GET", target: "/v1/cluster", body: "", holdMs: 0 } as const;
+/** Bounds what one node can make every client decode. It allows for about 1,000 key epochs. */
+const MAX_DESCRIPTION_SIZE = 4 << 20;
+const CLUSTER_REQUEST = {
+  method: "GET",
+  target: "/v1/cluster",
+  body: "",
+  holdMs: 0,
+  maxResponseSize: MAX_DESCRIPTION_SIZE,
+} as const;
 
 /** Keeps a session's list of nodes and chain of manifests complete and current. */
 export class NodeDiscovery {
@@ -33,16 +41,25 @@ export class NodeDiscovery {
   /** Reads the list of nodes, and then several nodes' chains of manifests, so that two operators cannot hide an epoch. */
   async refreshCluster(signal?: AbortSignal): Promise<Manifest> {
     const startedAt = performance.now();
-    const [manifest, description] = await this.#fetchCluster(signal);
+    const manifest = await this.#fetchCluster(signal);
     const elapsedMs = performance.now() - startedAt;
     const timeoutMs = Math.max(Math.min(elapsedMs + this.session.hedgeDelayMs, this.session.timeoutMs - elapsedMs), 0);
     let timer: NodeJS.Timeout | undefined;
     const waitForComparison = (): Promise<unknown> =>
       new Promise((resolve, reject) => {
         timer = setTimeout(resolve, timeoutMs);
-        this.#compareChains(this.#selectComparedUrls(description)).then(resolve, reject);
+        this.#compareChains(this.#selectComparedUrls()).then(resolve, reject);
       });
-    await runUntilAborted(waitForComparison, signal).finally(() => clearTimeout(timer));
+    try {
+      await runUntilAborted(waitForComparison, signal);
+    } catch (error) {
+      // The caller's timeout ends the wait like the timer, so that one hung node cannot fail the call.
+      if (!(error instanceof DOMException && error.name === "TimeoutError")) {
+        throw error;
+      }
+    } finally {
+      clearTimeout(timer);
+    }
     return manifest;
   }
 
@@ -92,7 +109,7 @@ export class NodeDiscovery {
   }
 
   /** Reads the cluster's description from the first node that has a valid one. */
-  #fetchCluster(signal?: AbortSignal): Promise<[Manifest, ClusterDescription]> {
+  #fetchCluster(signal?: AbortSignal): Promise<Manifest> {
     return executeCall(this.session, {
       ...CLUSTER_REQUEST,
       isMutation: false,
@@ -103,7 +120,7 @@ export class NodeDiscovery {
         this.session.router.update(description); // A node that lags still leads to the others.
         const manifest = this.#adoptChain(chain);
         this.session.clock.recordTime(description.cluster_time);
-        return [manifest, description];
+        return manifest;
       },
     });
   }
@@ -149,12 +166,12 @@ export class NodeDiscovery {
    * Adds a described node of each operator only to fewer than three configured ones. The description is one
    * node's word, and could list that node's own aliases, which would answer first.
    */
-  #selectComparedUrls({ nodes }: ClusterDescription): string[] {
+  #selectComparedUrls(): string[] {
     const listOrigins = (urls: readonly string[]): string[] => [
       ...new Set(urls.flatMap((url) => parseNodeUrl(url) ?? [])),
     ];
     const configured = listOrigins(this.configuredUrls);
-    const described = OPERATORS.flatMap((operator) => nodes.find((node) => node.operator === operator)?.url ?? []);
+    const described = this.session.router.listOperatorUrls();
     return configured.length >= THRESHOLD ? configured : listOrigins([...configured, ...described]);
   }
 }

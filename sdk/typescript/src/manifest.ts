@@ -77,10 +77,13 @@ export class Manifest {
     // Without the prefix, the signature of a carried key would count in two epochs.
     const prefix = epoch === 0 ? [] : [Buffer.from("cuvane-epoch-v1\n"), hex.decode(hash)];
     const message = Buffer.concat([...prefix, statement]);
+    const candidates = signatures.slice(0, OPERATORS.length);
     return operators.flatMap(({ operator, identity_key }) => {
-      const signed = signatures.find((candidate) => candidate.operator === operator);
-      const isValid =
-        signed !== undefined && verifyZip215(hex.decode(identity_key), message, base64.decode(signed.signature));
+      const isValid = candidates.some(
+        (signed) =>
+          signed.operator === operator &&
+          verifyZip215(hex.decode(identity_key), message, base64.decode(signed.signature)),
+      );
       return isValid ? [] : [operator];
     });
   }

@@ -2,6 +2,7 @@ import { randomInt } from "node:crypto";
 
 import { createShardBudgets, type ShardBudgets } from "./budget.js";
 import { formatValue } from "./errors.js";
+import { OPERATORS } from "./lineage.js";
 import type { ClusterDescription } from "./types.js";
 
 /** These bound the memory that responses can make the router use. */
@@ -36,8 +37,8 @@ export class Router {
   readonly #nodes = new Map<string, ClusterNode>();
   readonly #leaders = new Map<number, ClusterNode | undefined>();
   readonly #budgets = new Map<number | undefined, ShardBudgets>();
-  /** The operators of which no description has listed a node. */
-  readonly #unknownOperators = new Set([1, 2, 3, 4, 5]);
+  /** The URL of each operator's node that a description has listed last. */
+  readonly #operatorUrls = new Map<number, string>();
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0) {
@@ -53,10 +54,17 @@ export class Router {
   /** Removes no node, so one node's answer cannot cut the client off from the others. */
   update(description: ClusterDescription): void {
     const nodes = description.nodes.slice(0, MAX_NODE_COUNT).map(({ url, operator }) => {
-      this.#unknownOperators.delete(operator);
-      return this.#addNode(url);
+      const node = this.#addNode(url);
+      if (node !== undefined && OPERATORS.includes(operator)) {
+        this.#operatorUrls.set(operator, node.url);
+      }
+      return node;
     });
     description.leaders.slice(0, MAX_SHARD_COUNT).forEach((index, shard) => this.#leaders.set(shard, nodes[index]));
+  }
+
+  listOperatorUrls(): string[] {
+    return [...this.#operatorUrls.values()];
   }
 
   /** Returns the shard's leader, or else a random healthy node, or else the avoided one that has waited longest. */
@@ -79,7 +87,7 @@ export class Router {
   }
 
   knowsAllOperators(): boolean {
-    return this.#unknownOperators.size === 0;
+    return this.#operatorUrls.size === OPERATORS.length;
   }
 
   countNodes(): number {

@@ -36,6 +36,8 @@ export interface HttpRequest {
   body: string;
   /** How long a healthy node may take beyond the usual, as in a long poll. */
   holdMs: number;
+  /** Replaces MAX_RESPONSE_SIZE. */
+  maxResponseSize?: number;
   /** Also ends an attempt that is still connecting, which would otherwise send its request later. */
   signal?: AbortSignal;
 }
@@ -120,7 +122,7 @@ export class Transport {
           signal,
         );
         return exchange(stream, request, onProgress, (fields: IncomingHttpHeaders, reportProgress) =>
-          readResponse(Number(fields[":status"]), fields, stream, (size) => {
+          readResponse(request, Number(fields[":status"]), fields, stream, (size) => {
             connection.recordInput();
             try {
               reportProgress(size);
@@ -142,7 +144,7 @@ export class Transport {
     const outgoing = sendRequest(nodeUrl, { agent: this.#agent, method, path: target, headers, signal });
     try {
       return await exchange(outgoing, request, onProgress, (response: IncomingMessage, reportProgress) =>
-        readResponse(response.statusCode ?? 0, response.headers, response, reportProgress),
+        readResponse(request, response.statusCode ?? 0, response.headers, response, reportProgress),
       );
     } catch (error) {
       pool.isSupported = true; // The node may have restarted with a newer version.
@@ -201,6 +203,7 @@ async function exchange(
 }
 
 async function readResponse(
+  { maxResponseSize = MAX_RESPONSE_SIZE }: HttpRequest,
   status: number,
   headers: IncomingHttpHeaders,
   body: AsyncIterable<Buffer>,
@@ -209,7 +212,7 @@ async function readResponse(
   const { "retry-after": retryAfter = "", "cuvane-leader": leaderUrl, "cuvane-receipt": receipt } = headers;
   return {
     status,
-    body: await readBody(body, reportProgress),
+    body: await readBody(body, maxResponseSize, reportProgress),
     leaderUrl: typeof leaderUrl === "string" ? leaderUrl : undefined,
     receipt: typeof receipt === "string" ? receipt : undefined,
     retryAfterMs: /^[0-9]{1,6}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0,
@@ -247,14 +250,18 @@ function parseObject(text: string): object | undefined {
   }
 }
 
-async function readBody(response: AsyncIterable<Buffer>, reportProgress: ProgressListener): Promise<string> {
+async function readBody(
+  response: AsyncIterable<Buffer>,
+  maxSize: number,
+  reportProgress: ProgressListener,
+): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
   let reportedSize = 0;
   for await (const chunk of response) {
     size += chunk.length;
-    if (size > MAX_RESPONSE_SIZE) {
-      throw new Error(`the response exceeds ${MAX_RESPONSE_SIZE} bytes`);
+    if (size > maxSize) {
+      throw new Error(`the response exceeds ${maxSize} bytes`);
     }
     chunks.push(chunk);
     if (size - reportedSize >= PROGRESS_SIZE) {

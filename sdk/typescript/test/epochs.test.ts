@@ -63,6 +63,10 @@ const currentHash = buildChain(current.successors).newest.hash;
 interface MockNode {
   successors: number[];
   wallet?: WalletDetails;
+  /** Replaces members of the node's description. */
+  overrides?: object;
+  /** Is called instead of answering. */
+  hang?: () => void;
 }
 
 /** Starts a server for each of `nodes`, which it reads at each request. The result has only the first one's URL. */
@@ -71,12 +75,17 @@ async function startNodes(context: TestContext, nodes: MockNode[]): Promise<Conf
   for (const index of nodes.keys()) {
     const server = createServer(await readCertificate(cluster.nodes[0]?.config_file ?? ""));
     const host = await startServer(context, server, (request, response) => {
-      const { successors, wallet } = nodes[index] ?? assert.fail();
+      const { successors, wallet, overrides, hang } = nodes[index] ?? assert.fail();
+      if (hang !== undefined) {
+        hang();
+        return Promise.resolve();
+      }
       const description = {
         manifest: vectors.manifest,
         successors: selectCertificates(successors),
         nodes: urls.map((url, urlIndex) => ({ url, operator: urlIndex + 1 })),
         leaders: [],
+        ...overrides,
       };
       response.end(JSON.stringify(request.url === "/v1/cluster" ? description : wallet));
       return Promise.resolve();
@@ -163,4 +172,28 @@ test("a client follows an answer to a later epoch, and then rejects the earlier 
     },
   });
   assert.equal((await client.getWallet("acme", "travel")).address_proof.epoch, 1);
+});
+
+test("a malformed list of nodes does not fail connect", async (context) => {
+  const nodes = [...Array<object>(2048).fill({}), null];
+  const client = await connect(await startNodes(context, [{ ...current, overrides: { nodes } }]));
+  assert.equal(client.manifestHash, currentHash);
+  client.close();
+});
+
+test("the caller's timeout ends the wait for a hung node, and only a cancellation fails connect", async (context) => {
+  let controller = new AbortController();
+  let reason = new DOMException("timed out", "TimeoutError");
+  const config = await startNodes(context, [current, { ...current, hang: () => controller.abort(reason) }]);
+  const client = await connect(config, { signal: controller.signal });
+  assert.equal(client.manifestHash, currentHash);
+  client.close();
+
+  [controller, reason] = [new AbortController(), new DOMException("canceled", "AbortError")];
+  await assert.rejects(connect(config, { signal: controller.signal }), /canceled/);
+});
+
+test("a description's size is bounded", async (context) => {
+  const config = await startNodes(context, [{ ...current, overrides: { padding: " ".repeat(4 << 20) } }]);
+  await assert.rejects(connect(config), /the response exceeds 4194304 bytes/);
 });
