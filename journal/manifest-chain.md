@@ -48,8 +48,32 @@ successor can forge an export under the pinned manifest.
 
 **Receipt verification moved to package `cluster`.** The Go SDK no longer links `core/receipt`, `core/peers` or `core/work`.
 
+## Review
+
+A second reader found no way for two operators, or a departed one, to make an SDK or `audit verify` accept a forgery. Each
+flaw below has a test that failed before its fix.
+
+| Flaw | Decision |
+| --- | --- |
+| `ParseManifest` accepted a successor, whose cluster ID is only a field. So parsing and then comparing the ID, as the load generator does, authenticated nothing. | It accepts only a first manifest. Certificates and an auditor's pin use `ParseUncertifiedManifest`. |
+| Given a successor as `--manifest`, `audit verify` printed only the cluster ID, which competing successors share. | It prints the manifest's hash after epoch 0. |
+| TypeScript did not validate a successor's fields. With valid signatures it accepted, for example, one key in two slots, which Go rejects. It also selected other signatures from a receipt's list. | The same rules, and 19 vectors. Of 6,000 certificates with one mutated token of the manifest, signed again, both accept the same 106. |
+| `AttestHistory` verified each answer under the manifest of that moment, and could return a quorum of two epochs. | One manifest for the call |
+| The wait for a hung node could use up the caller's deadline, and fail a connection that had a valid chain. | Go waits for at most half of the remaining time. TypeScript cannot read a signal's deadline, and returns when that times out. |
+| The comparison used a node's raw list. A `null` in it failed `connect`, and Go requested any path that it named. | The router supplies validated URLs. |
+| Every client reads every compared node, and accepted 256 MiB from each. | 4 MiB |
+
+With exactly three configured URLs, one hung node delays every connection by about one hedge delay. Before, it did so only if it
+was asked first. No fix keeps the guarantee: a client cannot tell two honest nodes and a hung one from two dishonest nodes
+and a slow one. A fourth URL avoids the delay.
+
+Around the signed bytes, Go still accepts more than TypeScript: `null` for an absent field, and a reformatted first manifest.
+
 ## Open for the switch
 
+- An event takes its epoch from the ledger's configured manifest. It must come from the log, or a replay changes the
+  events' hashes.
+- No command writes a successor's manifest to a file, which an auditor needs as its pin.
 - A client rejects earlier epochs as soon as it knows a certificate. So a node must serve one only when it can collect
   receipts and address proofs in the new epoch, for every shard, switched or not. Otherwise `OpenWallet` fails
   meanwhile. One dishonest node can publish the certificate early, so the others must activate within a call's timeout.

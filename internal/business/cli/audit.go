@@ -52,9 +52,13 @@ func defineOffline(command *cobra.Command, run func(s *session, manifest *cluste
 	requireFlags(command, "manifest")
 	command.Args = requireArguments(1)
 	return defineLocal(command, func(s *session, arguments []string) error {
-		manifest, err := config.LoadManifest(*path)
+		data, err := config.ReadTextFile(*path)
 		if err != nil {
 			return err
+		}
+		manifest, err := cluster.ParseUncertifiedManifest(data)
+		if err != nil {
+			return fmt.Errorf("%s: %w", *path, err)
 		}
 		return run(s, manifest, arguments[0])
 	})
@@ -79,9 +83,9 @@ func newAuditVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if summary.Epoch > manifest.Epoch {
-			s.printMessage("The export is attested under manifest %s of key epoch %d, which follows from --manifest, of epoch %d. "+
-				"Confirm that hash with the operators, because keys of earlier epochs may have leaked.", summary.ManifestHash, summary.Epoch, manifest.Epoch)
+		if summary.Epoch > 0 { // The cluster ID no longer identifies the signers.
+			s.printMessage("The export is attested under manifest %s of key epoch %d. "+
+				"Confirm that hash with the operators, because keys of earlier epochs may have leaked.", summary.ManifestHash, summary.Epoch)
 		}
 		if summary.InvalidSignatureCount > 0 {
 			s.printMessage("%d payments count as failed because their recorded signatures are invalid. An operator may hold valid ones.", summary.InvalidSignatureCount)

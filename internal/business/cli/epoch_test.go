@@ -9,7 +9,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/core/cluster/clustertest"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster/devclustertest"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -62,4 +64,21 @@ func TestProfilePinsNewestManifest(t *testing.T) {
 	runCommand(0, "wallet list")
 	runCommand(0, "profile set dev --cluster-id", api.Hash{1}.String())
 	expectNoPin()
+}
+
+// Competing successors have the same cluster ID, so only the manifest's hash identifies an export's signers.
+func TestAuditVerifyPrintsHashOfLaterManifest(t *testing.T) {
+	first, directory := clustertest.NewFirstEpoch(), t.TempDir()
+	second, clusterID := first.DraftSuccessor("rrrcn"), first.Manifest.ComputeHash()
+	head := api.AuditHead{Hash: record.StartEventChain(first.Manifest.ComputeClusterID(), "acme")}
+	exportPath, manifestPath := filepath.Join(directory, "history.jsonl"), filepath.Join(directory, "manifest.json")
+	must(0, os.WriteFile(exportPath, must(api.Encode(audit.Header{
+		Format: "cuvane-audit-v3", ClusterID: clusterID, Business: "acme", Head: head, Chain: new(second.EncodeChain()),
+		Attestations: second.SignStatement(api.AppendAuditStatement(nil, clusterID, "acme", head), 1, 2, 3),
+	})), 0o600))
+	runCommand := newCommandRunner(t, devclustertest.BuildBinary(t))
+	for _, pinned := range []*clustertest.Epoch{first, second} {
+		must(0, os.WriteFile(manifestPath, pinned.Manifest.Encode(), 0o600))
+		expectMatch(t, runCommand(0, "audit verify --manifest", manifestPath, exportPath), second.Manifest.ComputeHash().String()+".*Confirm that hash")
+	}
 }

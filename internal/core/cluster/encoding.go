@@ -116,7 +116,7 @@ func (d *decoder) readManifest() (manifest *Manifest) {
 	if !d.readField("manifest", encoding) {
 		return nil
 	}
-	if manifest, d.err = ParseManifest(encoding); d.err == nil && !bytes.Equal(manifest.Encode(), encoding) {
+	if manifest, d.err = ParseUncertifiedManifest(encoding); d.err == nil && !bytes.Equal(manifest.Encode(), encoding) {
 		d.err = errors.New("the manifest's encoding is not canonical")
 	}
 	return manifest

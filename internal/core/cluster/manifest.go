@@ -247,9 +247,23 @@ func (m *Manifest) Encode() []byte {
 	return data
 }
 
-// ParseManifest decodes and validates a manifest. Whitespace, field order and the letter case of
+// ParseManifest decodes and validates a cluster's first manifest. Whitespace, field order and the letter case of
 // hexadecimal digits do not affect the result; unknown and duplicate fields are errors.
 func ParseManifest(data []byte) (*Manifest, error) {
+	manifest, err := ParseUncertifiedManifest(data)
+	if err == nil {
+		//guard:effect K1 TestParseManifestRejectsClaimedClusterID
+		_, err = NewManifestChain(manifest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return manifest, nil
+}
+
+// ParseUncertifiedManifest is ParseManifest for any epoch. Anyone can write a successor with any cluster ID, so
+// only the result's hash, or a [ManifestChain] that contains it, authenticates it.
+func ParseUncertifiedManifest(data []byte) (*Manifest, error) {
 	if len(data) > maxManifestSize {
 		return nil, fmt.Errorf("manifest has %d bytes: expected at most %d", len(data), maxManifestSize)
 	}

@@ -123,3 +123,10 @@ func BenchmarkBindStatement(b *testing.B) {
 		manifest.BindStatement(statement)
 	}
 }
+
+func TestParseManifestRejectsClaimedClusterID(t *testing.T) {
+	forged := clustertest.NewFirstEpoch().DraftSuccessor("nnnnn").Manifest.Encode()
+	if manifest, err := cluster.ParseManifest(forged); err == nil {
+		t.Errorf("ParseManifest gives five uncertified keys the cluster ID %s, expected an error", manifest.ComputeClusterID())
+	}
+}
