@@ -155,9 +155,6 @@ func (n *Node) LoadCredentials() (*cluster.Manifest, *keyfile.Keys, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("manifest_file: %w", err)
 	}
-	if manifest.Epoch > 0 {
-		return nil, nil, fmt.Errorf("manifest_file = %q is of key epoch %d: expected the cluster's first manifest", n.ManifestFile, manifest.Epoch)
-	}
 	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("passphrase_file: %w", err)
