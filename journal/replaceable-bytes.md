@@ -30,6 +30,13 @@
 
 These rows are by argument or arithmetic.
 
+## Measured
+
+| Run, on five processes | Before | After |
+| --- | --- | --- |
+| Three nodes pause for 32 s at 3,000 payments a second, and clients repeat one request | 362 of 12,521 refused | 0 of 12,471, and 0 of 12,413 |
+| A pause of 70 s during 600 payments of the TypeScript SDK, twice | Not run | All signed within 1.2 s of its end. 1,199 had a fresh blockhash, and one was sealed before the pause. |
+
 ## Cost
 
 - An abandoned payment holds its amount for 30 s longer.
@@ -40,6 +47,8 @@ These rows are by argument or arithmetic.
 ## What failed
 
 The simulation's first client hung in 2 of about 30 seeds. A hedged copy was rejected as late after an approval, the payment then expired with its old bytes, and the replacement got 409 for ever. The SDKs read the payment after a 409, and now the simulation and the load generator do too.
+
+The black-box checker first allowed a 400 only for late bytes. In a backlog, reused bytes can overtake their own payment, which is then rightly rejected as a duplicate.
 
 ## Inherent
 

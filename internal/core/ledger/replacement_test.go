@@ -21,12 +21,12 @@ func (f *fixture) putReplaceable(body api.PaymentRequest, lifetime time.Duration
 	return f.submit(f.signReplaceable(agent1, "/wallets/w/payments/a", body, lifetime))
 }
 
-func (f *fixture) expectRejectedTransaction(outcome Outcome, expected api.ReasonCode) *api.Problem {
+func (f *fixture) expectRejectedTransaction(outcome Outcome, expected api.ReasonCode) *api.TransactionLimits {
 	f.t.Helper()
 	problem := f.expect(outcome, "transaction_rejected").Problem
 	expectEqual(f.t, "reason", problem.Reason.Code, expected)
 	expectEqual(f.t, "cluster time", problem.ClusterTime, f.now)
-	return problem
+	return problem.Limits
 }
 
 // abandonPayments lets the time pass in which approved payments take fresh bytes.
@@ -62,7 +62,7 @@ func TestRejectedBytesNeverTakeEffect(t *testing.T) {
 	f.setMaxFee(1)
 	body := f.newPayment("w", "a", 0, 1)
 	costly, late := f.signReplaceable(agent1, "/wallets/w/payments/a", body, time.Minute), f.signReplaceable(agent1, "/wallets/w/payments/a", body, 0)
-	expectEqual(t, "limit", f.expectRejectedTransaction(f.submit(costly), api.ReasonFeeLimitExceeded).Limits.MaxFeeLamports, 1)
+	expectEqual(t, "limit", f.expectRejectedTransaction(f.submit(costly), api.ReasonFeeLimitExceeded).MaxFeeLamports, 1)
 	f.expect(f.submit(late), "transaction_rejected")
 	expectEqual(t, "stored rejections", f.countStoredRejections(), 1)
 	f.setMaxFee(5000)

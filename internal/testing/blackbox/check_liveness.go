@@ -106,14 +106,18 @@ func (h *history) checkLatency(request *call) {
 	}
 }
 
-// checkTransactionRejection requires the bytes that got a 400 to be past their valid_until or, without one, to
-// have been sent a blockhash's lifetime earlier.
+// checkTransactionRejection requires the bytes that got a 400 to be a duplicate, past their valid_until or,
+// without one, to have been sent a blockhash's lifetime earlier.
 func (h *history) checkTransactionRejection(request *call, answer *attempt) {
 	expectedCode, expiry := "invalid_request", h.getPayment(request).sent+blockhashLifetime
 	if request.ValidUntil != 0 {
 		expectedCode, expiry = "transaction_rejected", time.UnixMilli(request.ValidUntil).Sub(h.Start)
 	}
-	if decodeBody[problem](h, request, answer.Body).Code != expectedCode || answer.End+clockTolerance < expiry {
+	rejection, isJustified := decodeBody[problem](h, request, answer.Body), answer.End+clockTolerance >= expiry
+	if rejection.Reason.Code == "duplicate_transaction" {
+		isJustified = h.getPayment(request).mayBeDuplicate(decodeBody[paymentRequest](h, request, request.Body), answer.End)
+	}
+	if rejection.Code != expectedCode || !isJustified {
 		h.addViolation("P5.wrong_rejection", request, "valid bytes got 400: %s", answer.Body)
 	}
 }
@@ -149,12 +153,17 @@ func (h *history) isRefusalJustified(p *paymentHistory) bool {
 		excused := h.sumExcusedTime(p.sent, p.confirmed)
 		return !hasWaited && excused >= signingExpiry-latencyLimit && p.confirmed-p.sent-excused >= minReplacementTime
 	case "duplicate_transaction":
-		hasBytes := func(s submission) bool { return bytes.Equal(s.Transaction, p.Transaction) }
-		return slices.ContainsFunc(p.wallet.reserving, func(other *paymentHistory) bool {
-			mayHoldBytes := other.sent <= p.confirmed && (other.isSigned() || other.confirmed >= p.sent)
-			return other != p && other.Intent == p.Intent && mayHoldBytes && slices.ContainsFunc(other.submissions, hasBytes)
-		})
+		return p.mayBeDuplicate(paymentRequest{p.Intent, p.Transaction}, p.confirmed)
 	default:
 		return slices.Contains(p.listBrokenRules(), p.Reason.Code)
 	}
+}
+
+// mayBeDuplicate reports whether another payment can have held the bytes of request between p.sent and end.
+func (p *paymentHistory) mayBeDuplicate(request paymentRequest, end time.Duration) bool {
+	hasBytes := func(s submission) bool { return bytes.Equal(s.Transaction, request.Transaction) }
+	return slices.ContainsFunc(p.wallet.reserving, func(other *paymentHistory) bool {
+		mayHoldBytes := other.sent <= end && (other.isSigned() || other.confirmed >= p.sent)
+		return other != p && other.Intent == request.Intent && mayHoldBytes && slices.ContainsFunc(other.submissions, hasBytes)
+	})
 }

@@ -300,6 +300,11 @@ func listCorruptions() []corruption {
 		}},
 
 		{"P5.wrong_rejection", "400 for fresh bytes", editAnswer(putPayment, 200, func(a *attempt) { a.Status, a.Body = 400, encodeJSON(problem{Code: "invalid_request"}) })},
+		{"P5.wrong_rejection", "unique bytes as a duplicate", func(f *fixture) {
+			put := f.findCall(putPayment, 202)
+			put.ValidUntil, put.Attempts[0].Status = 1, 400
+			put.Attempts[0].Body = encodeJSON(problem{Code: "transaction_rejected", Reason: reason{Code: "duplicate_transaction"}})
+		}},
 		{"P1.valid_until", "late seal", func(f *fixture) {
 			for _, s := range f.findSigned(chainSolana).submissions {
 				s.ValidUntil = 1

@@ -168,6 +168,7 @@ type reason struct {
 type problem struct {
 	Code        string `json:"code"`
 	ClusterTime int64  `json:"cluster_time,omitempty"`
+	Reason      reason `json:"reason,omitzero"`
 }
 
 type eventPage struct {
