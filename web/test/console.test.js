@@ -131,6 +131,16 @@ test("an approver sees who approved, and retracts an approval", async () => {
   sendPayment("ad-buyer", "slow", "901", "Slow decision", EXIT_PENDING);
 });
 
+test("a dialog does not replace a decision that its key made after it opened", async () => {
+  await loadPage("#approvals");
+  await clickCardButton("Slow decision", "Approve");
+  fixture.run("retract ad-buyer slow --key admin --yes");
+  await clickButton("Approve payment");
+  await page.getByRole("dialog").getByText("another decision of your key was recorded").waitFor();
+  await clickButton("Close");
+  sendPayment("ad-buyer", "slow", "901", "Slow decision", EXIT_PENDING);
+});
+
 test("a rejection that fails or comes too late stays in the dialog", async () => {
   await loadPage("#approvals");
   await page.route("**/approvals?*", (route) => route.abort(), { times: 1 });

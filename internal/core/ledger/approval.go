@@ -44,7 +44,7 @@ func (l *Ledger) applyDecision(request *logformat.Request) answer {
 	if r.Withdrawal != nil && !isAdminCancellation && l.hasRule(rule.ReplaceableBytes) {
 		return a
 	}
-	//guard:reject I3 TestApprovals
+	//guard:reject I3 TestStopDoesNotChangeASealedPayment
 	if !p.Phase.IsReserved() {
 		return a
 	}

@@ -53,11 +53,12 @@ func (l *Ledger) acceptDecision(p *Payment, request *logformat.Request) (isAccep
 		//guard:effect I1 TestOldDecisionDoesNotUndoALaterOne
 		p.SetDecisionID(request.Key, id)
 	}
-	//guard:effect I1 TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted
+	//guard:effect I1 TestOnlyTheSuccessorOfTheLatestDecisionTakesEffect
 	l.recordExecution(request)
 	l.markPaymentDirty(p)
-	//guard:require I3 TestApprovals TestRetractionReturnsAPaymentToPendingApproval
-	return p.Phase.IsAwaiting(), nil
+	//guard:reject I3 TestApprovals TestRetractionReturnsAPaymentToPendingApproval
+	isLate := p.Phase == record.PhaseSigning
+	return !isLate, nil
 }
 
 // deriveDecisionIDs runs at the switch to rule.DecisionIDs. It gives each key that has decided an ID, which no earlier call names.

@@ -218,3 +218,13 @@ func TestTrimmedDecisionOfAFinalPaymentCountsAsExecuted(t *testing.T) {
 	f.expect(f.call(admin1, "DELETE", "/wallets/w/payments/a", nil), "canceled")
 	expectEqual(t, "HasExecuted of the final payment", must(f.HasExecuted(approval)), true)
 }
+
+func TestStopDoesNotChangeASealedPayment(t *testing.T) {
+	f := newFixture(t)
+	f.apply(logformat.AppendSeal(nil, newSeal(f.reserve("a", 100).Open)))
+	for _, stop := range []*logformat.Request{f.signDecision(approver1, api.DecisionReject), f.sign(admin1, "DELETE", "/wallets/w/payments/a", nil)} {
+		f.expect(f.submit(stop), "signing")
+		expectEqual(t, "HasExecuted", must(f.HasExecuted(stop)), false)
+	}
+	f.expectBudget(100, 0)
+}

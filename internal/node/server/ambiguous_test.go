@@ -16,7 +16,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
 
-func TestCallThatTookEffectUnderAnotherLeaderIsReportedAsExecuted(t *testing.T) {
+func TestCallThatTookEffectGetsNoRejection(t *testing.T) {
 	for name, entryIndex := range map[string]int{"on the old leader": 0, "on a follower": 1, "on the new leader": 4} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, entryIndex)
@@ -32,7 +32,7 @@ func TestCallThatTookEffectUnderAnotherLeaderIsReportedAsExecuted(t *testing.T) 
 					return ledger.Outcome{}, server.ErrNotLeader
 				}
 			})
-			f.expect(409, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), executedField)
+			f.expect(503, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), "the outcome is unknown")
 			f.expectUnexecuted(409, f.newRequest(admin, "PUT", walletPath+"/policy", newWalletPolicy(2)))
 		})
 	}
@@ -97,7 +97,7 @@ func TestFollowerPassesOnASlowRejection(t *testing.T) {
 					return ledger.Outcome{Problem: problem}, ctx.Err()
 				}
 			})
-			f.expect(problem.Status, admin, "PUT", walletPath+"/policy", newWalletPolicy(2), string(code))
+			f.expect(problem.Status, admin, "PUT", businessPath, newBusinessPolicy(2), string(code))
 		})
 	}
 }

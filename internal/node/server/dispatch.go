@@ -68,10 +68,10 @@ type leaderSearch struct {
 	copyCount int
 }
 
-// selectAnswer returns the answer to the call, given that to one of its copies. The log does not record a
-// quota_exceeded, so it describes only that copy, and the call gets it only if each copy does.
+// selectAnswer returns the answer to the call, given that to one of its copies. The call gets a rejection
+// of a single copy only if each copy does.
 func (l *leaderSearch) selectAnswer(answer response) response {
-	for ; l.copyCount > 1 && answer.isQuotaExceeded(); l.copyCount-- {
+	for ; l.copyCount > 1 && answer.rejectsOneCopy(); l.copyCount-- {
 		other, _ := l.forward.awaitReply(min(callTimeout, time.Until(l.call.deadline)))
 		if other.status != statusNotLeader {
 			answer = other

@@ -72,12 +72,13 @@ func (s *Server) visitHeaders(r *response, set func(name, value string)) {
 	}
 }
 
-func (r *response) isQuotaExceeded() bool {
-	if r.status != http.StatusTooManyRequests {
+// rejectsOneCopy reports whether the response is a rejection that does not hold for the other copies of its request.
+func (r *response) rejectsOneCopy() bool {
+	if r.isCompleted() || r.status >= http.StatusInternalServerError {
 		return false
 	}
 	var problem api.Problem
-	return json.Unmarshal(r.body, &problem) == nil && problem.Code == api.ProblemQuotaExceeded
+	return json.Unmarshal(r.body, &problem) == nil && (problem.IsExecuted || problem.Code == api.ProblemQuotaExceeded)
 }
 
 func newInvalidRequest(err error) *api.Problem {
