@@ -13,32 +13,44 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// VerifyState checks the policies, wallet addresses, pending votes and authorized withdrawals in a replica's state
-// against the signatures that it holds. It cannot tell that the latest changes are missing, and checks no payment or total.
+// VerifyState checks each business's events in a replica's state as Verify does, and that the policies, addresses, pending votes,
+// open payments, totals and indexes fit them. It cannot tell that payments or the latest changes are missing.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Reader) error {
 	manifests, err := cluster.NewManifestChain(manifest)
 	if err != nil {
 		return err
 	}
 	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
-	return inspect.VisitState(manifest, shard, chains, state, func(businessID string) inspect.BusinessVisitor {
+	return inspect.VisitState(manifest, shard, chains, state, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
 		v.manifests, v.eventManifest = manifests, manifest
 		v.header = Header{ClusterID: clusterID, Business: businessID}
+		v.records = inspect.NewRecordReader(manifest, chains, businessID)
+		var toleratedCount uint64
+		v.visit = func(event *api.Event, head api.AuditHead) error {
+			if head.Count <= lastUnverified {
+				toleratedCount = v.summary.InvalidSignatureCount
+			}
+			//guard:reject I1 sim.TestRecoveryImportsNoForgedPayment
+			if v.summary.InvalidSignatureCount > toleratedCount {
+				return fmt.Errorf("payment %.160q of wallet %.160q has an invalid signature", event.Payment.RequestID, event.Payment.Wallet)
+			}
+			return nil
+		}
 		return stateVerifier{v}
 	})
 }
 
-// stateVerifier is the ledger.BusinessVisitor of VerifyState.
+// stateVerifier is the inspect.BusinessVisitor of VerifyState.
 type stateVerifier struct{ *verifier }
 
-func (v stateVerifier) VisitChange(event *record.Event) (err error) {
-	if len(v.derived) > 0 {
-		_, err = v.checkDerivedChange(event)
-	} else {
-		_, err = v.checkChange(event.Change, event.Time)
-	}
-	return err
+func (v stateVerifier) VisitAddress(wallet *api.Wallet) error {
+	return v.readWallet(&walletLine{wallet.ID, wallet.Address, wallet.Proof})
+}
+
+func (v stateVerifier) VisitEvent(event *record.Event) error {
+	v.head.Count++
+	return v.checkEvent(event)
 }
 
 func (v stateVerifier) VisitPolicy(document *api.BusinessPolicy) error {
@@ -47,7 +59,7 @@ func (v stateVerifier) VisitPolicy(document *api.BusinessPolicy) error {
 	if signed == nil || len(v.derived) > 0 || policy.HashBusiness(document) != policy.HashBusiness(signed.BusinessPolicy) {
 		return errors.New("its policy does not follow from its signed changes")
 	}
-	return nil
+	return v.reportEvents()
 }
 
 func (v stateVerifier) VisitPendingVote(changeID api.Hash, call *logformat.SignedCall) error {
@@ -58,6 +70,21 @@ func (v stateVerifier) VisitPendingVote(changeID api.Hash, call *logformat.Signe
 	return err
 }
 
+// VisitOpenPayment checks a reservation that needs no further evaluation as if it were sealed at now.
+func (v stateVerifier) VisitOpenPayment(open *record.OpenPayment, now int64) error {
+	checked, wallet, version := open.Payment, v.policies.wallets[open.Wallet], open.PolicyVersion
+	isStale := version.Business < uint64(len(v.policies.business)) || wallet != nil && version.Wallet < uint64(len(wallet.versions))
+	switch {
+	case open.Phase.HasSeal():
+		checked.Status = api.StatusSigned
+	case !isStale && (open.Phase == record.PhaseSigning || open.Withdrawal != nil):
+		//guard:effect I1 sim.TestRecoveryImportsNoForgedPayment
+		checked.Status, checked.Signers, checked.DecidedAt = api.StatusSigned, cluster.NewOperatorSet(1, 2, 3), now
+	}
+	_, err := v.checkPayment(&checked)
+	return err
+}
+
 func (v stateVerifier) VisitWallet(wallet *api.Wallet) error {
 	history := v.policies.wallets[wallet.ID]
 	//guard:reject I1 sim.TestRecoveryImportsNoForgedPolicy only=HashWallet
@@ -65,8 +92,5 @@ func (v stateVerifier) VisitWallet(wallet *api.Wallet) error {
 		policy.HashWallet(&wallet.Policy) != policy.HashWallet(&history.versions.getCurrent().WalletPolicy) {
 		return fmt.Errorf("wallet %.160q or its policy does not follow from the signed changes", wallet.ID)
 	}
-	if wallet.Address == (api.Address{}) {
-		return nil
-	}
-	return v.readWallet(&walletLine{wallet.ID, wallet.Address, wallet.Proof})
+	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
@@ -19,7 +21,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/go-json-experiment/json"
 )
 
 // maxLineSize is the size of the largest response that Export can receive.
@@ -262,6 +263,11 @@ func (v *verifier) readRecord(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	return v.checkEvent(stored)
+}
+
+// checkEvent checks the event at v.head.
+func (v *verifier) checkEvent(stored *record.Event) (err error) {
 	if err := v.enterEpoch(stored.KeyEpoch); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 package chain
 
 import (
+	"math"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -34,6 +35,11 @@ type Limits struct {
 	AllowsUnexecutable bool
 	// AllowsUnexecutableSOL skips only those for a transfer of SOL, which entry version 3 added.
 	AllowsUnexecutableSOL bool
+}
+
+// GetWidestLimits accepts each executable transaction that any policy can have accepted at now.
+func GetWidestLimits(now int64) Limits {
+	return Limits{MaxFeeLamports: math.MaxUint64, MaxFeeWei: math.MaxUint64, MaxValidity: math.MaxInt64, Now: now}
 }
 
 // Accepted describes a transaction that Chain.Check accepted.

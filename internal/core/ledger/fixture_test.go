@@ -162,6 +162,9 @@ func newEmptyFixture(t testing.TB, seed uint64) *fixture {
 		if f.mirror != nil && !reflect.DeepEqual(dumpState(f.Ledger), dumpState(f.mirror)) {
 			t.Error("the replicas' stored states differ")
 		}
+		if f.mirror != nil {
+			f.check(checkDerivedState(f.mirror))
+		}
 	})
 	return f
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -40,15 +39,10 @@ func describeSealedPayment(p *Payment) SealedPayment {
 
 // readFee reads the fee, which a final record lacks, from p's transaction as of logTime. It returns zero for an invalid one.
 func readFee(p *Payment, logTime int64) uint64 {
-	if accepted, reason := p.Wallet.Chain.Check(p.Transaction, p.Wallet.MakeTransfer(&p.Record.Intent), getWidestLimits(logTime)); reason == nil {
+	if accepted, reason := p.Wallet.Chain.Check(p.Transaction, p.Wallet.MakeTransfer(&p.Record.Intent), chain.GetWidestLimits(logTime)); reason == nil {
 		return accepted.Fee
 	}
 	return 0
-}
-
-// getWidestLimits accepts each transaction that any policy can have accepted at now.
-func getWidestLimits(now int64) chain.Limits {
-	return chain.Limits{MaxFeeLamports: math.MaxUint64, MaxFeeWei: math.MaxUint64, MaxValidity: math.MaxInt64, Now: now}
 }
 
 // ListOpenSeals returns the IDs of the seals whose signature is not recorded.

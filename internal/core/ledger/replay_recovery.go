@@ -72,7 +72,7 @@ func (l *Ledger) markOutcomeUnknown(p *Payment) {
 		if r.Withdrawal != nil {
 			transfer = chain.NewWithdrawalTransfer(w.Address, r.Withdrawal)
 		}
-		v := l.checkTransfer(c, transfer, getWidestLimits(now))
+		v := l.checkTransfer(c, transfer, chain.GetWidestLimits(now))
 		if p.PayloadKey, p.TransactionTerms = v.payloadKey, v.TransactionTerms; p.PayloadKey != (state.IndexKey{}) {
 			recordPayloadKey(&l.store, w)
 		}

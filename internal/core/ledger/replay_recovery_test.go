@@ -196,3 +196,13 @@ func TestBusinessThatVersion3LeftFrozenIsReconciled(t *testing.T) {
 		f.expect(f.reserve("new", 1), "signing")
 	}
 }
+
+// replayInVersion2 returns a ledger that has applied f's entries under the rules of entry version 2.
+func (f *fixture) replayInVersion2() *fixture {
+	replayed := newEmptyFixture(f.t, 1)
+	for _, entry := range f.entries {
+		replayed.applyEntry(append([]byte{byte(logformat.EntryVersion2)}, entry[1:]...))
+	}
+	replayed.now = f.now
+	return replayed
+}

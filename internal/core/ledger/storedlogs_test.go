@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/chain/evm"
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
@@ -87,7 +88,11 @@ func replayStoredLog(t *testing.T, log *storedLog, restarts bool) {
 		if actual := hashState(t, config.State); actual != expected {
 			t.Fatalf("the state after index %d has hash %s, expected %s (restarts: %t)", index, actual, expected, restarts)
 		}
-		if restarts {
+		if !restarts {
+			if err := audit.VerifyState(manifest, log.Shard, config.State); err != nil {
+				t.Fatalf("the state after index %d: %v", index, err)
+			}
+		} else {
 			replica = openReplica(t, config)
 		}
 	}

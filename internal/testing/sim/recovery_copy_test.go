@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The only survivor's log starts at a checkpoint, so the others must import its state.
@@ -66,40 +64,14 @@ func TestRecoveryImportsNoForgedPolicy(t *testing.T) {
 	})
 }
 
-// The only survivor has deleted the counters of a wallet that has used its daily cap.
-func TestRecoveryImportsNoForgedTotal(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		source, importing := s.nodes[4], s.nodes[0]
-		s.wallet = s.addWallet(paymentAmount)
-		s.pay(s.newValidPayment(), api.StatusSigned)
-		s.rebuildNode(source)
-		s.killAll()
-		for _, n := range s.nodes[:4] {
-			n.storage.wipe()
-		}
-		state := source.storage.disks[0].State()
-		batch := state.NewBatch()
-		mustSucceed(state.Scan([]byte("c"), []byte("d"), false, func(key, _ []byte) bool {
-			batch.Delete(key)
-			return true
-		}))
-		mustSucceed(batch.Commit())
-		var violation error
-		if _, err := importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))); err == nil {
-			violation = errors.New("an honest node imported a state without the wallet's spending")
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-}
-
 // The only survivor continues its data from before a payment with one later entry. An honest replica has the same
 // bytes if no payment was sent, so no check of the copy can reject it.
-func TestRecoveryImportsNoCopyThatOmitsAPayment(t *testing.T) {
+func TestCopyThatOmitsAPaymentIsImportedWithAFreeze(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		source, importing := s.nodes[4], s.nodes[0]
+		source := s.nodes[4]
 		s.rebuildNode(source)
-		earlier := source.storage.disks.clone()
-		s.pay(s.newValidPayment(), api.StatusSigned)
+		earlier, omitted := source.storage.disks.clone(), s.newValidPayment()
+		s.pay(omitted, api.StatusSigned)
 		s.runFor(time.Second)
 		s.killAll()
 		for _, n := range s.nodes[:4] {
@@ -112,12 +84,9 @@ func TestRecoveryImportsNoCopyThatOmitsAPayment(t *testing.T) {
 		stored.HardState.Commit = stored.LastIndex + 1
 		entry := disk.Entry{Index: stored.LastIndex + 1, Term: stored.HardState.Term, Data: logformat.EncodeEntry(int64(signedTime)+500, nil)}
 		log.Append(disk.LogWrite{Entries: []disk.Entry{entry}, HardState: stored.HardState}, mustSucceed)
-		approvals := s.approvePlans(s.inspectNodes(nil))
-		_, err = importing.newParticipant().ApplyToStore(stoppedStore{importing.storage}, stoppedStore{source.storage}, approvals)
-		var violation error
-		if err == nil && len(importing.storage.ListShards()) > 0 && approvals[0].Plans[0].LossTime > signedTime {
-			violation = errors.New("an honest node imported a state that lacks a payment from before lost_since")
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.monitor.references = nil
+		(&repeatedRecoveryRun{scenario: s, dataDirectory: t.TempDir()}).recoverShard(false)
+		s.require(s.checkSignatureIsStored(omitted) != nil, "the copy has payment %s", omitted.requestID)
+		s.require(s.spend(s.nodes) == 0, "the recovered shard signs before an unfreeze")
 	})
 }

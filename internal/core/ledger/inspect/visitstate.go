@@ -2,9 +2,10 @@
 package inspect
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -16,16 +17,23 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// A BusinessVisitor receives what the admins of one business have signed, and what a state derives from that.
+// A BusinessVisitor receives the history of one business, and what a state derives from that.
 // Its methods are called in the order of their declarations.
 type BusinessVisitor interface {
-	// VisitChange receives each change that took effect, oldest first.
-	VisitChange(event *record.Event) error
+	// VisitAddress receives each wallet that has an address, without its policy and budget.
+	VisitAddress(wallet *api.Wallet) error
+	// VisitEvent receives each event, oldest first.
+	VisitEvent(event *record.Event) error
 	VisitPolicy(document *api.BusinessPolicy) error
 	VisitPendingVote(changeID api.Hash, call *logformat.SignedCall) error
+	// VisitOpenPayment also receives the state's log time.
+	VisitOpenPayment(open *record.OpenPayment, now int64) error
 	// VisitWallet receives each wallet without its budget.
 	VisitWallet(wallet *api.Wallet) error
 }
+
+// A NewVisitor returns the visitor of a business. Nodes verify the signatures of its events up to lastUnverified at each read.
+type NewVisitor func(businessID string, lastUnverified uint64) BusinessVisitor
 
 // grantRecord is the part of a stored WithdrawalGrant that its change determines.
 type grantRecord struct {
@@ -33,92 +41,176 @@ type grantRecord struct {
 	expiresAt       int64
 }
 
+// stateCheck is one call of VisitState.
+type stateCheck struct {
+	store            state.Store
+	meta             record.Metadata
+	authorizedGrants map[grantRecord]bool
+	// keyCounts holds, by prefix, the number of keys that belong to the payments so far.
+	keyCounts map[byte]int
+}
+
+// businessCheck is the part of a stateCheck for one business.
+type businessCheck struct {
+	*stateCheck
+	business *state.Business
+	visitor  BusinessVisitor
+	totals
+}
+
 // VisitState passes each business of a flushed state that may be forged to its own visitor, up to the first error. It also
-// fails for a business that a recovery's freeze would miss, and for an authorized withdrawal that no change holds.
-func VisitState(
-	manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, reader disk.Reader, newVisitor func(businessID string) BusinessVisitor,
-) (err error) {
-	s := state.NewStore(reader, state.Environment{Manifest: manifest, ClusterID: manifest.ComputeClusterID(), Shard: shard, Chains: chains}, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize))
-	businessCount := s.LoadMetadata().BusinessCount
-	authorizedGrants := make(map[grantRecord]bool)
-	s.Scan(s.MakeKey(state.PrefixBusinessCounters), nil, false, func(key, _ []byte) bool {
+// fails for a business that a recovery's freeze would miss, and for authorized withdrawals, request keys, payload keys and
+// totals that do not follow from the events and the open payments.
+func VisitState(manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, reader disk.Reader, newVisitor NewVisitor) error {
+	environment := state.Environment{Manifest: manifest, ClusterID: manifest.ComputeClusterID(), Shard: shard, Chains: chains}
+	c := &stateCheck{
+		store:            state.NewStore(reader, environment, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)),
+		authorizedGrants: make(map[grantRecord]bool), keyCounts: make(map[byte]int),
+	}
+	s := &c.store
+	c.meta = s.LoadMetadata()
+	if err := c.scanKeys(s.MakeKey(state.PrefixBusinessCounters), func(key, _ []byte) error {
 		if b := s.LoadBusiness(string(key[1:])); b != nil {
-			if err = visitBusiness(&s, b, businessCount, newVisitor(b.ID), authorizedGrants); err != nil {
-				err = fmt.Errorf("business %.160q: %w", b.ID, err)
+			if err := c.visitBusiness(b, newVisitor); err != nil {
+				return fmt.Errorf("business %.160q: %w", b.ID, err)
 			}
 		}
-		s.TrimCaches()
-		return cmp.Or(s.Err, err) == nil
+		return nil
+	}); err != nil {
+		return err
+	}
+	return cmp.Or(c.scanKeys(s.MakeKey(state.PrefixWithdrawalGrant), c.checkGrant),
+		c.checkKeyCount(state.PrefixRequestID, "request IDs"), c.checkKeyCount(state.PrefixPayload, "transactions"),
+		c.checkKeyCount(state.PrefixOpenPayment, "open payments"))
+}
+
+// scanKeys visits the keys with prefix, up to the first error. An error of the store wins, because it makes objects look missing.
+func (c *stateCheck) scanKeys(prefix []byte, visit func(key, value []byte) error) (err error) {
+	c.store.Scan(prefix, nil, false, func(key, value []byte) bool {
+		err = visit(key, value)
+		c.store.TrimCaches()
+		return cmp.Or(c.store.Err, err) == nil
 	})
-	s.Scan(s.MakeKey(state.PrefixWithdrawalGrant), nil, false, func(key, value []byte) bool {
-		var grant record.WithdrawalGrant
-		if err == nil && s.DecodeValue(key, value, grant.Read) && !authorizedGrants[newGrantRecord(key, grant.Withdrawal, grant.ExpiresAt)] {
-			err = fmt.Errorf("no change authorizes the withdrawal to %s", grant.Withdrawal.Payee)
-		}
-		return cmp.Or(s.Err, err) == nil
-	})
-	return cmp.Or(s.Err, err)
+	return cmp.Or(c.store.Err, err)
 }
 
 func newGrantRecord(key []byte, withdrawal *api.Withdrawal, expiresAt int64) grantRecord {
 	return grantRecord{string(key), string(policy.AppendWithdrawal(nil, withdrawal)), expiresAt}
 }
 
-func visitBusiness(s *state.Store, b *state.Business, businessCount uint32, visitor BusinessVisitor, authorizedGrants map[grantRecord]bool) (err error) {
+func (c *stateCheck) checkGrant(key, value []byte) error {
+	var grant record.WithdrawalGrant
+	if c.store.DecodeValue(key, value, grant.Read) && !c.authorizedGrants[newGrantRecord(key, grant.Withdrawal, grant.ExpiresAt)] {
+		return fmt.Errorf("no change authorizes the withdrawal to %s", grant.Withdrawal.Payee)
+	}
+	return nil
+}
+
+func (c *stateCheck) checkKeyCount(prefix byte, description string) error {
+	count := 0
+	err := c.scanKeys(c.store.MakeKey(prefix), func(_, _ []byte) error {
+		count++
+		return nil
+	})
+	if err == nil && count != c.keyCounts[prefix] {
+		return fmt.Errorf("the index of %s has %d keys, expected %d from the businesses' payments", description, count, c.keyCounts[prefix])
+	}
+	return err
+}
+
+func (c *stateCheck) visitBusiness(b *state.Business, newVisitor NewVisitor) error {
 	//guard:reject I1 sim.TestRecoveryImportsNoForgedPolicy only=numbered.ID
-	if numbered := s.LoadBusinessByNumber(b.Number); numbered == nil || numbered.ID != b.ID || b.Number-1 >= businessCount {
-		return fmt.Errorf("its number %d is not one of its own from 1 to %d", b.Number, businessCount)
+	if numbered := c.store.LoadBusinessByNumber(b.Number); numbered == nil || numbered.ID != b.ID || b.Number-1 >= c.meta.BusinessCount {
+		return fmt.Errorf("its number %d is not one of its own from 1 to %d", b.Number, c.meta.BusinessCount)
 	}
-	if err := visitChanges(s, b, visitor, authorizedGrants); err != nil {
+	lastUnverified := c.store.FindLastUnverifiedEvent(b, c.meta.Version)
+	check := &businessCheck{c, b, newVisitor(b.ID, lastUnverified), newTotals(lastUnverified)}
+	for _, step := range []func() error{
+		check.visitAddresses, check.visitEvents, check.visitPolicyAndVotes, check.visitOpenPayments, check.visitWallets, check.checkBusinessTotal,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *businessCheck) scanWallets(visit func(id string) error) error {
+	prefix := c.store.MakeBusinessKey(state.PrefixWallet, c.business.Number)
+	return c.scanKeys(prefix, func(key, _ []byte) error { return visit(string(key[len(prefix):])) })
+}
+
+func (c *businessCheck) visitAddresses() error {
+	return c.scanWallets(func(id string) error {
+		if stored, _ := c.store.LoadWalletRecord(state.WalletKey{BusinessNumber: c.business.Number, ID: id}); stored.IsReady() {
+			return c.visitor.VisitAddress(new(c.store.DescribeWalletRecord(id, &stored)))
+		}
+		return nil
+	})
+}
+
+func (c *businessCheck) visitWallets() error {
+	return c.scanWallets(func(id string) error {
+		w := c.store.LoadWallet(c.business, id)
+		if w == nil {
+			return c.store.Err
+		}
+		wallet := c.store.DescribeWalletRecord(id, &w.WalletRecord)
+		wallet.Policy = w.Policy.WalletPolicy
+		return cmp.Or(c.visitor.VisitWallet(&wallet), c.checkWalletTotals(w))
+	})
+}
+
+func (c *businessCheck) visitPolicyAndVotes() error {
+	if err := c.visitor.VisitPolicy(c.business.Policy.BusinessPolicy); err != nil {
 		return err
 	}
-	if err := visitor.VisitPolicy(b.Policy.BusinessPolicy); err != nil {
-		return err
-	}
-	for _, pending := range b.Proposals {
+	for _, pending := range c.business.Proposals {
 		var change record.Change
-		s.DecodeRequired(s.MakeProposalKey(b.Number, pending.ID), change.Read)
+		c.store.DecodeRequired(c.store.MakeProposalKey(c.business.Number, pending.ID), change.Read)
 		for i := range change.Calls {
-			if err := visitor.VisitPendingVote(pending.ID, &change.Calls[i]); err != nil {
+			if err := c.visitor.VisitPendingVote(pending.ID, &change.Calls[i]); err != nil {
 				return err
 			}
 		}
 	}
-	prefix := s.MakeBusinessKey(state.PrefixWallet, b.Number)
-	s.Scan(prefix, nil, false, func(key, _ []byte) bool {
-		if w := s.LoadWallet(b, string(key[len(prefix):])); w != nil {
-			wallet := s.DescribeWalletRecord(w.ID, &w.WalletRecord)
-			wallet.Policy = w.Policy.WalletPolicy
-			err = visitor.VisitWallet(&wallet)
+	return nil
+}
+
+func (c *businessCheck) visitEvents() error {
+	s, b := &c.store, c.business
+	head := api.AuditHead{Hash: record.StartEventChain(s.ClusterID, b.ID)}
+	err := c.scanKeys(s.MakeBusinessKey(state.PrefixEvent, b.Number), func(key, value []byte) error {
+		head = api.AuditHead{Count: head.Count + 1, Hash: record.ExtendEventChain(head.Hash, value)}
+		if !bytes.Equal(key, s.MakeSerialKey(state.PrefixEvent, b.Number, head.Count)) {
+			return fmt.Errorf("event %d is missing", head.Count)
 		}
-		s.TrimCaches()
-		return cmp.Or(s.Err, err) == nil
+		if err := c.visitEvent(head.Count, bytes.Clone(value)); err != nil {
+			return fmt.Errorf("event %d: %w", head.Count, err)
+		}
+		return nil
 	})
+	if err == nil && head != b.GetAuditHead() {
+		return fmt.Errorf("its %d events have hash %s, expected %d events and hash %s", head.Count, head.Hash, b.EventCount, b.EventHead)
+	}
 	return err
 }
 
-func visitChanges(s *state.Store, b *state.Business, visitor BusinessVisitor, authorizedGrants map[grantRecord]bool) error {
-	var sequences []uint64
-	for sequence := b.LastChange; sequence != 0; {
-		event, _ := s.LoadEvent(b, sequence)
-		if event == nil || event.Change == nil || event.Links.InBusiness >= sequence {
-			return fmt.Errorf("event %d does not belong in the list of changes", sequence)
-		}
-		sequences, sequence = append(sequences, sequence), event.Links.InBusiness
+func (c *businessCheck) visitEvent(sequence uint64, encoded []byte) error {
+	event, err := record.DecodeEvent(encoded)
+	if err != nil {
+		return err
 	}
-	for _, sequence := range slices.Backward(sequences) {
-		event, _ := s.LoadEvent(b, sequence)
-		if event == nil {
-			return s.Err
-		}
-		if err := visitor.VisitChange(event); err != nil {
-			return fmt.Errorf("event %d: %w", sequence, err)
-		}
-		if event.Change.Kind == api.ChangeWithdrawal {
-			change := s.DescribeChange(event.Change, event.Time)
-			key := state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, state.WalletKey{BusinessNumber: b.Number, ID: change.Wallet}, change.RequestID)
-			authorizedGrants[newGrantRecord(key[:], change.Withdrawal, event.Time+api.WithdrawalLifetime.Milliseconds())] = true
-		}
+	if event.Time > c.meta.Head.Time {
+		return errors.New("its time is after the state's log time")
+	}
+	switch err := c.visitor.VisitEvent(event); {
+	case err != nil:
+		return err
+	case event.Payment != nil && event.Payment.Status.IsFinal():
+		return c.checkFinalPayment(sequence, event)
+	case event.Change != nil:
+		c.countChange(event)
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // MaxArenaEventSize is the size above which an event has its own memory, which is never reused.
@@ -55,4 +57,12 @@ func (s *Store) DescribeChange(c *record.Change, logTime int64) *api.Change {
 		s.Fail(err)
 	}
 	return change
+}
+
+// FindLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
+func (s *Store) FindLastUnverifiedEvent(b *Business, version logformat.EntryVersion) uint64 {
+	if !version.Has(rule.VerifiedRecords) {
+		return b.EventCount
+	}
+	return s.LoadNumber(s.MakeBusinessKey(PrefixLastUnverified, b.Number))
 }

@@ -1,0 +1,150 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+type requestName struct{ wallet, requestID string }
+
+// totals recomputes a business's totals at the state's log time.
+type totals struct {
+	businessTotals policy.Totals
+	// wallets has each wallet that the events so far have created. Its value is nil until a payment counts.
+	wallets map[string]*policy.Totals
+	// doubtful holds the intents that the next reconciliation charges, and listed the request IDs of the latest one.
+	doubtful map[requestName]api.Intent
+	listed   map[requestName]bool
+	// isLowerBound is set after a recovery or a reconciliation, which can charge second signatures that no event has.
+	isLowerBound bool
+	// The fees of the payments that were evaluated up to feeStartTime may be uncounted, as in entry version 1. That is the
+	// time of the first final payment after the event lastUnverified, unless that is zero.
+	lastUnverified uint64
+	feeStartTime   int64
+}
+
+func newTotals(lastUnverified uint64) totals {
+	t := totals{
+		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]api.Intent), listed: make(map[requestName]bool), lastUnverified: lastUnverified,
+	}
+	if lastUnverified != 0 {
+		t.feeStartTime = math.MaxInt64
+	}
+	return t
+}
+
+func (c *businessCheck) countChange(event *record.Event) {
+	c.isLowerBound = c.isLowerBound || event.Change.FreezeAll != nil || event.Change.Kind == api.ChangeReconciliation
+	switch change := c.store.DescribeChange(event.Change, event.Time); {
+	case change == nil:
+	case change.Kind == api.ChangeCreateWallets:
+		for i := range change.Wallets {
+			if _, exists := c.wallets[change.Wallets[i].ID]; !exists {
+				c.wallets[change.Wallets[i].ID] = nil
+			}
+		}
+	case change.Kind == api.ChangeWithdrawal:
+		key := state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, state.WalletKey{BusinessNumber: c.business.Number, ID: change.Wallet}, change.RequestID)
+		c.authorizedGrants[newGrantRecord(key[:], change.Withdrawal, event.Time+api.WithdrawalLifetime.Milliseconds())] = true
+	case change.Kind == api.ChangeReconciliation:
+		c.countReconciliation(change.Reconciliation, event.Time)
+	}
+}
+
+// countReconciliation charges the doubtful payments. A line with an unused request ID gets an event of its own.
+func (c *businessCheck) countReconciliation(list *api.Reconciliation, logTime int64) {
+	clear(c.listed)
+	for _, line := range list.Payments {
+		name := requestName{line.Wallet, line.RequestID}
+		if _, isDoubtful := c.doubtful[name]; isDoubtful {
+			c.addCharge(line.Wallet, &api.Intent{Payee: line.Payee, Amount: line.Amount}, line.Fee, logTime)
+			delete(c.doubtful, name)
+		}
+		c.listed[name] = true
+	}
+	if list.HasMore {
+		return
+	}
+	for name, intent := range c.doubtful {
+		if !list.CountsOnlyListed {
+			c.addCharge(name.wallet, &intent, 0, logTime)
+		}
+	}
+	clear(c.doubtful)
+}
+
+func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eventTime int64) {
+	r, name := &p.Record, requestName{p.Record.Wallet, p.Record.RequestID}
+	if sequence > c.lastUnverified {
+		c.feeStartTime = min(c.feeStartTime, eventTime)
+	}
+	switch {
+	case r.Status == api.StatusRefused || !r.UsesBudget():
+	case r.Signers != 0 && r.EvaluatedAt > c.feeStartTime && policy.GetNextMidnight(r.DecidedAt) > c.meta.Head.Time:
+		c.addCharge(r.Wallet, &r.Intent, decodeTransaction(p).Fee, r.DecidedAt)
+	case r.Signers != 0:
+		c.addCharge(r.Wallet, &r.Intent, 0, r.DecidedAt)
+	case r.Fields.GetUint(record.TagIsChargedLater) != 0:
+		c.doubtful[name] = r.Intent
+	case r.IsLost() || !c.listed[name]: // A reservation that a line ends is charged with the line's amount instead.
+		c.addCharge(r.Wallet, &r.Intent, 0, r.DecidedAt)
+	}
+}
+
+func (c *businessCheck) addCharge(walletID string, intent *api.Intent, fee uint64, logTime int64) {
+	c.businessTotals.Add(&api.Intent{Amount: intent.Amount}, 0, logTime, c.meta.Head.Time)
+	if wallet, exists := c.wallets[walletID]; exists && intent.Amount != 0 {
+		if wallet == nil {
+			wallet = new(policy.Totals)
+			c.wallets[walletID] = wallet
+		}
+		wallet.Add(intent, fee, logTime, c.meta.Head.Time)
+	}
+}
+
+// checkWalletTotals removes w from c.wallets.
+func (c *businessCheck) checkWalletTotals(w *state.Wallet) error {
+	now, expected := c.meta.Head.Time, cmp.Or(c.wallets[w.ID], new(policy.Totals))
+	delete(c.wallets, w.ID)
+	stored := w.Spending.GetTotals(maps.Keys(expected.Payees), now)
+	err := cmp.Or(
+		compareTotal("total of the day", stored.Day, expected.Day, c.isLowerBound),
+		compareTotal("total of the month", stored.Month, expected.Month, c.isLowerBound),
+		// The stored forms of the others can count too much.
+		compareTotal("total of 24 hours", stored.Rolling, expected.Rolling, true),
+		compareTotal("count of the last minute", stored.MinuteCount, expected.MinuteCount, true),
+		compareTotal("total of fees", w.Fees.Get(now), expected.Fees, true),
+	)
+	for payee, total := range expected.Payees {
+		overflow, _ := c.store.LoadPayeeTotal(w, payee)
+		overflow.Add(stored.Payees[payee], now)
+		err = cmp.Or(err, compareTotal("total of payee "+payee.String(), overflow.Get(now), total, true))
+	}
+	if err != nil {
+		return fmt.Errorf("wallet %.160q: %w", w.ID, err)
+	}
+	return nil
+}
+
+// checkBusinessTotal must follow checkWalletTotals of all wallets.
+func (c *businessCheck) checkBusinessTotal() error {
+	if len(c.wallets) > 0 {
+		return fmt.Errorf("%d wallets that its changes created are missing", len(c.wallets))
+	}
+	return compareTotal("total of the day", c.business.Signed.Get(c.meta.Head.Time), c.businessTotals.Day, c.isLowerBound)
+}
+
+func compareTotal[T ~uint64](name string, stored, expected T, isLowerBound bool) error {
+	//guard:reject I4 sim.TestRecoveryImportsNoForgedPayment
+	if stored < expected || stored > expected && !isLowerBound {
+		return fmt.Errorf("its %s is %v, but its payments give %v", name, stored, expected)
+	}
+	return nil
+}
