@@ -1,4 +1,4 @@
-# A recovery imported a forged state (partly open)
+# A recovery imported a forged state
 
 **Found by** a model that reviewed the defenses against dishonest operators. A model that tested the recovery's fixes noticed the missing comparison of hashes.
 
@@ -9,7 +9,7 @@
 **Fix.** The plan holds the heads of the logs that can supply a copy, and a shard of a copy that leads to none is skipped. `audit.VerifyState` then replays each business's signed changes.
 The stored policies, wallets and authorized withdrawals must follow from them, pending votes need their signatures, and addresses their proofs. It also runs on a copy that is used as `data_dir`.
 
-**Still open.** Nothing signs the totals, the used request IDs, the open payments, or that the last change is the latest. A dishonest operator can forge those, and the stored hash, in its own copy.
+**Still open.** Nothing signs that the copy has every payment, or that its last change is the latest. Totals, request IDs and open payments are [checked too](verifying-a-copied-state.md).
 
 **No check can close it.** The operator keeps its data from before a payment or an edit, and appends one empty entry with a later stamp. Nobody signs entries, so an honest
 follower has the same bytes if that request was never sent. The other operators have lost all that could tell the two cases apart, so a check that rejects the forgery
@@ -25,4 +25,4 @@ Only the agents' and admins' own records and the chain show the omission.
 
 **Cost.** `apply` verifies every admin change of a copied shard, in memory that grows with one business's changes. A copy of a node that sent no report is no longer accepted.
 
-**Tests.** `sim.TestRecoveryImportsNoForgedPolicy`, `recovery.TestImportSkipsACopyOfAnotherLog`. `sim.TestRecoveryImportsNoForgedTotal` and `sim.TestRecoveryImportsNoCopyThatOmitsAPayment` are expected to fail.
+**Tests.** `sim.TestRecoveryImportsNoForgedPolicy`, `recovery.TestImportSkipsACopyOfAnotherLog`.

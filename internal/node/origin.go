@@ -59,18 +59,11 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, d
 		return disk.OriginOtherCluster, nil
 	}
 	clusterID := manifest.ComputeClusterID()
-	origin, storedHead, err := inspect.FindStateOrigin(clusterID, diskState)
+	origin, err := inspect.FindStateOrigin(clusterID, diskState)
 	if origin != disk.OriginUnknown || err != nil {
 		return origin, err
 	}
 	stored, err := log.Load()
-	if err != nil {
-		return origin, err
-	}
-	replayed, err := ledger.Open(ledger.Config{
-		Manifest: manifest, Shard: shard, State: emptyState{}, Chains: NewChains(manifest),
-		Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
-	})
 	if err != nil {
 		return origin, err
 	}
@@ -79,29 +72,7 @@ func findOrigin(manifest *cluster.Manifest, shard cluster.Shard, log disk.Log, d
 		if err != nil {
 			return origin, err
 		}
-		payload := replica.GetPayload(entries[0])
-		origin = max(origin, inspect.FindEntryOrigin(clusterID, payload))
-		if stored.BaseIndex > 0 || index > storedHead.Index {
-			continue
-		}
-		if err := replayed.Apply(index, payload); err != nil {
-			return origin, err
-		}
+		origin = max(origin, inspect.FindEntryOrigin(clusterID, replica.GetPayload(entries[0])))
 	}
-	// The hash chain starts with the cluster ID.
-	switch head := replayed.GetHead(); {
-	case head.Index == 0 || head.Index != storedHead.Index:
-		return origin, nil
-	case head.Hash == storedHead.Hash:
-		return disk.OriginThisCluster, nil
-	}
-	return max(origin, disk.OriginOtherCluster), nil
+	return origin, nil
 }
-
-// emptyState is the state of a ledger that is never flushed.
-type emptyState struct{ disk.State }
-
-func (emptyState) Get([]byte) ([]byte, bool, error)                         { return nil, false, nil }
-func (emptyState) Scan(_, _ []byte, _ bool, _ func(_, _ []byte) bool) error { return nil }
-func (emptyState) Prefetch([]byte)                                          {}
-func (emptyState) MayContain([]byte) bool                                   { return false }

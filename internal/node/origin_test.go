@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -11,50 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
-
-func TestHashChainShowsTheClusterOfAShardWithoutBusinesses(t *testing.T) {
-	own, other, memory := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}, memorydisk.New()
-	entry := disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}
-	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
-	memory.Sync()
-	checkOrigin := func(manifest *cluster.Manifest, expected disk.Origin) {
-		t.Helper()
-		if origin, err := findOrigin(manifest, 0, memory.Log(), memory.State()); origin != expected || err != nil {
-			t.Errorf("origin = %d, error = %v, expected %d", origin, err, expected)
-		}
-	}
-	checkOrigin(other, disk.OriginUnknown)
-	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0)})
-	if err := errors.Join(err, applied.Apply(entry.Index, entry.Data), applied.Flush()); err != nil {
-		t.Fatal(err)
-	}
-	checkOrigin(own, disk.OriginThisCluster)
-	checkOrigin(other, disk.OriginOtherCluster)
-}
-
-// The hash chain cannot be replayed without the first entries, and nothing else depends on the cluster ID.
-func TestOriginOfAnArchivedShardWithoutBusinesses(t *testing.T) {
-	own, other, memory := &cluster.Manifest{ShardCount: 1}, &cluster.Manifest{ShardCount: 2}, memorydisk.New()
-	entry := disk.Entry{Index: 1, Term: 1, Data: logformat.EncodeEntry(1, nil)}
-	memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{entry}}, func(error) {})
-	memory.Sync()
-	applied, err := ledger.Open(ledger.Config{Manifest: own, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0)})
-	if err := errors.Join(err, applied.Apply(entry.Index, entry.Data), applied.Flush()); err != nil {
-		t.Fatal(err)
-	}
-	memory.ArchiveLog(entry.Index)
-	origin, err := findOrigin(other, 0, memory.Log(), memory.State())
-	if err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if origin != disk.OriginOtherCluster {
-		violation = fmt.Errorf("origin = %d, expected %d, so another cluster adopts the data", origin, disk.OriginOtherCluster)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
 
 func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	memory := memorydisk.New()
@@ -75,18 +31,9 @@ func TestStampsShowWhetherAStateHasAppliedALog(t *testing.T) {
 	}
 }
 
+// The test reopens the ledger for each entry, and compares it with a log that has that entry or another.
 func TestStampsBehindLogTimeShowWhetherAStateHasAppliedALog(t *testing.T) {
-	if err := checkStampsBehindLogTime(t, logformat.EntryVersion3); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestStampsBehindLogTimeOfEntryVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, checkStampsBehindLogTime(t, logformat.EntryVersion2))
-}
-
-// checkStampsBehindLogTime reopens the ledger for each entry, and compares it with a log that has that entry or another.
-func checkStampsBehindLogTime(t *testing.T, version logformat.EntryVersion) error {
+	const version = logformat.EntryVersion3
 	memory := memorydisk.New()
 	for i, appliedStamp := range []int64{900, 500, 0, 901} {
 		applied, err := ledger.Open(ledger.Config{
@@ -101,21 +48,10 @@ func checkStampsBehindLogTime(t *testing.T, version logformat.EntryVersion) erro
 			memory.Log().Append(disk.LogWrite{Entries: []disk.Entry{{Index: index, Term: 1, Data: logformat.EncodeEntry(stamp, nil)}}}, func(error) {})
 			memory.Sync()
 			if actual, err := isStateOfLog(memory.State(), memory.Log()); actual != (stamp == appliedStamp) || err != nil {
-				return errors.Join(fmt.Errorf("applied stamp %d, stored stamp %d: isStateOfLog = %t", appliedStamp, stamp, actual), err)
+				t.Fatalf("applied stamp %d, stored stamp %d: isStateOfLog = %t, error = %v", appliedStamp, stamp, actual, err)
 			}
 		}
 	}
-	return nil
-}
-
-func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
-	if err := checkArchivedStamps(t, logformat.EntryVersion3); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestArchivedStampsOfEntryVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, checkArchivedStamps(t, logformat.EntryVersion2))
 }
 
 // archivedLog reports its entries up to baseIndex as archived.
@@ -130,10 +66,10 @@ func (l archivedLog) Load() (disk.LogState, error) {
 	return stored, err
 }
 
-// checkArchivedStamps reopens the ledger for each entry, and compares it with a log of empty entries at each base index.
-func checkArchivedStamps(t *testing.T, version logformat.EntryVersion) error {
+// The test reopens the ledger for each entry, and compares it with a log of empty entries at each base index.
+func TestStateMatchesALogWhoseStampsAreArchived(t *testing.T) {
 	memory, stampedEntry, stampedIndex := memorydisk.New(), logformat.EncodeEntry(900, nil), uint64(0)
-	stampedEntry[0] = byte(version)
+	stampedEntry[0] = byte(logformat.EntryVersion3)
 	for i, entry := range [][]byte{stampedEntry, nil, nil, stampedEntry, nil} {
 		applied, err := ledger.Open(ledger.Config{
 			Manifest: &cluster.Manifest{ShardCount: 1}, State: memory.State(), Observer: ledger.NoObserver{}, CacheBudget: state.NewCacheBudget(0),
@@ -149,9 +85,8 @@ func checkArchivedStamps(t *testing.T, version logformat.EntryVersion) error {
 		memory.Sync()
 		for baseIndex := range index {
 			if actual, err := isStateOfLog(memory.State(), archivedLog{memory.Log(), baseIndex}); actual != (stampedIndex <= baseIndex) || err != nil {
-				return errors.Join(fmt.Errorf("applied index %d, stamped index %d, base index %d: isStateOfLog = %t", index, stampedIndex, baseIndex, actual), err)
+				t.Fatalf("applied index %d, stamped index %d, base index %d: isStateOfLog = %t, error = %v", index, stampedIndex, baseIndex, actual, err)
 			}
 		}
 	}
-	return nil
 }

@@ -12,10 +12,9 @@ func TestSignedRequestsShowTheirCluster(t *testing.T) {
 	f := newFixture(t)
 	f.check(f.Flush())
 	for clusterID, expected := range map[cluster.ID]disk.Origin{testManifest.ComputeClusterID(): disk.OriginThisCluster, {1}: disk.OriginOtherCluster} {
-		origin, head, err := inspect.FindStateOrigin(clusterID, f.state)
+		origin, err := inspect.FindStateOrigin(clusterID, f.state)
 		f.check(err)
 		expectEqual(t, "origin of the state", origin, expected)
-		expectEqual(t, "head", head, f.GetHead())
 		expectEqual(t, "origin of the first entry", inspect.FindEntryOrigin(clusterID, f.entries[0]), expected)
 		expectEqual(t, "origin of an empty entry", inspect.FindEntryOrigin(clusterID, nil), disk.OriginUnknown)
 	}

@@ -43,7 +43,7 @@ func (s *Store) checkOrigin(hasAnchor bool) (result error) {
 			return err
 		//guard:reject I8 TestDataOfAnotherClusterIsRefusedUnchanged
 		case origin == disk.OriginOtherCluster:
-			result = fmt.Errorf("%w: the signatures or hashes of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
+			result = fmt.Errorf("%w: the signatures of shard %d are invalid for cluster ID %s", ErrOtherCluster, log.Shard, s.options.ClusterID)
 		case result == nil && log.BaseIndex > 0 && !hasAnchor && s.options.Mode != OpenExisting && s.options.Mode != OpenAndRepair:
 			result = fmt.Errorf("%w, or does not show its cluster: it has no anchor and no business, and the log of shard %d starts after index %d; empty the directory",
 				ErrOtherCluster, log.Shard, log.BaseIndex)

@@ -3,24 +3,22 @@ package inspect
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 // FindStateOrigin tells from the latest signed change of each business whether a flushed state belongs
-// to the cluster ClusterID. It also returns the state's head.
-func FindStateOrigin(clusterID cluster.ID, reader disk.Reader) (origin disk.Origin, head record.Head, err error) {
+// to the cluster clusterID.
+func FindStateOrigin(clusterID cluster.ID, reader disk.Reader) (origin disk.Origin, err error) {
 	s := state.NewStore(reader, state.Environment{}, state.NewCacheBudget(0))
-	meta := s.LoadMetadata()
-	for number := meta.BusinessCount; number > 0 && origin != disk.OriginThisCluster && s.Err == nil; number-- {
+	for number := s.LoadMetadata().BusinessCount; number > 0 && origin != disk.OriginThisCluster && s.Err == nil; number-- {
 		if b := s.LoadBusinessByNumber(number); b != nil {
 			origin = max(origin, findBusinessOrigin(&s, clusterID, b))
 		}
 		s.TrimCaches()
 	}
-	return origin, meta.Head, s.Err
+	return origin, s.Err
 }
 
 func findBusinessOrigin(s *state.Store, clusterID cluster.ID, b *state.Business) disk.Origin {
@@ -37,7 +35,7 @@ func findBusinessOrigin(s *state.Store, clusterID cluster.ID, b *state.Business)
 	return disk.OriginUnknown
 }
 
-// FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster ClusterID.
+// FindEntryOrigin tells from the signed requests in a log entry whether it belongs to the cluster clusterID.
 func FindEntryOrigin(clusterID cluster.ID, entry []byte) (origin disk.Origin) {
 	if _, hasStamp := logformat.ReadStamp(entry); !hasStamp {
 		return origin
