@@ -3,25 +3,32 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // VerifyState checks each business's events in a replica's state as Verify does, and that the policies, addresses, pending votes,
 // open payments, totals and indexes fit them. It cannot tell that payments or the latest changes are missing.
-func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, state disk.Reader) error {
+func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, reader disk.Reader) error {
 	manifests, err := cluster.NewManifestChain(manifest)
 	if err != nil {
 		return err
 	}
 	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
-	return inspect.VisitState(manifest, shard, chains, state, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
+	environment := state.Environment{Manifest: manifest, ClusterID: cluster.ID(clusterID), Shard: shard, Chains: chains}
+	tasks := new(errgroup.Group)
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	return inspect.VisitState(environment, reader, tasks, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
 		v.manifests, v.eventManifest = manifests, manifest
 		v.header = Header{ClusterID: clusterID, Business: businessID}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -19,5 +21,5 @@ func (acceptingVisitor) VisitWallet(*api.Wallet) error                          
 
 // checkDerivedState returns an error if a recovery would refuse the totals or the indexes in l's flushed state.
 func checkDerivedState(l *Ledger) error {
-	return inspect.VisitState(l.store.Manifest, l.store.Shard, l.store.Chains, l.state, func(string, uint64) inspect.BusinessVisitor { return acceptingVisitor{} })
+	return inspect.VisitState(l.store.Environment, l.state, new(errgroup.Group), func(string, uint64) inspect.BusinessVisitor { return acceptingVisitor{} })
 }

@@ -6,10 +6,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/chain"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -41,7 +41,13 @@ type grantRecord struct {
 	expiresAt       int64
 }
 
-// stateCheck is one call of VisitState.
+// A TaskGroup runs tasks, possibly at the same time. Wait returns the first error.
+type TaskGroup interface {
+	Go(task func() error)
+	Wait() error
+}
+
+// stateCheck is the state of one task of VisitState.
 type stateCheck struct {
 	store            state.Store
 	meta             record.Metadata
@@ -50,7 +56,7 @@ type stateCheck struct {
 	keyCounts map[byte]int
 }
 
-// businessCheck is the part of a stateCheck for one business.
+// businessCheck is the task of one business.
 type businessCheck struct {
 	*stateCheck
 	business *state.Business
@@ -58,30 +64,44 @@ type businessCheck struct {
 	totals
 }
 
-// VisitState passes each business of a flushed state that may be forged to its own visitor, up to the first error. It also
+// VisitState passes each business of a flushed state that may be forged to its own visitor, in a task of its own. It also
 // fails for a business that a recovery's freeze would miss, and for authorized withdrawals, request keys, payload keys and
 // totals that do not follow from the events and the open payments.
-func VisitState(manifest *cluster.Manifest, shard cluster.Shard, chains map[api.Chain]chain.Chain, reader disk.Reader, newVisitor NewVisitor) error {
-	environment := state.Environment{Manifest: manifest, ClusterID: manifest.ComputeClusterID(), Shard: shard, Chains: chains}
-	c := &stateCheck{
-		store:            state.NewStore(reader, environment, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)),
-		authorizedGrants: make(map[grantRecord]bool), keyCounts: make(map[byte]int),
-	}
-	s := &c.store
-	c.meta = s.LoadMetadata()
-	if err := c.scanKeys(s.MakeKey(state.PrefixBusinessCounters), func(key, _ []byte) error {
-		if b := s.LoadBusiness(string(key[1:])); b != nil {
-			if err := c.visitBusiness(b, newVisitor); err != nil {
-				return fmt.Errorf("business %.160q: %w", b.ID, err)
+func VisitState(environment state.Environment, reader disk.Reader, tasks TaskGroup, newVisitor NewVisitor) error {
+	c := newStateCheck(environment, reader)
+	s, mutex := &c.store, new(sync.Mutex)
+	s.Scan(s.MakeKey(state.PrefixBusinessCounters), nil, false, func(key, _ []byte) bool {
+		businessID := string(key[1:])
+		tasks.Go(func() error {
+			task := newStateCheck(environment, reader)
+			if err := task.visitBusiness(businessID, newVisitor); err != nil {
+				return fmt.Errorf("business %.160q: %w", businessID, err)
 			}
-		}
-		return nil
-	}); err != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			maps.Copy(c.authorizedGrants, task.authorizedGrants)
+			for prefix, count := range task.keyCounts {
+				c.keyCounts[prefix] += count
+			}
+			return nil
+		})
+		return true
+	})
+	if err := cmp.Or(s.Err, tasks.Wait()); err != nil {
 		return err
 	}
 	return cmp.Or(c.scanKeys(s.MakeKey(state.PrefixWithdrawalGrant), c.checkGrant),
 		c.checkKeyCount(state.PrefixRequestID, "request IDs"), c.checkKeyCount(state.PrefixPayload, "transactions"),
 		c.checkKeyCount(state.PrefixOpenPayment, "open payments"))
+}
+
+func newStateCheck(environment state.Environment, reader disk.Reader) *stateCheck {
+	c := &stateCheck{
+		store:            state.NewStore(reader, environment, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)),
+		authorizedGrants: make(map[grantRecord]bool), keyCounts: make(map[byte]int),
+	}
+	c.meta = c.store.LoadMetadata()
+	return c
 }
 
 // scanKeys visits the keys with prefix, up to the first error. An error of the store wins, because it makes objects look missing.
@@ -118,7 +138,11 @@ func (c *stateCheck) checkKeyCount(prefix byte, description string) error {
 	return err
 }
 
-func (c *stateCheck) visitBusiness(b *state.Business, newVisitor NewVisitor) error {
+func (c *stateCheck) visitBusiness(businessID string, newVisitor NewVisitor) error {
+	b := c.store.LoadBusiness(businessID)
+	if b == nil {
+		return c.store.Err
+	}
 	//guard:reject I1 sim.TestRecoveryImportsNoForgedPolicy only=numbered.ID
 	if numbered := c.store.LoadBusinessByNumber(b.Number); numbered == nil || numbered.ID != b.ID || b.Number-1 >= c.meta.BusinessCount {
 		return fmt.Errorf("its number %d is not one of its own from 1 to %d", b.Number, c.meta.BusinessCount)
