@@ -121,7 +121,9 @@ func (p *Participant) useStore(mode storage.OpenMode, use func(Store) error) err
 }
 
 func (p *Participant) useStoreAt(dataDirectory, anchorFile string, mode storage.OpenMode, use func(Store) error) error {
-	store, err := node.OpenClusterStore(p.manifest, storage.Options{DataDir: dataDirectory, AnchorFile: anchorFile, Mode: mode, Logger: p.logger})
+	store, err := node.OpenClusterStore(p.manifest, storage.Options{
+		DataDir: dataDirectory, AnchorFile: anchorFile, ArchiveDirectories: node.ListArchiveDirectories(p.settings), Mode: mode, Logger: p.logger,
+	})
 	if errors.Is(err, storage.ErrNoStore) {
 		return use(emptyStore{})
 	} else if err != nil {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -132,6 +133,11 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 	sealBudget := maxForkSealsPerReport
 	for _, shard := range store.ListShards() {
 		described, err := p.inspectShard(store, shard, others[shard], min(sealBudget, maxForkSealsPerLog))
+		// The other shards' recovery must not wait for this one, which then has no log here.
+		if errors.Is(err, disk.ErrCorrupt) {
+			p.logger.Warn("a damaged replica cannot be described", "shard", shard, "error", err)
+			described, err = Log{}, store.SetAsideShard(shard)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}

@@ -148,3 +148,38 @@ func TestNodeWithIncompleteLogsStartsOnlyAfterDiscardingThem(t *testing.T) {
 	f.startNodes(5)
 	f.checkWithOnly(3, 4, 5)
 }
+
+func TestRecoveryReplaysTheArchivesOfADamagedSurvivor(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
+	f.payMany(20)
+	f.waitUntilArchived()
+	f.check(f.Stop(5))
+	f.damageState(5, 3, "*.blob")
+	f.runRecoveryStep(0, "with 4 logs", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.runVerify(5, 0, "No damage")
+	f.startNodes(5)
+	f.checkWithOnly(3, 4, 5)
+}
+
+// Only two operators have a usable state of shard 3, and no archive is left.
+func TestRecoveryAfterThreeStatesWithoutArchivesAreLost(t *testing.T) {
+	f := startFixture(t, devcluster.Options{EditConfig: enableArchiving})
+	f.payMany(20)
+	f.waitUntilArchived()
+	for index := 1; index <= 5; index++ {
+		if f.check(f.Stop(index)); index <= 3 {
+			f.damageState(index, 3, "MANIFEST-*")
+			f.check(os.RemoveAll(f.nodes[index-1].DataDir + "-archive"))
+		}
+	}
+	approvals := f.approveRecovery("continue from the log of node", 1, 2, 3, 4, 5)
+	for index := 1; index <= 3; index++ {
+		f.runRecoveryStep(0, "", "apply", index, append([]string{"--copy-from", f.nodes[3].DataDir}, approvals...)...)
+	}
+	f.runRecoveryStep(0, "3 are unchanged", "apply", 4, approvals...)
+	f.runRecoveryStep(0, "3 are unchanged", "apply", 5, approvals...)
+	f.startNodes(1, 2, 3, 4, 5)
+	f.runAdminCommand(f.businesses[3], "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(nil))
+	f.runAdminCommand(f.businesses[3], "", "unfreeze", "--yes")
+	f.checkWithOnly(1, 2, 3)
+}
