@@ -34,6 +34,9 @@ So it costs about 0.7 µs and 175 MiB. A longer history was not measured: the me
 more files. The databases share their caches, and their compactions one pacer. Pebble would hold five descriptors for each database, and sync
 twice for each format version at a creation; the file system wrapper leaves one descriptor and syncs each file once.
 
+With 1,024 shards, in one run each at a load average of 80, `cuvane dev` took 36 s instead of 2 to create a cluster, and an idle node 900 MiB instead of 290.
+With 32 shards it took 1 s both times, and 118 MiB instead of 93.
+
 The upgrade copies each shard out of the shared database. Hard links to its tables would have been free, and would have kept the shared blocks.
 
 ## What a damaged replica does
@@ -62,8 +65,16 @@ entry's term for that, is written twice, and is saved within 10 s, because only 
   level 0. The first and last are off, and the second is off in a damaged state.
 - Pebble takes an invalid manifest record for the end, and then deletes the newer files. So a read-only open checks the pinned index first.
 - Its file of options has no checksum, and a parse error refuses the open. The file is no longer kept.
+- A segment that was deleted under a running node kept receiving appends, and its later removal failed the store. A repair now starts a new segment.
 - `EIO` used to stop the node. With a scrubber, one bad sector would have been a crash loop, so it now counts as damage.
 - `golang.org/x/time/rate` would have been a new module in the process that holds key shares. The pacing is ten lines.
+
+## Checks
+
+- The original case, with both flips in the same shard: all 32 shards sign, and no node exits.
+- `sim.TestRandomDamage` passed 2,500 seeds.
+- On real processes under load, 160 rounds each flipped, zeroed, truncated or deleted one to three random files of a running, stopped or killed node. No payment
+  failed, no retry changed, and every node became clean by itself. That driver was not kept.
 
 ## Two smaller losses
 

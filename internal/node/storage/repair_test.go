@@ -248,3 +248,17 @@ func TestCatalogCoversARecordSoonAfterItsAppend(t *testing.T) {
 		})
 	}
 }
+
+func TestAppendsLeaveASegmentThatWasLost(t *testing.T) {
+	f := newRepairFixture(t)
+	f.writeLogs(25)
+	mustSucceed(t, f.fileSystem.Remove(findLast(t, f.fileSystem, testLogDirectory, segmentSuffix)))
+	_, err := f.store.VerifyShards(skipPacing)
+	mustSucceed(t, errors.Join(err, f.store.RepairShard(0), f.store.RepairShard(1)))
+	f.appendEntry(0, newEntry(26), 26)
+	mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))
+	if first, second := f.readLog(0), f.readLog(1); first.LastIndex != 26 || second.LastIndex != 25 {
+		t.Errorf("the logs are %+v and %+v, expected last indexes 26 and 25", first, second)
+	}
+	mustSucceed(t, f.store.Close())
+}

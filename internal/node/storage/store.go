@@ -176,11 +176,11 @@ func locateState(directory string, shard cluster.Shard, g wal.Generation) stated
 // the shard's previous generation. If a crash prevents that, the next Open does it. state is that of the
 // new generation, or nil for a deletion.
 func (s *Store) replaceGeneration(shard cluster.Shard, change wal.Record, state *statedb.State) error {
-	if err := s.logs.Commit(change); err != nil {
-		return err
-	}
+	err := s.logs.Commit(change)
 	// Until the catalog is saved, only that record names the generation's shard, so its damage would lose the shard.
-	if err := s.logs.SaveCatalog(); err != nil {
+	//guard:effect I8 TestShardSurvivesDamageInTheRecordOfItsCreation
+	err = cmp.Or(err, s.logs.SaveCatalog())
+	if err != nil {
 		return err
 	}
 	previous := s.shards[shard]

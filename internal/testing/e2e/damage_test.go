@@ -172,7 +172,15 @@ func TestRecoveryAfterThreeStatesWithoutArchivesAreLost(t *testing.T) {
 			f.check(os.RemoveAll(f.nodes[index-1].DataDir + "-archive"))
 		}
 	}
-	approvals := f.approveRecovery("continue from the log of node", 1, 2, 3, 4, 5)
+	var reports, approvals []string
+	for i, logCount := range []int{3, 3, 3, 4, 4} {
+		reports = append(reports, f.getPath(fmt.Sprintf("report-%d.json", i+1)))
+		f.runRecoveryStep(0, fmt.Sprintf("with %d logs", logCount), "inspect", i+1, "--output", reports[i])
+	}
+	for i := range 3 {
+		approvals = append(approvals, f.getPath(fmt.Sprintf("approval-%d.json", i+1)))
+		f.runRecoveryStep(0, "the log of node", "approve", i+1, append([]string{"--output", approvals[i]}, reports...)...)
+	}
 	for index := 1; index <= 3; index++ {
 		f.runRecoveryStep(0, "", "apply", index, append([]string{"--copy-from", f.nodes[3].DataDir}, approvals...)...)
 	}

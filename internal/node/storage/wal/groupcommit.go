@@ -46,6 +46,8 @@ type committer struct {
 	segment    *segmentWriter
 	buffer     []byte
 	saveSignal chan struct{}
+	// needsSegment makes the next group start a segment.
+	needsSegment atomic.Bool
 	// hasWritten says that a group was written since runCatalogSaver last read it.
 	hasWritten atomic.Bool
 	goroutines sync.WaitGroup
@@ -223,7 +225,7 @@ func (c *committer) encodeGroup(requests []request) int {
 }
 
 func (c *committer) writeGroup(group []request) error {
-	if uint64(c.segment.recordsSize) >= c.logs.sizes.Segment {
+	if c.needsSegment.Swap(false) || uint64(c.segment.recordsSize) >= c.logs.sizes.Segment {
 		if err := c.startSegment(); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -109,7 +110,7 @@ func (l *Store) removeUnusedFiles(saved *Catalog) error {
 	l.segmentStarts = l.segmentStarts[unusedCount:]
 	l.mutex.Unlock()
 	for _, start := range unusedStarts {
-		if err := l.fileSystem.Remove(l.formatPath(start, segmentSuffix)); err != nil {
+		if err := l.fileSystem.Remove(l.formatPath(start, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -152,6 +153,7 @@ func (l *Store) copyNamedFiles(names []string, directory string) error {
 // CopyFiles is Store.CopyFiles for this log alone, after Start. No append to it may be in progress.
 func (l *Log) CopyFiles(directory string) error {
 	logs := l.logs
+	logs.needsSegment.Store(true) // The current segment may be the damaged one.
 	if err := logs.SaveCatalog(); err != nil {
 		return err
 	}
@@ -168,6 +170,6 @@ func (l *Log) CopyFiles(directory string) error {
 	if err := logs.copyNamedFiles(names, directory); err != nil {
 		return err
 	}
-	// The empty segment ends the last linked one, which receives further records.
+	// The empty segment ends the last linked one, which may receive further records.
 	return errors.Join(storefs.WriteFile(logs.fileSystem, copied.formatPath(saved.EndPosition, segmentSuffix), nil), copied.writeCatalogFile(saved))
 }
