@@ -66,6 +66,8 @@ entry's term for that, is written twice, and is saved within 10 s, because only 
 - Pebble takes an invalid manifest record for the end, and then deletes the newer files. So a read-only open checks the pinned index first.
 - Its file of options has no checksum, and a parse error refuses the open. The file is no longer kept.
 - A segment that was deleted under a running node kept receiving appends, and its later removal failed the store. A repair now starts a new segment.
+- The flush at the end of a burst first looked at one shard, whose commits are seconds apart, and so had to wait 14 s. `peak.json` then counted its wallets
+  as payments: 1,035 bytes each instead of 705. It looks at the whole node again.
 - `EIO` used to stop the node. With a scrubber, one bad sector would have been a crash loop, so it now counts as damage.
 - `golang.org/x/time/rate` would have been a new module in the process that holds key shares. The pacing is ten lines.
 

@@ -188,6 +188,6 @@ func TestRecoveryAfterThreeStatesWithoutArchivesAreLost(t *testing.T) {
 	f.runRecoveryStep(0, "3 are unchanged", "apply", 5, approvals...)
 	f.startNodes(1, 2, 3, 4, 5)
 	f.runAdminCommand(f.businesses[3], "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(nil))
-	f.runAdminCommand(f.businesses[3], "", "unfreeze", "--yes")
+	f.runAdminCommand(f.businesses[3], "", "unfreeze", "--all", "--yes")
 	f.checkWithOnly(1, 2, 3)
 }

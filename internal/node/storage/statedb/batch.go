@@ -205,7 +205,7 @@ func (b *batch) insert() error {
 		s.startMerger()
 	}
 	b.encoded, b.writes = b.writes.Repr(), nil // If Pebble has kept a large batch's memory, Repr returns a new slice.
-	s.committedSize.Add(uint64(len(b.data)))
+	s.engine.committedSize.Add(uint64(len(b.data)))
 	s.engine.batchPool.recycle(b)
 	return nil
 }

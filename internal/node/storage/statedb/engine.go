@@ -5,6 +5,7 @@ package statedb
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,6 +51,8 @@ type Engine struct {
 	indexBudget     *keyindex.Budget
 	compactionPacer storefs.WritePacer
 	batchPool       batchPool
+	// committedSize counts the bytes of all batches.
+	committedSize atomic.Uint64
 }
 
 // NewEngine returns an engine that the caller closes after its states.

@@ -17,13 +17,14 @@ import (
 const (
 	// flushInterval is the longest time between two flushes.
 	flushInterval = 30 * time.Second
-	// A burst that fills at least one minBurstDivisor-th of a memtable, such as the creation of many wallets, is
+	// A node's burst of at least a table's size divided by minBurstDivisor, such as the creation of many wallets, is
 	// flushed after the first flushCheckInterval that adds less than 1% to it.
-	minBurstDivisor    = 32
-	flushCheckInterval = 7 * time.Second // longer than the pauses between a busy ledger's commits
+	minBurstDivisor    = 4
+	flushCheckInterval = time.Second
 )
 
 func (s *State) startFlusher() {
+	checkedSize := s.engine.committedSize.Load()
 	go func() {
 		var unflushedSize uint64
 		// The first interval is random, so that the shards do not all flush at once.
@@ -34,8 +35,9 @@ func (s *State) startFlusher() {
 				return
 			case <-periodicFlushes.C:
 			case <-checks:
-				addedSize := s.committedSize.Swap(0)
-				if unflushedSize += addedSize; unflushedSize < s.engine.config.Sizes.Memtable/minBurstDivisor || addedSize >= unflushedSize/100 {
+				addedSize := s.engine.committedSize.Load() - checkedSize
+				checkedSize += addedSize
+				if unflushedSize += addedSize; unflushedSize < s.engine.config.Sizes.Table/minBurstDivisor || addedSize >= unflushedSize/100 {
 					continue
 				}
 			}

@@ -60,8 +60,6 @@ type State struct {
 	// flushMutex is held during a flush. isDirty says that a write has ended since the last one began.
 	flushMutex sync.Mutex
 	isDirty    atomic.Bool
-	// committedSize counts the bytes of the batches since the flusher last read it.
-	committedSize atomic.Uint64
 }
 
 // beginOperation returns nil if the database can be used. The caller must then call guard.leave.
