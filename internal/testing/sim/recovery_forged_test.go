@@ -77,6 +77,13 @@ func editOpenPayment(edit func(*record.OpenPayment)) func(*stateForger) {
 	}
 }
 
+func (f *stateForger) duplicateOpenPayment() {
+	f.Scan([]byte{state.PrefixOpenPayment}, nil, false, func(key, value []byte) bool {
+		f.Set(f.MakeSerialKey(state.PrefixOpenPayment, f.business.Number, state.ReadSerial(key)+1), value)
+		return true
+	})
+}
+
 // chargeInstead replaces the wallet's spending by that of its signed payments after edit.
 func chargeInstead(edit func(*record.Payment)) func(*stateForger) {
 	return func(f *stateForger) {
@@ -128,6 +135,7 @@ func TestRecoveryImportsNoForgedPayment(t *testing.T) {
 			"has an invalid signature":           editSignedPayments(func(p *record.Payment) { p.Signature = make([]byte, 64) }),
 			"its policy refuses it":              editSignedPayments(func(p *record.Payment) { p.Intent.Payee.Bytes[0]++ }),
 			"another payment has its request ID": addRequestKey(pending.wallet.name, pending.requestID),
+			"has its request ID":                 (*stateForger).duplicateOpenPayment,
 			"differs from its request":           editOpenPayment(func(p *record.OpenPayment) { p.CompactTransaction[8]++ }),
 			"its fee is":                         editOpenPayment(func(p *record.OpenPayment) { p.Fee++ }),
 			"does not fit status":                editOpenPayment(func(p *record.OpenPayment) { p.Phase = record.PhaseApproved }),
