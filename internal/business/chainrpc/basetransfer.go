@@ -48,7 +48,7 @@ func (c *Client) PrepareBaseTransfer(ctx context.Context, settings cluster.BaseS
 		}
 		return uint64(value)
 	}
-	err = c.simulateBaseTransfer(ctx, settings, transfer)
+	err = c.SimulateBaseTransfer(ctx, settings, transfer)
 	gasPrice, priorityFee := fetch("eth_gasPrice"), fetch("eth_maxPriorityFeePerGas")
 	if err != nil {
 		return options, err
@@ -86,7 +86,8 @@ func (c *Client) selectFeeCap(ctx context.Context, transfer chain.Transfer, gasP
 	return min(2*gasPrice, (maxFee-l1Reserve.Uint64())/transferGasLimit), nil
 }
 
-func (c *Client) simulateBaseTransfer(ctx context.Context, settings cluster.BaseSettings, transfer chain.Transfer) error {
+// SimulateBaseTransfer returns ErrCannotExecute if transfer would fail now.
+func (c *Client) SimulateBaseTransfer(ctx context.Context, settings cluster.BaseSettings, transfer chain.Transfer) error {
 	call, token := map[string]any{"from": transfer.Wallet.String(), "gas": hexutil.Uint64(transferGasLimit)}, evm.New(settings).GetUSDCAddress()
 	if transfer.Asset != nil {
 		token = transfer.Asset.Token
@@ -98,7 +99,7 @@ func (c *Client) simulateBaseTransfer(ctx context.Context, settings cluster.Base
 	}
 	result, err := Call[hexutil.Bytes](ctx, c, "eth_call", call, "latest")
 	switch {
-	case errors.Is(err, ErrNoResult):
+	case errors.Is(err, ErrNoResult) && !errors.Is(err, errRateLimited):
 		return fmt.Errorf("%w: its simulation failed: %w", ErrCannotExecute, err)
 	case err != nil || transfer.Asset.IsNative() || bytes.Equal(result, encodeUnits(api.NewUnits(1))):
 		return err

@@ -23,7 +23,7 @@ func (c *Client) SimulateSolanaMessage(ctx context.Context, message []byte) erro
 		Err  any
 		Logs []string
 	}
-	encoded, err := encodeSolanaTransaction(message, solana.Signature{})
+	encoded, err := encodeSolanaTransaction(message, make([]byte, solana.SignatureLength))
 	if err != nil {
 		return err
 	}
@@ -43,12 +43,28 @@ func (c *Client) SendPayment(ctx context.Context, payment *api.Payment) error {
 	return c.sendBasePayment(ctx, payment)
 }
 
-func (c *Client) sendSolanaPayment(ctx context.Context, payment *api.Payment) error {
-	signature := solana.SignatureFromBytes(payment.Signature)
-	encoded, err := encodeSolanaTransaction(payment.Transaction, signature)
+// FetchBlockhash returns the blockhash of the latest confirmed Solana block.
+func (c *Client) FetchBlockhash(ctx context.Context) ([32]byte, error) {
+	type latest struct{ Blockhash solana.Hash }
+	result, err := Call[struct{ Value latest }](ctx, c, "getLatestBlockhash", map[string]any{"commitment": "confirmed"})
+	if err == nil && result.Value.Blockhash.IsZero() {
+		err = errors.New("the result of getLatestBlockhash has no blockhash")
+	}
+	return result.Value.Blockhash, err
+}
+
+// SendSolanaTransaction broadcasts message unless the server's simulation fails.
+func (c *Client) SendSolanaTransaction(ctx context.Context, message []byte, signatures ...[]byte) error {
+	encoded, err := encodeSolanaTransaction(message, signatures...)
 	if err == nil {
 		_, err = Call[string](ctx, c, "sendTransaction", encoded, map[string]any{"encoding": "base64", "preflightCommitment": "confirmed"})
 	}
+	return err
+}
+
+func (c *Client) sendSolanaPayment(ctx context.Context, payment *api.Payment) error {
+	signature := solana.SignatureFromBytes(payment.Signature)
+	err := c.SendSolanaTransaction(ctx, payment.Transaction, payment.Signature)
 	if !errors.Is(err, ErrNoResult) {
 		return err
 	}
@@ -86,13 +102,16 @@ func (c *Client) HasBaseTransaction(ctx context.Context, transactionID string) (
 	return transaction != nil, err
 }
 
-func encodeSolanaTransaction(message []byte, signature solana.Signature) (string, error) {
-	transaction := solana.Transaction{Signatures: []solana.Signature{signature}}
+func encodeSolanaTransaction(message []byte, signatures ...[]byte) (string, error) {
+	var transaction solana.Transaction
+	for _, signature := range signatures {
+		transaction.Signatures = append(transaction.Signatures, solana.SignatureFromBytes(signature))
+	}
 	if err := transaction.Message.UnmarshalWithDecoder(bin.NewBinDecoder(message)); err != nil {
 		return "", err
 	}
-	if signerCount := transaction.Message.Header.NumRequiredSignatures; signerCount != 1 {
-		return "", fmt.Errorf("the message has %d signers, expected only the wallet", signerCount)
+	if signerCount := transaction.Message.Header.NumRequiredSignatures; int(signerCount) != len(signatures) {
+		return "", fmt.Errorf("the message has %d signers, expected %d", signerCount, len(signatures))
 	}
 	return transaction.ToBase64()
 }

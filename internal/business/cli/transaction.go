@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gagliardetto/solana-go/rpc"
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
@@ -122,12 +121,9 @@ func newBlockhashSource(rpcURL string, network cluster.SolanaNetwork) func(conte
 func fetchBlockhash(ctx context.Context, rpcURL string) ([32]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
-	result, err := chainrpc.Call[rpc.GetLatestBlockhashResult](ctx, chainrpc.New(rpcURL), "getLatestBlockhash", rpc.M{"commitment": rpc.CommitmentConfirmed})
+	blockhash, err := chainrpc.New(rpcURL).FetchBlockhash(ctx)
 	if err != nil {
-		return [32]byte{}, fmt.Errorf("the Solana RPC URL: %w", err)
+		err = fmt.Errorf("the Solana RPC URL: %w", err)
 	}
-	if result.Value == nil || result.Value.Blockhash.IsZero() {
-		return [32]byte{}, errors.New("the result of getLatestBlockhash has no blockhash")
-	}
-	return result.Value.Blockhash, nil
+	return blockhash, err
 }

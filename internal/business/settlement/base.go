@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
+
+const cachedTransactionCount = 256
 
 var transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
 
@@ -41,6 +44,9 @@ type baseChecker struct {
 	blockTimes sync.Map
 	// nonceIndexes maps a wallet's address to its NonceIndex.
 	nonceIndexes sync.Map
+	// receipts and inputs are keyed by transaction ID. One transaction can hold many authorizations.
+	receipts *lru.Cache[string, *baseReceipt]
+	inputs   *lru.Cache[string, []byte]
 }
 
 func newBaseChecker(ctx context.Context, rpc *chainrpc.Client, settings cluster.BaseSettings, listPayments PaymentLister) (*baseChecker, error) {
@@ -49,6 +55,7 @@ func newBaseChecker(ctx context.Context, rpc *chainrpc.Client, settings cluster.
 		return nil, err
 	}
 	c := &baseChecker{rpc: rpc, listPayments: listPayments, token: settings.Token}
+	c.receipts, c.inputs = lru.NewCache[string, *baseReceipt](cachedTransactionCount), lru.NewCache[string, []byte](cachedTransactionCount)
 	c.finalized, err = chainrpc.Call[baseBlock](ctx, rpc, "eth_getBlockByNumber", "finalized", false)
 	return c, err
 }
@@ -68,10 +75,14 @@ func (c *baseChecker) checkTransfer(ctx context.Context, transfer *Transfer) (Re
 
 // fetchFinalizedReceipt returns nil unless the server shows the transaction in a finalized block.
 func (c *baseChecker) fetchFinalizedReceipt(ctx context.Context, transactionID string) (*baseReceipt, error) {
+	if receipt, isCached := c.receipts.Get(transactionID); isCached {
+		return receipt, nil
+	}
 	receipt, err := chainrpc.CallOptional[baseReceipt](ctx, c.rpc, "eth_getTransactionReceipt", transactionID)
 	if receipt == nil || receipt.Status == nil || receipt.BlockNumber == nil || *receipt.BlockNumber > c.finalized.Number {
 		return nil, err
 	}
+	c.receipts.Add(transactionID, receipt)
 	return receipt, nil
 }
 

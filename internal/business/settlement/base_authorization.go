@@ -20,10 +20,16 @@ const logRangeSize = 500
 
 var (
 	authorizationStateSelector = crypto.Keccak256([]byte("authorizationState(address,bytes32)"))[:4]
-	authorizationUsedTopic     = crypto.Keccak256Hash([]byte("AuthorizationUsed(address,bytes32)"))
+	// AuthorizationUsedTopic is the first topic of the event that an EIP-3009 token emits for each nonce.
+	AuthorizationUsedTopic = crypto.Keccak256Hash([]byte("AuthorizationUsed(address,bytes32)"))
 )
 
 func (c *baseChecker) checkAuthorization(ctx context.Context, transfer *Transfer) (Result, error) {
+	if transfer.TransactionID != "" {
+		if result, err := c.identifyAuthorization(ctx, transfer, transfer.TransactionID); err != nil || result.Outcome == Settled {
+			return result, err
+		}
+	}
 	terms := transfer.Base.Authorization
 	data := hexutil.Bytes(slices.Concat(authorizationStateSelector, encodeAddress(transfer.Wallet).Bytes(), terms.Nonce[:]))
 	state, err := chainrpc.Call[hexutil.Bytes](ctx, c.rpc, "eth_call", map[string]any{"to": c.token, "data": data}, c.finalized.Number)
@@ -53,7 +59,7 @@ func (c *baseChecker) findAuthorizationUse(ctx context.Context, transfer *Transf
 	}
 	for start := first; start <= last; start += logRangeSize {
 		logs, err := chainrpc.Call[[]baseLog](ctx, c.rpc, "eth_getLogs", map[string]any{
-			"address": c.token, "topics": []common.Hash{authorizationUsedTopic, encodeAddress(transfer.Wallet), terms.Nonce},
+			"address": c.token, "topics": []common.Hash{AuthorizationUsedTopic, encodeAddress(transfer.Wallet), terms.Nonce},
 			"fromBlock": start, "toBlock": min(start+logRangeSize-1, c.finalized.Number),
 		})
 		if err != nil {
@@ -83,11 +89,11 @@ func (c *baseChecker) identifyAuthorization(ctx context.Context, transfer *Trans
 		return Result{Outcome: Replaced, TransactionID: id}, nil
 	}
 	// Two payments can differ only in their validity, which no event shows.
-	transaction, err := chainrpc.Call[struct{ Input hexutil.Bytes }](ctx, c.rpc, "eth_getTransactionByHash", id)
+	input, err := c.fetchInput(ctx, id)
 	if err != nil {
 		return Result{}, err
 	}
-	validities := c.collectValidities(transaction.Input, receipt, transfer)
+	validities := c.collectValidities(input, receipt, transfer)
 	if !validities[validityPeriod{terms.ValidAfter, terms.ValidBefore}] {
 		return newResult(Unknown, "transaction %s paid this payee and amount with this nonce, but its input lacks this authorization", id), nil
 	}
@@ -97,10 +103,21 @@ func (c *baseChecker) identifyAuthorization(ctx context.Context, transfer *Trans
 	return Result{Outcome: Settled, TransactionID: id}, nil
 }
 
+func (c *baseChecker) fetchInput(ctx context.Context, transactionID string) ([]byte, error) {
+	if input, isCached := c.inputs.Get(transactionID); isCached {
+		return input, nil
+	}
+	transaction, err := chainrpc.Call[struct{ Input hexutil.Bytes }](ctx, c.rpc, "eth_getTransactionByHash", transactionID)
+	if err == nil {
+		c.inputs.Add(transactionID, transaction.Input)
+	}
+	return transaction.Input, err
+}
+
 // findUseEvent returns the index in receipt.Logs of AuthorizationUsed(authorizer, nonce), or -1.
 func (c *baseChecker) findUseEvent(receipt *baseReceipt, authorizer, nonce common.Hash) int {
 	return slices.IndexFunc(receipt.Logs, func(log baseLog) bool {
-		return log.Address == c.token && slices.Equal(log.Topics, []common.Hash{authorizationUsedTopic, authorizer, nonce})
+		return log.Address == c.token && slices.Equal(log.Topics, []common.Hash{AuthorizationUsedTopic, authorizer, nonce})
 	})
 }
 

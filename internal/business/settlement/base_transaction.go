@@ -36,7 +36,7 @@ func (c *baseChecker) checkTransaction(ctx context.Context, transfer *Transfer) 
 // interpretReceipt requires a token's Transfer event, because a call also succeeds if the token returns
 // false or its address has no code.
 func (c *baseChecker) interpretReceipt(transfer *Transfer, receipt *baseReceipt) Result {
-	result, asset := newExecutionResult(transfer.TransactionID, *receipt.Status == 1), chain.NewAsset(transfer.Payment.Withdrawal)
+	result, asset := NewExecutionResult(transfer.TransactionID, *receipt.Status == 1), chain.NewAsset(transfer.Payment.Withdrawal)
 	if result.Outcome == Reverted || asset.IsNative() {
 		return result
 	}

@@ -83,7 +83,7 @@ func newTransferLog(token any, units int) object {
 }
 
 func newUseLog(authorizer api.Address, nonce int) object {
-	return object{"address": usdcToken, "topics": []any{authorizationUsedTopic, encodeAddress(authorizer), formatWord(nonce)}}
+	return object{"address": usdcToken, "topics": []any{AuthorizationUsedTopic, encodeAddress(authorizer), formatWord(nonce)}}
 }
 
 func newSuccessReceipt(logs ...object) object {

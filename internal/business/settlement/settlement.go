@@ -18,36 +18,28 @@ import (
 const clockMargin = 5 * time.Minute
 
 // Outcome is the state of a payment on its chain.
-type Outcome string
+type Outcome = api.Outcome
 
-// The outcomes. Expired, Reverted and Replaced mean that the amount did not move and never will.
+// The outcomes.
 const (
-	Settled  Outcome = "settled"
-	Expired  Outcome = "expired"
-	Reverted Outcome = "reverted"
-	// Replaced means that another transaction used the payment's nonce.
-	Replaced Outcome = "replaced"
-	// Open means that the payment is in no finalized block and may still settle.
-	Open Outcome = "open"
-	// Unsigned means that the cluster has not started to sign the payment.
-	Unsigned Outcome = "unsigned"
-	// Unknown means that the server's answers prove no other outcome.
-	Unknown Outcome = "unknown"
+	Settled  = api.OutcomeSettled
+	Expired  = api.OutcomeExpired
+	Reverted = api.OutcomeReverted
+	Replaced = api.OutcomeReplaced
+	Open     = api.OutcomeOpen
+	Unsigned = api.OutcomeUnsigned
+	Unknown  = api.OutcomeUnknown
 )
 
 // Result is an outcome with its evidence.
-type Result struct {
-	Outcome Outcome
-	// TransactionID names the finalized transaction that decided the outcome, if there is one.
-	TransactionID string
-	Detail        string
-}
+type Result = api.Settlement
 
 func newResult(outcome Outcome, format string, arguments ...any) Result {
 	return Result{Outcome: outcome, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-func newExecutionResult(transactionID string, hasSucceeded bool) Result {
+// NewExecutionResult returns the result of a finalized transaction.
+func NewExecutionResult(transactionID string, hasSucceeded bool) Result {
 	if hasSucceeded {
 		return Result{Outcome: Settled, TransactionID: transactionID}
 	}

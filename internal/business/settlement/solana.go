@@ -103,7 +103,7 @@ func (c *solanaChecker) confirmAbsence(ctx context.Context, transfer *Transfer, 
 		case err != nil:
 			return Result{}, err
 		case status != nil && status.ConfirmationStatus == "finalized":
-			return newExecutionResult(transfer.TransactionID, status.Err == nil), nil
+			return NewExecutionResult(transfer.TransactionID, status.Err == nil), nil
 		case status != nil:
 			return newResult(Open, "the transaction's block is not finalized"), nil
 		}

@@ -108,7 +108,7 @@ func (h *accountHistory) fetchPage(ctx context.Context, before string, slot uint
 
 func (h *accountHistory) addResults(entries []historyEntry) {
 	for _, entry := range entries {
-		h.resultByID[entry.Signature] = newExecutionResult(entry.Signature, entry.Err == nil)
+		h.resultByID[entry.Signature] = NewExecutionResult(entry.Signature, entry.Err == nil)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 type Transfer struct {
 	Payment *api.Payment
 	Wallet  api.Address
-	// TransactionID is set if the payment is signed and the wallet pays its fee.
+	// TransactionID is set if the payment is signed and the wallet pays its fee. A relay sets it to its own transaction.
 	TransactionID string
 	// Base is set if the payment is on Base and may have a signature.
 	Base      *evm.ReplayTerms

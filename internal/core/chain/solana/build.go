@@ -23,6 +23,8 @@ type BuildOptions struct {
 	FeePayer api.Address
 	// CreatePayeeAccount creates the payee's USDC account unless it exists.
 	CreatePayeeAccount bool
+	// WalletPaysRent makes the wallet fund that account instead of FeePayer.
+	WalletPaysRent bool
 	// ComputeUnitLimit and ComputeUnitPrice, in micro-lamports, are set unless they are zero.
 	ComputeUnitLimit uint32
 	ComputeUnitPrice uint64
@@ -49,6 +51,9 @@ func BuildTransfer(transfer chain.Transfer, options BuildOptions) ([]byte, error
 	}
 	if options.CreatePayeeAccount {
 		accounts := []account{funder, destination, {key: transfer.Payee.Bytes}, {key: s.getMint(transfer.Asset)}, {key: systemProgram}, {key: tokenProgram}}
+		if options.WalletPaysRent {
+			accounts[0].key = transfer.Wallet.Bytes
+		}
 		calls = append(calls, call{associatedTokenProgram, accounts, []byte{tagCreateIdempotent}})
 	}
 	calls = append(calls, s.newTransferCall(transfer))

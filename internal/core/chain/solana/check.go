@@ -16,8 +16,7 @@ import (
 // that the wallet pays must not exceed limits.MaxFeeLamports. With transfer.Asset, the transfer is of that
 // token or of SOL instead.
 func (s *Chain) Check(transaction []byte, transfer chain.Transfer, limits chain.Limits) (chain.Accepted, *api.Reason) {
-	s.completeTransfer(&transfer)
-	c := checker{transfer: transfer, mint: s.getMint(transfer.Asset), units: transfer.GetUnits().Int().Uint64()}
+	c := s.newChecker(transfer)
 	if reason := c.checkMessage(transaction); reason != nil {
 		return chain.Accepted{}, reason
 	}
@@ -58,6 +57,11 @@ type checker struct {
 	hasTransfer, hasCreate, isRentPaidByWallet bool
 	memo                                       []byte
 	budget                                     computeBudget
+}
+
+func (s *Chain) newChecker(transfer chain.Transfer) checker {
+	s.completeTransfer(&transfer)
+	return checker{transfer: transfer, mint: s.getMint(transfer.Asset), units: transfer.GetUnits().Int().Uint64()}
 }
 
 func (c *checker) checkMessage(transaction []byte) *api.Reason {

@@ -12,8 +12,8 @@ import (
 const (
 	// LamportsPerSignature is the base fee for each signer of a transaction.
 	LamportsPerSignature = 5000
-	// tokenAccountRent is (128 + 165) bytes at 6,960 lamports, the highest rate there has been.
-	tokenAccountRent = 2_039_280
+	// TokenAccountRent is (128 + 165) bytes at 6,960 lamports, the highest rate there has been.
+	TokenAccountRent = 2_039_280
 
 	maxComputeUnits              = 1_400_000
 	defaultUnitsPerBudgetSetting = 3000
@@ -70,18 +70,24 @@ func (b *computeBudget) computePriorityFee(instructionCount int) (uint64, bool) 
 	return fee, true
 }
 
+// getPriorityFee returns false if the fee exceeds 64 bits.
+func (c *checker) getPriorityFee() (uint64, bool) {
+	if c.isV1 {
+		return c.priorityFeeV1, true
+	}
+	return c.budget.computePriorityFee(c.instructionCount)
+}
+
 // checkCost bounds and returns the lamports that the wallet can lose. Rent counts even if the account may exist.
 func (c *checker) checkCost(maxLamports uint64) (uint64, *api.Reason) {
 	var signatureFee, priorityFee, rent uint64
 	fits := true
 	if c.getKey(0) == c.transfer.Wallet.Bytes {
-		signatureFee, priorityFee = uint64(LamportsPerSignature*c.signerCount), c.priorityFeeV1
-		if !c.isV1 {
-			priorityFee, fits = c.budget.computePriorityFee(c.instructionCount)
-		}
+		signatureFee = uint64(LamportsPerSignature * c.signerCount)
+		priorityFee, fits = c.getPriorityFee()
 	}
 	if c.isRentPaidByWallet {
-		rent = tokenAccountRent
+		rent = TokenAccountRent
 	}
 	total, carry := bits.Add64(signatureFee+rent, priorityFee, 0)
 	var found string

@@ -1,0 +1,77 @@
+package api
+
+// RelayWallet proves to a relay that an address is a wallet of a business.
+type RelayWallet struct {
+	Business string       `json:"business"`
+	ID       string       `json:"id"`
+	Address  Address      `json:"address"`
+	Proof    AddressProof `json:"address_proof"`
+}
+
+// PreflightRequest is the body of a relay's POST /v1/preflight.
+type PreflightRequest struct {
+	Wallet    RelayWallet `json:"wallet"`
+	RequestID string      `json:"request_id"`
+	Intent    Intent      `json:"intent"`
+	// CreatePayeeAccount lets a Solana wallet pay the rent of a missing token account.
+	CreatePayeeAccount bool `json:"create_payee_account,omitzero"`
+}
+
+// PreflightResult says that a relay could deliver a payment now. It is empty on Base.
+type PreflightResult struct {
+	FeePayer Address `json:"fee_payer,omitzero"`
+	// Blockhash has the text form of a Solana address.
+	Blockhash        Address `json:"blockhash,omitzero"`
+	ComputeUnitLimit uint32  `json:"compute_unit_limit,omitzero"`
+	ComputeUnitPrice uint64  `json:"compute_unit_price,omitzero"`
+	// CreatePayeeAccount says that the transaction must create the payee's token account, with the wallet as its funder.
+	CreatePayeeAccount bool `json:"create_payee_account,omitzero"`
+}
+
+// DeliveryRequest is the body of a relay's POST /v1/deliveries.
+type DeliveryRequest struct {
+	Wallet  RelayWallet `json:"wallet"`
+	Payment Payment     `json:"payment"`
+}
+
+// Outcome is the state of a payment on its chain.
+type Outcome string
+
+// The outcomes. OutcomeExpired, OutcomeReverted and OutcomeReplaced mean that the amount did not move and never will.
+const (
+	OutcomeSettled  Outcome = "settled"
+	OutcomeExpired  Outcome = "expired"
+	OutcomeReverted Outcome = "reverted"
+	// OutcomeReplaced means that another transaction used the payment's nonce.
+	OutcomeReplaced Outcome = "replaced"
+	// OutcomeOpen means that the payment is in no finalized block and may still settle.
+	OutcomeOpen Outcome = "open"
+	// OutcomeUnsigned means that the cluster has not started to sign the payment.
+	OutcomeUnsigned Outcome = "unsigned"
+	// OutcomeUnknown means that nothing proves another outcome.
+	OutcomeUnknown Outcome = "unknown"
+)
+
+// IsFinal reports whether the outcome never changes again.
+func (o Outcome) IsFinal() bool {
+	return o == OutcomeSettled || o == OutcomeExpired || o == OutcomeReverted || o == OutcomeReplaced
+}
+
+// Settlement is an outcome with its evidence.
+type Settlement struct {
+	Outcome Outcome `json:"outcome"`
+	// TransactionID names the transaction that decided the outcome or, before that, one that is not yet finalized.
+	TransactionID string `json:"transaction_id,omitzero"`
+	Detail        string `json:"detail,omitzero"`
+}
+
+// The problems that only a relay returns, with status 422.
+const (
+	ProblemInsufficientFunds   ProblemCode = "insufficient_funds"
+	ProblemPayeeAccountMissing ProblemCode = "payee_account_missing"
+	// ProblemTransferBlocked means that the token would reject the transfer, or that the payee could not spend it.
+	ProblemTransferBlocked   ProblemCode = "transfer_blocked"
+	ProblemGasBudgetExceeded ProblemCode = "gas_budget_exceeded"
+	// ProblemGasUnavailable means that the gas key lacks funds, or that the chain's fee exceeds the relay's limit.
+	ProblemGasUnavailable ProblemCode = "gas_unavailable"
+)

@@ -1,0 +1,144 @@
+package relay
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+)
+
+const finalityPollInterval = time.Second
+
+// baseBroadcaster submits EIP-3009 authorizations in batches, because a transaction pool takes few transactions of one account.
+type baseBroadcaster struct {
+	*queue
+	network    *evm.Chain
+	gasKey     *ecdsa.PrivateKey
+	gasAddress api.Address
+	baseFees   readCache[struct{}, uint64]
+	// blockedReasons maps a wallet and a payee to why the token rejects their transfers, or to "".
+	blockedReasons readCache[[2]api.Address, string]
+
+	// These belong to advanceDeliveries. batches is keyed by account nonce.
+	batches          map[uint64]*batch
+	finalityPolledAt time.Time
+}
+
+type baseBlock struct{ Number, BaseFeePerGas hexutil.Uint64 }
+
+func loadBaseBroadcaster(q *queue, secret [32]byte) (*baseBroadcaster, error) {
+	key, err := crypto.ToECDSA(secret[:])
+	if err != nil {
+		return nil, err
+	}
+	b := &baseBroadcaster{
+		queue: q, network: evm.New(q.manifest.Base), gasKey: key, batches: make(map[uint64]*batch),
+		gasAddress: api.Address{Chain: api.ChainBase, Bytes: [32]byte(common.RightPadBytes(crypto.PubkeyToAddress(key.PublicKey).Bytes(), 32))},
+		baseFees:   newReadCache[struct{}, uint64](), blockedReasons: newReadCache[[2]api.Address, string](),
+	}
+	return b, b.loadBatches()
+}
+
+func (b *baseBroadcaster) getGasAddress() api.Address { return b.gasAddress }
+
+func (b *baseBroadcaster) checkNetwork(ctx context.Context) error {
+	if err := b.rpc.CheckChainID(ctx, b.manifest.Base.ChainID); err != nil {
+		return err
+	}
+	code, err := chainrpc.Call[hexutil.Bytes](ctx, b.rpc, "eth_getCode", multicallAddress, "latest")
+	if err == nil && len(code) == 0 {
+		return fmt.Errorf("the chain has no contract at %s, expected Multicall3", multicallAddress)
+	}
+	return err
+}
+
+// getMaxFeePerGas keeps a payment's share of any batch within max_fee.
+func (b *baseBroadcaster) getMaxFeePerGas() uint64 {
+	return b.settings.MaxFee / (gasPerBatch + gasPerAuthorization)
+}
+
+func (b *baseBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
+	return b.fetchSpendableBalance(ctx, wallet, nil)
+}
+
+func (b *baseBroadcaster) fetchBaseFee(ctx context.Context) (uint64, error) {
+	fee, _, err := b.baseFees.getValue(struct{}{}, func(fee uint64) bool { return fee <= b.getMaxFeePerGas() }, func() (uint64, error) {
+		block, err := chainrpc.Call[baseBlock](ctx, b.rpc, "eth_getBlockByNumber", "latest", false)
+		return uint64(block.BaseFeePerGas), err
+	})
+	return fee, err
+}
+
+func (b *baseBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {
+	transfer := chain.Transfer{Wallet: request.Wallet.Address, Payee: request.Intent.Payee}
+	reason, _, err := b.blockedReasons.getValue([2]api.Address{transfer.Wallet, transfer.Payee}, func(reason string) bool { return reason == "" }, func() (string, error) {
+		err := b.rpc.SimulateBaseTransfer(ctx, b.manifest.Base, transfer)
+		if errors.Is(err, chainrpc.ErrCannotExecute) {
+			return err.Error(), nil
+		}
+		return "", err
+	})
+	if err != nil {
+		return plan, 0, err
+	}
+	if reason != "" {
+		return plan, 0, newRejection(api.ProblemTransferBlocked, "%s", reason)
+	}
+	baseFee, err := b.fetchBaseFee(ctx)
+	if err == nil && baseFee > b.getMaxFeePerGas() {
+		err = newRejection(api.ProblemGasUnavailable, "the base fee is %d wei, and the relay's max_fee allows %d", baseFee, b.getMaxFeePerGas())
+	}
+	return plan, b.settings.MaxFee, err
+}
+
+func (b *baseBroadcaster) checkPayment(record *deliveryRecord) error {
+	payment := &record.Payment
+	if !b.network.VerifySignature(record.Wallet, payment.Transaction, payment.Signature) {
+		return errInvalidSignature
+	}
+	terms, err := evm.DecodeReplayTerms(payment.Transaction)
+	if err != nil || terms.Authorization == nil {
+		return errors.New("it is not an EIP-3009 authorization")
+	}
+	record.ReservedFee, record.ExpiresAt = b.settings.MaxFee, time.Unix(int64(terms.Authorization.ValidBefore), 0)
+	// An expired authorization is accepted too, so that its sender learns the outcome.
+	lastSecond := chain.Limits{Now: record.ExpiresAt.Add(-time.Second).UnixMilli(), MaxValidity: time.Second}
+	if _, reason := b.network.Check(payment.Transaction, record.getTransfer(), lastSecond); reason != nil {
+		return errors.New(reason.Message)
+	}
+	return nil
+}
+
+func (b *baseBroadcaster) advanceDeliveries(ctx context.Context) error {
+	return errors.Join(b.advanceBatches(ctx), b.markFinalizedDeliveries(ctx))
+}
+
+func (b *baseBroadcaster) markFinalizedDeliveries(ctx context.Context) error {
+	b.mutex.Lock()
+	isIdle := len(b.deliveries) == 0
+	b.mutex.Unlock()
+	if isIdle || time.Since(b.finalityPolledAt) < finalityPollInterval {
+		return nil
+	}
+	b.finalityPolledAt = time.Now()
+	finalized, err := chainrpc.Call[baseBlock](ctx, b.rpc, "eth_getBlockByNumber", "finalized", false)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, d := range b.deliveries {
+		d.isBlockFinalized = d.TransactionID != "" && d.Block <= uint64(finalized.Number)
+	}
+	return nil
+}

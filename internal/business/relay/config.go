@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/node/config"
+)
+
+const defaultListenAddress = "127.0.0.1:7398"
+
+var (
+	defaultMaxFees = map[api.Chain]uint64{api.ChainSolana: 100_000, api.ChainBase: 1e14}
+	minMaxFees     = map[api.Chain]uint64{api.ChainSolana: solanaSignatureFee, api.ChainBase: gasPerBatch + gasPerAuthorization}
+)
+
+// maxMaxFee keeps the fee of a full batch within 64 bits.
+const maxMaxFee = 1e16
+
+// Config is a relay's configuration file.
+type Config struct {
+	Listen       string       `toml:"listen"`
+	ManifestFile string       `toml:"manifest_file"`
+	DataDir      string       `toml:"data_dir"`
+	Solana       *ChainConfig `toml:"solana"`
+	Base         *ChainConfig `toml:"base"`
+}
+
+// ChainConfig configures one chain. Quantities are in lamports or wei.
+type ChainConfig struct {
+	RPCURL string `toml:"rpc_url"`
+	// MaxFee bounds the fee of one payment. Zero selects the default.
+	MaxFee uint64 `toml:"max_fee"`
+	// DailyBudget is what each business that BusinessBudgets omits may spend in a UTC day.
+	DailyBudget     uint64            `toml:"daily_budget"`
+	BusinessBudgets map[string]uint64 `toml:"business_budgets"`
+}
+
+func (c *ChainConfig) getBudget(business string) uint64 {
+	if budget, isListed := c.BusinessBudgets[business]; isListed {
+		return budget
+	}
+	return c.DailyBudget
+}
+
+// getChains returns the configured chains, with their defaults.
+func (c *Config) getChains() map[api.Chain]ChainConfig {
+	chains := make(map[api.Chain]ChainConfig)
+	for chain, table := range map[api.Chain]*ChainConfig{api.ChainSolana: c.Solana, api.ChainBase: c.Base} {
+		if table != nil {
+			settings := *table
+			settings.MaxFee = cmp.Or(settings.MaxFee, defaultMaxFees[chain])
+			chains[chain] = settings
+		}
+	}
+	return chains
+}
+
+// LoadConfig reads a configuration file. Relative paths in it are relative to the file.
+func LoadConfig(path string) (*Config, error) {
+	data, err := config.ReadTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := parseConfig(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, file := range []*string{&settings.ManifestFile, &settings.DataDir} {
+		if !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return settings, nil
+}
+
+func parseConfig(data []byte) (*Config, error) {
+	settings := &Config{Listen: defaultListenAddress}
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(settings)
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		return nil, fmt.Errorf("unknown key %.80q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
+		line, _ := invalid.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case settings.ManifestFile == "" || settings.DataDir == "" || settings.Listen == "":
+		return nil, errors.New("manifest_file and data_dir are required, and listen must not be empty")
+	case settings.Solana == nil && settings.Base == nil:
+		return nil, errors.New("expected a [solana] table, a [base] table or both")
+	}
+	for chain, table := range settings.getChains() {
+		if err := table.validate(chain); err != nil {
+			return nil, fmt.Errorf("[%s]: %w", chain, err)
+		}
+	}
+	return settings, nil
+}
+
+func (c *ChainConfig) validate(chain api.Chain) error {
+	switch parsed, err := url.Parse(c.RPCURL); {
+	case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		return errors.New("rpc_url must be an http or https URL")
+	case c.MaxFee < minMaxFees[chain] || c.MaxFee > maxMaxFee:
+		return fmt.Errorf("max_fee = %d: expected %d to %d", c.MaxFee, minMaxFees[chain], uint64(maxMaxFee))
+	case c.DailyBudget == 0 && len(c.BusinessBudgets) == 0:
+		return errors.New("daily_budget or business_budgets is required")
+	}
+	for business := range c.BusinessBudgets {
+		if err := api.CheckID("business_budgets key", business); err != nil {
+			return err
+		}
+	}
+	return nil
+}

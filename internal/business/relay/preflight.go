@@ -1,0 +1,125 @@
+package relay
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+)
+
+const (
+	// preflightHoldDuration is the time in which a client usually has a payment signed and delivers it.
+	preflightHoldDuration = 10 * time.Second
+	// maxBalanceAge bounds how long a balance's read may take. A released hold is deleted after that time.
+	maxBalanceAge = 10 * time.Second
+)
+
+var nativeCoin = &chain.Asset{}
+
+type holdKey struct {
+	wallet    api.Address
+	requestID string
+}
+
+// A hold keeps concurrent preflights from counting on the same funds. It is subtracted from each balance that was
+// read before releaseTime.
+type hold struct {
+	amount, fee uint64
+	releaseTime time.Time
+	isDelivered bool
+}
+
+// runPreflight returns an error if the payment could not be delivered now, so that no signature is wasted on it.
+func (q *queue) runPreflight(ctx context.Context, request *api.PreflightRequest) (result api.PreflightResult, _ error) {
+	wallet, amount := request.Wallet.Address, uint64(request.Intent.Amount)
+	balance, readAt, err := q.balances.getValue(wallet, func(balance uint64) bool { return balance >= amount },
+		func() (uint64, error) { return q.broadcaster.fetchUSDCBalance(ctx, wallet) })
+	if err != nil {
+		return result, err
+	}
+	if balance < amount {
+		return result, newRejection(api.ProblemInsufficientFunds, "wallet %s has %s USDC, and the amount is %s", wallet, api.Amount(balance), request.Intent.Amount)
+	}
+	result, fee, err := q.broadcaster.planTransfer(ctx, request)
+	if err != nil {
+		return result, err
+	}
+	gasBalance, err := q.fetchGasBalance(ctx, fee)
+	if err != nil {
+		return result, err
+	}
+	if gasBalance < fee {
+		return result, newRejection(api.ProblemGasUnavailable, "the relay's gas account %s can spend %d, and the payment may cost %d", q.broadcaster.getGasAddress(), gasBalance, fee)
+	}
+
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	account, err := q.loadAccount(request.Wallet.Business)
+	if err != nil {
+		return result, err
+	}
+	key := holdKey{wallet, request.RequestID}
+	heldAmount, heldFees := account.sumOtherHolds(key, readAt)
+	switch err := q.checkBudget(account, fee, heldFees); {
+	case account.holds[key].isDelivered: // The client repeats a payment that is already signed.
+		return result, nil
+	case err != nil:
+		return result, err
+	case heldAmount > balance-amount || time.Since(readAt) > maxBalanceAge:
+		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress may need the balance of wallet %s", wallet)
+	case q.reservedFees+heldFees > gasBalance-fee || len(q.deliveries) >= maxOpenDeliveries*9/10:
+		return result, api.NewProblem(api.ProblemOverloaded, "payments in progress use up the relay's gas balance or its queue")
+	}
+	account.holds[key] = hold{amount: amount, fee: fee, releaseTime: time.Now().Add(preflightHoldDuration)}
+	return result, nil
+}
+
+// sumOtherHolds returns the amounts that a balance of key.wallet from readAt may omit, and the fees that all wallets hold.
+func (a *gasAccount) sumOtherHolds(key holdKey, readAt time.Time) (amount, fees uint64) {
+	oldestReadAt := time.Now().Add(-maxBalanceAge)
+	for otherKey, other := range a.holds {
+		if other.releaseTime.Before(oldestReadAt) {
+			delete(a.holds, otherKey)
+		} else if otherKey != key && !other.releaseTime.Before(readAt) {
+			if fees += other.fee; otherKey.wallet == key.wallet {
+				amount += other.amount
+			}
+		}
+	}
+	return amount, fees
+}
+
+// holdAmountUntil requires the queue's mutex.
+func (d *delivery) holdAmountUntil(releaseTime time.Time) {
+	d.account.holds[holdKey{d.Wallet, d.Payment.RequestID}] = hold{amount: uint64(d.Payment.Intent.Amount), releaseTime: releaseTime, isDelivered: true}
+}
+
+// releaseAmount requires the queue's mutex.
+func (d *delivery) releaseAmount() {
+	if now := time.Now(); d.account.holds[holdKey{d.Wallet, d.Payment.RequestID}].releaseTime.After(now) {
+		d.holdAmountUntil(now)
+	}
+}
+
+// fetchGasBalance returns what the gas key can spend. The result is fresh if it is below requiredFee.
+func (q *queue) fetchGasBalance(ctx context.Context, requiredFee uint64) (uint64, error) {
+	address := q.broadcaster.getGasAddress()
+	balance, _, err := q.balances.getValue(address, func(balance uint64) bool { return balance >= requiredFee },
+		func() (uint64, error) { return q.fetchSpendableBalance(ctx, address, nativeCoin) })
+	return balance, err
+}
+
+// fetchSpendableBalance saturates at 64 bits.
+func (q *queue) fetchSpendableBalance(ctx context.Context, owner api.Address, asset *chain.Asset) (uint64, error) {
+	units, err := q.rpc.FetchBalance(ctx, q.manifest, owner, asset)
+	balance, overflows := units.Int().Uint64WithOverflow()
+	if overflows {
+		balance = math.MaxUint64
+	}
+	if owner.Chain == api.ChainSolana && asset.IsNative() {
+		balance -= min(balance, systemAccountRent)
+	}
+	return balance, err
+}

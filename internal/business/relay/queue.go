@@ -1,0 +1,248 @@
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+const (
+	// maxOpenDeliveries exceeds 300 payments a second for the 20 minutes in which Base finalizes a block.
+	maxOpenDeliveries = 500_000
+	minRetryDelay     = time.Second
+	maxRetryDelay     = 30 * time.Second
+)
+
+// deliveryRecord is the stored part of a delivery. The fields up to ExpiresAt never change.
+type deliveryRecord struct {
+	ID       api.Hash    `json:"id"`
+	Business string      `json:"business"`
+	Wallet   api.Address `json:"wallet"`
+	// Payment has the time of its acceptance as DecidedAt.
+	Payment api.Payment `json:"payment"`
+	// FeePayerSignature is the first signature of a Solana transaction.
+	FeePayerSignature []byte `json:"fee_payer_signature,omitzero"`
+	// ExpiresAt is an estimate. It only schedules checks of the settlement.
+	ExpiresAt time.Time `json:"expires_at"`
+	// ReservedFee counts against the budget. SignedFee is the part of it that the gas key's signatures can cost.
+	ReservedFee uint64 `json:"reserved_fee"`
+	SignedFee   uint64 `json:"signed_fee"`
+	// TransactionID is set while a block, which may not be finalized, has the payment. Block is its number on Base.
+	TransactionID string `json:"transaction_id,omitzero"`
+	Block         uint64 `json:"block,omitzero"`
+}
+
+func (r *deliveryRecord) getTransfer() chain.Transfer {
+	return chain.Transfer{Wallet: r.Wallet, Payee: r.Payment.Intent.Payee, Amount: r.Payment.Intent.Amount}
+}
+
+// A delivery is a signed payment that the relay has accepted. The queue's mutex guards the fields that change.
+type delivery struct {
+	deliveryRecord
+	account *gasAccount
+	// result is that of the latest check of the settlement.
+	result api.Settlement
+	// changed is closed and replaced when the outcome or the transaction ID changes.
+	changed chan struct{}
+	// rejection is why the chain did not take the latest rejectionCount attempts.
+	rejection                   string
+	rejectionCount              int
+	checkCount, unknownCount    int
+	nextSendAt, nextCheckAt     time.Time
+	isInBatch, isBlockFinalized bool
+}
+
+// queue holds the open deliveries and the gas budgets of one chain.
+type queue struct {
+	chain       api.Chain
+	settings    ChainConfig
+	manifest    *cluster.Manifest
+	store       *store
+	rpc         *chainrpc.Client
+	broadcaster broadcaster
+	// balances has the USDC of wallets, and the native coin of the gas account.
+	balances readCache[api.Address, uint64]
+
+	mutex        sync.Mutex
+	deliveries   map[api.Hash]*delivery
+	accounts     map[string]*gasAccount
+	reservedFees uint64
+}
+
+func loadQueue(chain api.Chain, settings ChainConfig, manifest *cluster.Manifest, store *store) (*queue, error) {
+	q := &queue{
+		chain: chain, settings: settings, manifest: manifest, store: store, rpc: chainrpc.New(settings.RPCURL),
+		balances: newReadCache[api.Address, uint64](), deliveries: make(map[api.Hash]*delivery), accounts: make(map[string]*gasAccount),
+	}
+	records, err := readValues[deliveryRecord](store, chain.String()+"/delivery/")
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		account, err := q.loadAccount(record.Business)
+		if err != nil {
+			return nil, err
+		}
+		q.addDelivery(record, account)
+	}
+	return q, nil
+}
+
+func (q *queue) formatDeliveryKey(d *delivery) string {
+	return fmt.Sprintf("%s/delivery/%s", q.chain, d.ID)
+}
+
+// addDelivery requires mutex.
+func (q *queue) addDelivery(record deliveryRecord, account *gasAccount) *delivery {
+	d := &delivery{deliveryRecord: record, account: account, changed: make(chan struct{})}
+	q.deliveries[d.ID], d.ReservedFee = d, 0
+	q.setReservedFee(d, record.ReservedFee)
+	if d.TransactionID == "" {
+		d.holdAmountUntil(d.ExpiresAt)
+	}
+	return d
+}
+
+// acceptDelivery is idempotent. Its result survives a crash.
+func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) {
+	sent, now := &request.Payment, time.Now()
+	// No signature covers the client's times, and an early DecidedAt would make a payment that can still settle look expired.
+	record := deliveryRecord{ID: sha256.Sum256(sent.Signature), Business: request.Wallet.Business, Wallet: request.Wallet.Address, Payment: api.Payment{
+		RequestID: sent.RequestID, Wallet: request.Wallet.ID, Status: api.StatusSigned, Transaction: sent.Transaction, Signature: sent.Signature,
+		Intent:    api.Intent{Asset: api.AssetUSDC, Payee: sent.Intent.Payee, Amount: sent.Intent.Amount},
+		CreatedAt: slices.MinFunc([]time.Time{sent.CreatedAt, now}, time.Time.Compare), DecidedAt: now,
+	}}
+	if err := q.broadcaster.checkPayment(&record); err != nil {
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "the relay cannot send payment %q: %v", sent.RequestID, err)
+	}
+	d, err := q.findOrAddDelivery(record)
+	if err != nil {
+		return nil, err
+	}
+	return d, q.store.syncChanges()
+}
+
+func (q *queue) findOrAddDelivery(record deliveryRecord) (*delivery, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if d := q.deliveries[record.ID]; d != nil {
+		return d, nil
+	}
+	finished, today := new(delivery), getCurrentDay()
+	for day := today; day >= today-retentionDays; day-- {
+		if isFound, err := q.store.readValue(q.formatDayKey(day, "result/"+record.ID.String()), &finished.result); isFound || err != nil {
+			return finished, err
+		}
+	}
+	account, err := q.loadAccount(record.Business)
+	switch {
+	case err != nil:
+		return nil, err
+	case time.Since(record.Payment.CreatedAt) > maxPaymentAge:
+		return nil, api.NewProblem(api.ProblemInvalidRequest, "created_at is more than %d days ago: check the payment with `cuvane settlement`", maxPaymentAge/dayLength)
+	case len(q.deliveries) >= maxOpenDeliveries:
+		return nil, api.NewProblem(api.ProblemOverloaded, "the relay has its maximum of %d open deliveries", maxOpenDeliveries)
+	}
+	if err := q.checkBudget(account, record.ReservedFee, 0); err != nil {
+		return nil, err
+	}
+	d := q.addDelivery(record, account)
+	q.store.applyChanges(changeSet{q.formatDeliveryKey(d): &d.deliveryRecord})
+	return d, nil
+}
+
+// waitForChange returns the delivery's state once that is not open, has changed, or ctx has ended.
+func (q *queue) waitForChange(ctx context.Context, d *delivery) api.Settlement {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if changed := d.changed; d.describeState().Outcome == api.OutcomeOpen {
+		q.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		q.mutex.Lock()
+	}
+	return d.describeState()
+}
+
+func (d *delivery) describeState() api.Settlement {
+	state := api.Settlement{Outcome: api.OutcomeOpen, TransactionID: d.TransactionID, Detail: "the payment is in no block yet"}
+	switch {
+	case d.result.Outcome.IsFinal() || d.unknownCount >= minUnknownCount:
+		return d.result
+	case d.TransactionID != "":
+		state.Detail = "the transaction is in a block that is not finalized yet"
+	case d.rejectionCount > 0:
+		state.Detail = "the chain does not accept the payment now: " + d.rejection
+	}
+	return state
+}
+
+func (d *delivery) notifyWaiters() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+// selectDeliveries returns the open deliveries that match, oldest first. It calls isSelected with mutex held.
+func (q *queue) selectDeliveries(isSelected func(*delivery) bool) (selected []*delivery) {
+	q.mutex.Lock()
+	for _, d := range q.deliveries {
+		if isSelected(d) {
+			selected = append(selected, d)
+		}
+	}
+	q.mutex.Unlock()
+	slices.SortFunc(selected, func(a, b *delivery) int { return a.Payment.DecidedAt.Compare(b.Payment.DecidedAt) })
+	return selected
+}
+
+// selectUnsent returns the deliveries that are due for another attempt.
+func (q *queue) selectUnsent() []*delivery {
+	now := time.Now()
+	return q.selectDeliveries(func(d *delivery) bool { return d.TransactionID == "" && !d.isInBatch && !d.nextSendAt.After(now) })
+}
+
+// updateDeliveries calls update, with mutex held, for those of deliveries that are still open. It then stores
+// changes, to which update may add.
+func (q *queue) updateDeliveries(deliveries []*delivery, changes changeSet, update func(index int, d *delivery)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index, d := range deliveries {
+		if q.deliveries[d.ID] == d {
+			update(index, d)
+		}
+	}
+	q.store.applyChanges(changes)
+}
+
+func getRetryDelay(failureCount int) time.Duration {
+	return min(minRetryDelay<<min(failureCount/3, 5), maxRetryDelay)
+}
+
+// recordAttempt schedules the next attempt. rejection is nil if the chain accepts the payment.
+func (d *delivery) recordAttempt(rejection error) {
+	if rejection == nil {
+		d.rejectionCount = 0
+	} else if d.rejection, d.rejectionCount = rejection.Error(), d.rejectionCount+1; d.rejectionCount == minRejectionCount {
+		d.releaseAmount()
+	}
+	d.nextSendAt = time.Now().Add(getRetryDelay(d.rejectionCount))
+}
+
+func (d *delivery) recordInclusion(transactionID string, block uint64) {
+	d.TransactionID, d.Block, d.rejectionCount, d.unknownCount, d.nextCheckAt = transactionID, block, 0, 0, time.Time{}
+	d.releaseAmount()
+	d.notifyWaiters()
+}
+
+// forgetInclusion has the delivery sent again, because the chain may have dropped its block.
+func (d *delivery) forgetInclusion() { d.TransactionID, d.Block, d.isBlockFinalized = "", 0, false }

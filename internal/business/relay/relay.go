@@ -1,0 +1,151 @@
+// Package relay takes payments that a cluster has signed to their chains, and pays their fees. It holds one gas
+// key for each chain and no key of the cluster.
+//
+// The chains execute a signed payment at most once, so the relay sends each one until finalized blocks prove an
+// outcome. A [queue] keeps one chain's open deliveries and gas budgets, and a [broadcaster] does what differs
+// between chains. Nothing that a gas key has signed leaves the process before its fee is reserved on disk.
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+var errInvalidSignature = errors.New("its signature is not valid for the wallet")
+
+// A broadcaster holds the gas key of one chain.
+type broadcaster interface {
+	getGasAddress() api.Address
+	// checkNetwork returns an error unless the RPC server serves the cluster's network.
+	checkNetwork(ctx context.Context) error
+	fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error)
+	// planTransfer checks the payee and the fee level. It returns how to build the payment, and the most that it costs.
+	planTransfer(ctx context.Context, request *api.PreflightRequest) (_ api.PreflightResult, fee uint64, _ error)
+	// checkPayment returns an error unless the gas key may pay for record. It sets the record's fees and expiry.
+	checkPayment(record *deliveryRecord) error
+	// advanceDeliveries sends what is due and records what blocks contain. One goroutine calls it.
+	advanceDeliveries(ctx context.Context) error
+}
+
+// identity is created at the first start.
+type identity struct {
+	ClusterID api.Hash `json:"cluster_id"`
+	SolanaKey [32]byte `json:"solana_key"`
+	BaseKey   [32]byte `json:"base_key"`
+}
+
+// Relay is safe for concurrent use.
+type Relay struct {
+	manifest  *cluster.Manifest
+	clusterID api.Hash
+	store     *store
+	queues    map[api.Chain]*queue
+}
+
+// Open loads or creates the state in settings.DataDir. It calls no server.
+func Open(settings *Config, manifest *cluster.Manifest, fileSystem vfs.FS) (_ *Relay, err error) {
+	r := &Relay{manifest: manifest, clusterID: api.Hash(manifest.ComputeClusterID()), queues: make(map[api.Chain]*queue)}
+	if r.store, err = openStore(fileSystem, filepath.Join(settings.DataDir, "state")); err != nil {
+		return nil, err
+	}
+	if err := r.loadQueues(settings); err != nil {
+		return nil, errors.Join(fmt.Errorf("data_dir %s: %w", settings.DataDir, err), r.Close())
+	}
+	return r, nil
+}
+
+func (r *Relay) loadIdentity() (*identity, error) {
+	keys := &identity{ClusterID: r.clusterID}
+	switch isFound, err := r.store.readValue("identity", keys); {
+	case err != nil:
+		return nil, err
+	case keys.ClusterID != r.clusterID:
+		return nil, fmt.Errorf("it belongs to cluster %s, and the manifest to %s", keys.ClusterID, r.clusterID)
+	case !isFound:
+		rand.Read(keys.SolanaKey[:])
+		rand.Read(keys.BaseKey[:])
+		r.store.applyChanges(changeSet{"identity": keys})
+	}
+	return keys, r.store.syncChanges()
+}
+
+func (r *Relay) loadQueues(settings *Config) error {
+	keys, err := r.loadIdentity()
+	if err != nil {
+		return err
+	}
+	for chain, table := range settings.getChains() {
+		q, err := loadQueue(chain, table, r.manifest, r.store)
+		if err != nil {
+			return err
+		}
+		if r.queues[chain] = q; chain == api.ChainSolana {
+			q.broadcaster = newSolanaBroadcaster(q, keys.SolanaKey)
+		} else if q.broadcaster, err = loadBaseBroadcaster(q, keys.BaseKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListGasAddresses returns the accounts that pay the fees.
+func (r *Relay) ListGasAddresses() (addresses []api.Address) {
+	for _, chain := range []api.Chain{api.ChainSolana, api.ChainBase} {
+		if q := r.queues[chain]; q != nil {
+			addresses = append(addresses, q.broadcaster.getGasAddress())
+		}
+	}
+	return addresses
+}
+
+// CheckNetworks returns an error unless each RPC server serves the cluster's network.
+func (r *Relay) CheckNetworks(ctx context.Context) error {
+	for chain, q := range r.queues {
+		if err := q.broadcaster.checkNetwork(ctx); err != nil {
+			return fmt.Errorf("[%s] rpc_url: %w", chain, err)
+		}
+	}
+	return nil
+}
+
+// Run delivers payments until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for chain, q := range r.queues {
+		group.Go(func() { repeatStep(ctx, chain, pollInterval, q.broadcaster.advanceDeliveries) })
+		group.Go(func() { repeatStep(ctx, chain, pollInterval, q.checkSettlements) })
+		group.Go(func() { repeatStep(ctx, chain, time.Hour, q.deleteOldDays) })
+	}
+	group.Wait()
+}
+
+// repeatStep logs an error only if it differs from the previous one.
+func repeatStep(ctx context.Context, chain api.Chain, interval time.Duration, step func(context.Context) error) {
+	for ticks, lastMessage := time.Tick(interval), ""; ctx.Err() == nil; {
+		err := step(ctx)
+		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {
+			slog.Warn("a step failed and will be repeated", "chain", chain, "error", err)
+		}
+		lastMessage = fmt.Sprint(err)
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Close must follow the end of Run and of all requests.
+func (r *Relay) Close() error { return r.store.database.Close() }

@@ -1,0 +1,108 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/business/settlement"
+)
+
+const (
+	// minRejectionCount consecutive rejections suggest that a payment has expired, or that another sender has executed it.
+	minRejectionCount = 3
+	// minUnknownCount consecutive checks must give unknown before clients get that outcome, because one RPC error also gives it.
+	minUnknownCount = 4
+)
+
+func (d *delivery) needsCheck(now time.Time) bool {
+	isStalled := d.TransactionID == "" && (d.rejectionCount >= minRejectionCount || now.After(d.ExpiresAt))
+	return (isStalled || d.isBlockFinalized) && !d.nextCheckAt.After(now)
+}
+
+// checkSettlements asks package settlement about the deliveries that may have a final outcome.
+func (q *queue) checkSettlements(ctx context.Context) error {
+	now, transactionIDs := time.Now(), make(map[*delivery]string)
+	deliveries := q.selectDeliveries(func(d *delivery) bool {
+		if !d.needsCheck(now) {
+			return false
+		}
+		transactionIDs[d] = d.TransactionID
+		return true
+	})
+	if len(deliveries) == 0 {
+		return nil
+	}
+	checker, err := settlement.NewChainChecker(ctx, q.manifest, q.chain, q.rpc)
+	if err != nil {
+		return err
+	}
+	// The deliveries of one group share the checker's reads: a wallet's history on Solana, and a batch's receipt on Base.
+	groups := make(map[string][]*delivery)
+	for _, d := range slices.Backward(deliveries) {
+		key := transactionIDs[d]
+		if key == "" {
+			key = d.Wallet.String()
+		}
+		groups[key] = append(groups[key], d)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(chainrpc.MaxConcurrentCalls / 2)
+	for _, group := range groups {
+		workers.Go(func() error {
+			for _, d := range group {
+				if err := q.checkSettlement(ctx, checker, d, transactionIDs[d]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (q *queue) checkSettlement(ctx context.Context, checker *settlement.Checker, d *delivery, includedID string) error {
+	transfer, err := settlement.DecodeTransfer(&d.Payment, d.Wallet)
+	if err != nil {
+		return err
+	}
+	if transfer.TransactionID = includedID; q.chain == api.ChainSolana {
+		transfer.TransactionID = getSolanaTransactionID(d)
+	}
+	result, err := checker.CheckTransfer(ctx, transfer)
+	if err != nil {
+		return err
+	}
+	changes := changeSet{}
+	q.updateDeliveries([]*delivery{d}, changes, func(int, *delivery) {
+		if includedID != "" && result.Outcome == api.OutcomeOpen {
+			d.forgetInclusion()
+		}
+		q.recordResult(d, result, changes)
+	})
+	return nil
+}
+
+// recordResult ends a delivery whose result is final, or still unknown a day after its expiry. It requires mutex.
+func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeSet) {
+	d.result, d.checkCount, d.nextCheckAt = result, d.checkCount+1, time.Now().Add(getRetryDelay(d.checkCount))
+	if d.unknownCount++; result.Outcome != api.OutcomeUnknown {
+		d.unknownCount = 0
+	}
+	if result.Outcome.IsFinal() || d.unknownCount == minUnknownCount {
+		d.notifyWaiters()
+	}
+	if result.Outcome.IsFinal() {
+		changes[q.formatDayKey(getCurrentDay(), "result/"+d.ID.String())] = result
+	} else if d.unknownCount < minUnknownCount || time.Since(d.ExpiresAt) < dayLength {
+		return
+	}
+	q.chargeFee(d, d.SignedFee, changes)
+	d.releaseAmount()
+	delete(q.deliveries, d.ID)
+	changes[q.formatDeliveryKey(d)] = nil
+}

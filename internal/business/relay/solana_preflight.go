@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	bin "github.com/gagliardetto/binary"
+	solanago "github.com/gagliardetto/solana-go"
+	"github.com/gagliardetto/solana-go/programs/token"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+)
+
+const (
+	solanaSignatureFee = 2 * solana.LamportsPerSignature
+	// systemAccountRent is the least positive balance that a transaction may leave in an account without data.
+	systemAccountRent = 890_880
+	// minComputeUnitPrice is in micro-lamports.
+	minComputeUnitPrice = 1000
+
+	// These bound the compute units of a transfer with the request ID as its memo.
+	transferUnits        = 20_000
+	unitsPerMemoByte     = 500
+	accountCreationUnits = 60_000
+)
+
+type solanaTerms struct {
+	blockhash [32]byte
+	unitPrice uint64
+}
+
+// tokenAccount is zero if the account does not exist.
+type tokenAccount struct {
+	state  token.AccountState
+	amount uint64
+}
+
+func (b *solanaBroadcaster) fetchTokenAccount(ctx context.Context, owner api.Address) (tokenAccount, error) {
+	type accountInfo struct {
+		Owner solanago.PublicKey
+		Data  solanago.Data
+	}
+	address := solanago.PublicKey(b.network.DeriveAccount(owner))
+	info, err := chainrpc.Call[struct{ Value *accountInfo }](ctx, b.rpc, "getAccountInfo", address, map[string]any{"encoding": "base64", "commitment": "confirmed"})
+	if err != nil || info.Value == nil || info.Value.Owner != solanago.TokenProgramID {
+		return tokenAccount{}, err
+	}
+	var account token.Account
+	if err := account.UnmarshalWithDecoder(bin.NewBinDecoder(info.Value.Data.Content)); err != nil {
+		return tokenAccount{}, fmt.Errorf("decode token account %s: %w", address, err)
+	}
+	if account.State == token.Frozen {
+		return tokenAccount{}, newRejection(api.ProblemTransferBlocked, "the USDC account of %s is frozen", owner)
+	}
+	return tokenAccount{account.State, account.Amount}, nil
+}
+
+func (b *solanaBroadcaster) fetchUSDCBalance(ctx context.Context, wallet api.Address) (uint64, error) {
+	account, err := b.fetchTokenAccount(ctx, wallet)
+	return account.amount, err
+}
+
+// fetchTerms takes the upper quartile of the prices that recent blocks required for the gas account.
+func (b *solanaBroadcaster) fetchTerms(ctx context.Context) (solanaTerms, error) {
+	samples, err := chainrpc.Call[[]struct{ PrioritizationFee uint64 }](ctx, b.rpc, "getRecentPrioritizationFees", []api.Address{b.getGasAddress()})
+	if err != nil {
+		return solanaTerms{}, err
+	}
+	prices := []uint64{0}
+	for _, sample := range samples {
+		prices = append(prices, sample.PrioritizationFee)
+	}
+	slices.Sort(prices)
+	blockhash, err := b.rpc.FetchBlockhash(ctx)
+	return solanaTerms{blockhash, max(prices[len(prices)*3/4], minComputeUnitPrice)}, err
+}
+
+func (b *solanaBroadcaster) planTransfer(ctx context.Context, request *api.PreflightRequest) (plan api.PreflightResult, fee uint64, _ error) {
+	payee, units := request.Intent.Payee, uint64(transferUnits+unitsPerMemoByte*len(request.RequestID))
+	account, _, err := b.accounts.getValue(payee, func(account tokenAccount) bool { return account.state == token.Initialized },
+		func() (tokenAccount, error) { return b.fetchTokenAccount(ctx, payee) })
+	if plan.CreatePayeeAccount = account.state != token.Initialized; err == nil && plan.CreatePayeeAccount {
+		units, err = units+accountCreationUnits, b.checkAccountCreation(ctx, request)
+	}
+	if err != nil {
+		return plan, 0, err
+	}
+	terms, _, err := b.terms.getValue(struct{}{}, func(solanaTerms) bool { return true }, func() (solanaTerms, error) { return b.fetchTerms(ctx) })
+	const microLamportsPerLamport = 1_000_000
+	maxPriorityFee := min(b.settings.MaxFee-solanaSignatureFee, solanago.LAMPORTS_PER_SOL)
+	plan.FeePayer, plan.Blockhash = b.getGasAddress(), api.Address{Chain: api.ChainSolana, Bytes: terms.blockhash}
+	plan.ComputeUnitLimit, plan.ComputeUnitPrice = uint32(units), min(terms.unitPrice, maxPriorityFee*microLamportsPerLamport/units)
+	return plan, solanaSignatureFee + (plan.ComputeUnitPrice*units+microLamportsPerLamport-1)/microLamportsPerLamport, err
+}
+
+// checkAccountCreation requires the wallet to pay the rent. A payee can close its account and keep the rent, so
+// the gas key never pays it.
+func (b *solanaBroadcaster) checkAccountCreation(ctx context.Context, request *api.PreflightRequest) error {
+	if err := b.rpc.CheckSolanaPayee(ctx, request.Intent.Payee); errors.Is(err, chainrpc.ErrPayeeIsNoOwner) {
+		return newRejection(api.ProblemTransferBlocked, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	if !request.CreatePayeeAccount {
+		return newRejection(api.ProblemPayeeAccountMissing, "payee %s has no USDC account: the payee can create it, or the payment can, with the wallet's SOL", request.Intent.Payee)
+	}
+	balance, err := b.fetchSpendableBalance(ctx, request.Wallet.Address, nativeCoin)
+	if err == nil && balance < solana.TokenAccountRent {
+		return newRejection(api.ProblemInsufficientFunds, "wallet %s needs a balance of %d lamports to pay the rent of the payee's USDC account",
+			request.Wallet.Address, solana.TokenAccountRent+systemAccountRent)
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+package settlement
+
+import (
+	"context"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/chainrpc"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// NewChainChecker is like [NewChecker] for one chain, and shares the connections and the rate limit of rpc.
+// The result must not get an EIP-1559 transaction.
+func NewChainChecker(ctx context.Context, manifest *cluster.Manifest, chain api.Chain, rpc *chainrpc.Client) (_ *Checker, err error) {
+	var checker chainChecker
+	if chain == api.ChainSolana {
+		checker, err = newSolanaChecker(ctx, rpc, manifest.Solana)
+	} else {
+		checker, err = newBaseChecker(ctx, rpc, manifest.Base, nil)
+	}
+	return &Checker{map[api.Chain]chainChecker{chain: checker}}, err
+}
