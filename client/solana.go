@@ -20,6 +20,8 @@ type SolanaTransfer struct {
 	// CreatePayeeAccount creates the payee's USDC account unless it exists. Its rent of 2,039,280
 	// lamports counts toward the policy's max_fee_lamports when the wallet pays it.
 	CreatePayeeAccount bool
+	// WalletPaysRent makes the wallet fund that account instead of FeePayer.
+	WalletPaysRent bool
 	// ComputeUnitLimit and ComputeUnitPrice, in micro-lamports, are set unless they are zero.
 	ComputeUnitLimit uint32
 	ComputeUnitPrice uint64
@@ -46,6 +48,7 @@ func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address
 		Memo:               requestID,
 		FeePayer:           t.FeePayer,
 		CreatePayeeAccount: t.CreatePayeeAccount,
+		WalletPaysRent:     t.WalletPaysRent,
 		ComputeUnitLimit:   t.ComputeUnitLimit,
 		ComputeUnitPrice:   t.ComputeUnitPrice,
 	})

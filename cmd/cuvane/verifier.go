@@ -2,21 +2,24 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
-	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/cuvane/cuvane/internal/business/relay"
+	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 func init() { register(newVerifierCommand()) }
 
 func newVerifierCommand() *cobra.Command {
-	var address string
+	var address, manifestFile string
 	var isTestnet bool
 	command := &cobra.Command{
 		Use:   "verifier",
@@ -31,7 +34,8 @@ It serves JSON over HTTP, without authentication:
   GET  /v1/balances/{address}
   GET  /v1/blockhash
   POST /v1/transactions        {"message", "signature"}, both in base64
-  GET  /v1/violations`,
+  GET  /v1/violations
+  POST /solana, /base          JSON-RPC, for a relay and for "cuvane settlement"`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			listener, err := net.Listen("tcp", address)
@@ -43,15 +47,34 @@ It serves JSON over HTTP, without authentication:
 			if isTestnet {
 				verifier = mockchain.NewTestnet()
 			}
-			server := &http.Server{Handler: mockchain.NewHandler(verifier), ReadHeaderTimeout: 10 * time.Second}
-			context.AfterFunc(command.Context(), func() { _ = server.Close() })
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-				return err
+			if manifestFile == "" {
+				return serveHTTP(command.Context(), listener, mockchain.NewHandler(verifier))
 			}
-			return nil
+			return serveVerifierWithRelay(command.Context(), listener, verifier, manifestFile)
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7399", "host and port to listen on")
 	command.Flags().BoolVar(&isTestnet, "testnet", false, "stand in for Solana devnet and Base Sepolia")
+	command.Flags().StringVar(&manifestFile, "manifest", "", "also serve a relay at /relay, for the cluster of this manifest `file`")
 	return command
+}
+
+// serveVerifierWithRelay keeps the relay's state in memory, so that it ends with the verifier's.
+func serveVerifierWithRelay(ctx context.Context, listener net.Listener, verifier *mockchain.Verifier, manifestFile string) error {
+	manifest, err := config.LoadManifest(manifestFile)
+	if err != nil {
+		return err
+	}
+	newChain := func(path string) *relay.ChainConfig {
+		return &relay.ChainConfig{RPCURL: "http://" + listener.Addr().String() + path, DailyBudget: math.MaxInt64}
+	}
+	service, err := relay.Open(&relay.Config{Solana: newChain("/solana"), Base: newChain("/base")}, manifest, vfs.NewMem())
+	if err != nil {
+		return err
+	}
+	go service.Run(ctx)
+	mux := http.NewServeMux()
+	mux.Handle("/", mockchain.NewHandler(verifier))
+	mux.Handle(devcluster.RelayPath+"/", http.StripPrefix(devcluster.RelayPath, service.NewHandler()))
+	return serveHTTP(ctx, listener, mux)
 }

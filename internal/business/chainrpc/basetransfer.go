@@ -99,7 +99,7 @@ func (c *Client) SimulateBaseTransfer(ctx context.Context, settings cluster.Base
 	}
 	result, err := Call[hexutil.Bytes](ctx, c, "eth_call", call, "latest")
 	switch {
-	case errors.Is(err, ErrNoResult) && !errors.Is(err, errRateLimited):
+	case errors.Is(err, ErrNoResult):
 		return fmt.Errorf("%w: its simulation failed: %w", ErrCannotExecute, err)
 	case err != nil || transfer.Asset.IsNative() || bytes.Equal(result, encodeUnits(api.NewUnits(1))):
 		return err

@@ -88,7 +88,7 @@ func TestEveryAcceptedSolanaMessageIsSentInItsLayout(t *testing.T) {
 			expected = slices.Concat(message, signature[:])
 			v1Count++
 		}
-		if encoded, err := encodeSolanaTransaction(message, signature); encoded != base64.StdEncoding.EncodeToString(expected) || (err != nil) != (expected == nil) {
+		if encoded, err := encodeSolanaTransaction(message, signature[:]); encoded != base64.StdEncoding.EncodeToString(expected) || (err != nil) != (expected == nil) {
 			t.Errorf("%s: encodeSolanaTransaction() = %s, %v, expected %x", vector.Name, encoded, err, expected)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -83,7 +84,7 @@ func (b *baseBroadcaster) planTransfer(ctx context.Context, request *api.Preflig
 	transfer := chain.Transfer{Wallet: request.Wallet.Address, Payee: request.Intent.Payee}
 	reason, _, err := b.blockedReasons.getValue([2]api.Address{transfer.Wallet, transfer.Payee}, func(reason string) bool { return reason == "" }, func() (string, error) {
 		err := b.rpc.SimulateBaseTransfer(ctx, b.manifest.Base, transfer)
-		if errors.Is(err, chainrpc.ErrCannotExecute) {
+		if errors.Is(err, chainrpc.ErrCannotExecute) && strings.Contains(err.Error(), "revert") {
 			return err.Error(), nil
 		}
 		return "", err

@@ -106,7 +106,7 @@ func (c *Cluster) startVerifier(directory directory, address string) error {
 	if err != nil {
 		return err
 	}
-	arguments := []string{c.options.Binary, "verifier", "--listen", address}
+	arguments := []string{c.options.Binary, "verifier", "--listen", address, "--manifest", directory.getPath(manifestName)}
 	if manifest.Solana == cluster.SolanaDevnet {
 		arguments = append(arguments, "--testnet")
 	}

@@ -25,6 +25,9 @@ const (
 	layoutVersion = 1
 )
 
+// RelayPath is where the verifier's process serves the relay of a development cluster.
+const RelayPath = "/relay"
+
 // layout holds what the manifest and the configuration files do not. Its file is written last, and
 // so marks a complete cluster.
 type layout struct {
@@ -74,6 +77,7 @@ func (d directory) describe(layout layout) (*Description, error) {
 		PlatformKeyFile: d.getPath(platformKeyName),
 		ManifestFile:    d.getPath(manifestName),
 		VerifierURL:     "http://" + layout.VerifierAddress,
+		RelayURL:        "http://" + layout.VerifierAddress + RelayPath,
 	}
 	for _, id := range layout.listNodeIDs() {
 		node := Node{Operator: id.Operator(), Number: id.Number(), ConfigFile: d.getNodePath(id, ".toml"), LogFile: d.getNodePath(id, ".log")}

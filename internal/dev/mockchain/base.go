@@ -77,6 +77,7 @@ type baseMessage struct {
 	payee                   common.Address
 	amount                  *big.Int
 	nonce                   string
+	authorizationNonce      common.Hash
 	validAfter, validBefore *big.Int
 }
 
@@ -98,7 +99,7 @@ func (n baseNetwork) decodeTransfer(message, signature []byte) (transfer, error)
 	}
 	return transfer{
 		wallet: wallet, source: wallet, destination: convertBaseAddress(decoded.payee), amount: api.Amount(decoded.amount.Uint64()),
-		id: crypto.Keccak256Hash(wallet.Bytes[:], decoded.hash[:]), nonce: decoded.nonce,
+		id: crypto.Keccak256Hash(wallet.Bytes[:], decoded.hash[:]), nonce: decoded.nonce, base: &decoded,
 	}, nil
 }
 
@@ -122,9 +123,13 @@ func (n baseNetwork) decodeMessage(message []byte) (baseMessage, error) {
 		encodeWord(m.From.Big()), encodeWord(m.To.Big()), encodeWord(amount), encodeWord(validAfter), encodeWord(validBefore), m.Nonce[:])
 	return baseMessage{
 		hash: crypto.Keccak256Hash([]byte{0x19, 0x01}, n.domainSeparator, structHash), sender: &m.From, payee: m.To, amount: amount,
-		nonce: "authorization nonce " + m.Nonce.Hex(), validAfter: validAfter, validBefore: validBefore,
+		nonce: formatAuthorizationNonce(m.Nonce), authorizationNonce: m.Nonce, validAfter: validAfter, validBefore: validBefore,
 	}, nil
 }
+
+func formatAuthorizationNonce(nonce common.Hash) string { return "authorization nonce " + nonce.Hex() }
+
+func formatAccountNonce(nonce *big.Int) string { return "account nonce " + nonce.String() }
 
 func (n baseNetwork) decodeTransaction(message []byte) (baseMessage, error) {
 	var call struct {
@@ -144,6 +149,6 @@ func (n baseNetwork) decodeTransaction(message []byte) (baseMessage, error) {
 	}
 	return baseMessage{
 		hash: crypto.Keccak256Hash(message), payee: common.BytesToAddress(call.Data[4:36]), amount: new(big.Int).SetBytes(call.Data[36:]),
-		nonce: "account nonce " + call.Nonce.String(),
+		nonce: formatAccountNonce(call.Nonce),
 	}, nil
 }

@@ -3,8 +3,9 @@
 // as a violation.
 //
 // It is an independent check of the cluster, so it parses transactions with third-party libraries
-// and verifies signatures with the standard library and go-ethereum. It charges no fees and accepts any blockhash,
-// and it stands in for a separate fee payer, whose signature it does not ask for.
+// and verifies signatures with the standard library and go-ethereum. It charges no fees and finalizes at once.
+// A blockhash expires only if getLatestBlockhash issued it. [Verifier.Submit] stands in for a separate fee payer, whose
+// signature it does not ask for.
 package mockchain
 
 import (
@@ -78,6 +79,8 @@ type transfer struct {
 	id [sha256.Size]byte
 	// nonce, unless empty, names a value that the wallet can spend once.
 	nonce string
+	// base is nil on Solana.
+	base *baseMessage
 }
 
 type spentNonce struct {
@@ -93,7 +96,10 @@ type network interface {
 	findAccount(owner api.Address) (api.Address, error)
 }
 
-type networkSet struct{ solana, base network }
+type networkSet struct {
+	solana solanaNetwork
+	base   baseNetwork
+}
 
 var mainnets = networkSet{solanaMainnet, baseMainnet}
 
@@ -127,6 +133,7 @@ type Verifier struct {
 	transactions map[[sha256.Size]byte]seenTransaction
 	spentNonces  map[spentNonce]bool
 	violations   Violations
+	history      history
 }
 
 // New returns a Verifier for both mainnets, on which every balance is zero.
@@ -138,6 +145,7 @@ func NewTestnet() *Verifier { return newVerifier(networkSet{solanaDevnet, baseSe
 func newVerifier(networks networkSet) *Verifier {
 	return &Verifier{
 		networks: networks, balances: map[api.Address]api.Amount{}, transactions: map[[sha256.Size]byte]seenTransaction{}, spentNonces: map[spentNonce]bool{},
+		history: newHistory(),
 	}
 }
 
@@ -191,6 +199,11 @@ func (v *Verifier) ListViolations() Violations {
 
 // Submit executes the submission's transfer, unless it was executed before.
 func (v *Verifier) Submit(submission SignedTransaction) Receipt {
+	return v.submitTransfer(submission, func(decoded transfer) { v.recordTransfer(decoded, submission) })
+}
+
+// submitTransfer calls record, with mutex held, if it executes the transfer.
+func (v *Verifier) submitTransfer(submission SignedTransaction, record func(transfer)) Receipt {
 	network, err := v.networks.find(cmp.Or(submission.Chain, api.ChainSolana))
 	if err != nil {
 		return Receipt{Status: StatusRejected, Detail: err.Error()}
@@ -208,6 +221,9 @@ func (v *Verifier) Submit(submission SignedTransaction) Receipt {
 		receipt.Status, receipt.Detail = v.executeOnce(decoded, submission)
 	} else {
 		receipt.Status, receipt.Detail = StatusBadSignature, fmt.Sprintf("signature is not valid for wallet %s", decoded.wallet)
+	}
+	if receipt.Status == StatusExecuted {
+		record(decoded)
 	}
 	if receipt.Status == StatusBadSignature || receipt.Status == StatusSecondSignature {
 		if v.violations.Count++; v.violations.Count <= maxKeptViolations {
@@ -237,20 +253,26 @@ func (v *Verifier) executeOnce(decoded transfer, submission SignedTransaction) (
 	return StatusExecuted, ""
 }
 
-func (v *Verifier) moveFunds(decoded transfer) error {
-	nonce := spentNonce{decoded.wallet, decoded.nonce}
-	if v.spentNonces[nonce] {
+func (v *Verifier) checkFunds(decoded transfer) error {
+	if v.spentNonces[spentNonce{decoded.wallet, decoded.nonce}] {
 		return fmt.Errorf("wallet %s has already used its %s", decoded.wallet, decoded.nonce)
 	}
 	if balance := v.balances[decoded.source]; balance < decoded.amount {
 		return fmt.Errorf("wallet %s has a balance of %s, expected at least %s", decoded.wallet, balance, decoded.amount)
+	}
+	return nil
+}
+
+func (v *Verifier) moveFunds(decoded transfer) error {
+	if err := v.checkFunds(decoded); err != nil {
+		return err
 	}
 	if err := v.creditAccount(decoded.destination, decoded.amount); err != nil {
 		return err
 	}
 	v.balances[decoded.source] -= decoded.amount
 	if decoded.nonce != "" {
-		v.spentNonces[nonce] = true
+		v.spentNonces[spentNonce{decoded.wallet, decoded.nonce}] = true
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type errorResponse struct {
 //	GET  /v1/blockhash                                         {blockhash}, new on each call
 //	POST /v1/transactions        {chain?, message, signature}  Receipt
 //	GET  /v1/violations                                        Violations
+//	POST /solana, /base          JSON-RPC, as far as a relay and `cuvane settlement` need it
 func NewHandler(v *Verifier) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/fund", endpoint(func(request *http.Request) (any, error) {
@@ -68,7 +69,11 @@ func NewHandler(v *Verifier) http.Handler {
 		return v.Submit(submission), nil
 	}))
 	mux.Handle("GET /v1/violations", endpoint(func(*http.Request) (any, error) { return v.ListViolations(), nil }))
-	return http.MaxBytesHandler(mux, maxBodySize)
+	root := http.NewServeMux()
+	root.Handle("/", http.MaxBytesHandler(mux, maxBodySize))
+	root.Handle("POST /solana", newRPCHandler(v.listSolanaMethods()))
+	root.Handle("POST /base", newRPCHandler(v.listBaseMethods()))
+	return root
 }
 
 // An endpoint returns the body of its response, or an error that describes bad input.

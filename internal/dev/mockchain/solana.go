@@ -53,6 +53,9 @@ func (n solanaNetwork) decodeTransfer(encoding, _ []byte) (transfer, error) {
 	if err := message.Sanitize(); err != nil {
 		return transfer{}, fmt.Errorf("sanitize message: %w", err)
 	}
+	if hasBlockhashExpired(message.RecentBlockhash) {
+		return transfer{}, fmt.Errorf("blockhash %s has expired", message.RecentBlockhash)
+	}
 	var transfers []transfer
 	for i, instruction := range message.Instructions {
 		program := message.AccountKeys[instruction.ProgramIDIndex]

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// SettledPayment is a payment that a finalized block has executed.
+type SettledPayment struct {
+	*api.Payment
+	TransactionID string
+}
+
+// UnsettledError reports a signed payment that has not settled. Its amount stays counted. With the outcome unknown
+// it matches [ErrOutcomeUnknown]. After any other outcome the payment can never execute.
+type UnsettledError struct {
+	api.Settlement
+	Payment *api.Payment
+}
+
+func (e *UnsettledError) Error() string {
+	return fmt.Sprintf("payment %q is signed, and its settlement is %s: %s", e.Payment.RequestID, e.Outcome, e.describeEvidence())
+}
+
+func (e *UnsettledError) describeEvidence() string {
+	if e.Detail == "" {
+		return "see transaction " + e.TransactionID
+	}
+	return e.Detail
+}
+
+// Is implements the match with ErrOutcomeUnknown.
+func (e *UnsettledError) Is(target error) bool {
+	return target == ErrOutcomeUnknown && !e.Outcome.IsFinal()
+}
+
+// Send is [Wallet.Pay] with the relay's builder, followed by [Wallet.Deliver]. A nil error means that the payee is paid.
+// The wallet needs no SOL or ETH. Repeating the call with the same requestID and intent never pays twice.
+func (w *Wallet) Send(ctx context.Context, requestID string, intent api.Intent, relay *Relay) (*SettledPayment, error) {
+	payment, err := w.Pay(ctx, requestID, intent, w.NewRelayBuilder(relay))
+	if err != nil {
+		return nil, err
+	}
+	return w.Deliver(ctx, payment, relay)
+}
+
+// Deliver gives a signed payment or withdrawal of USDC to relay, and waits until a finalized block decides it. Every
+// error is an [*UnsettledError]. The relay continues after ctx has ended.
+func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay) (*SettledPayment, error) {
+	request := &api.DeliveryRequest{Payment: *payment}
+	request.Payment.Intent.Description, request.Payment.Withdrawal = "", nil // The relay needs no description.
+	for last := (api.Settlement{Detail: "the relay has reported no block yet"}); ; {
+		var state api.Settlement
+		switch err := w.callRelay(ctx, relay, "v1/deliveries", &request.Wallet, request, &state); {
+		case err != nil:
+			if last.Outcome = api.OutcomeUnknown; ctx.Err() == nil {
+				last.Detail = err.Error()
+			}
+			return nil, &UnsettledError{last, payment}
+		case state.Outcome == api.OutcomeSettled:
+			return &SettledPayment{payment, state.TransactionID}, nil
+		case state.Outcome != api.OutcomeOpen:
+			return nil, &UnsettledError{state, payment}
+		}
+		if last = state; relay.ReportProgress != nil {
+			relay.ReportProgress(payment, state)
+		}
+	}
+}
+
+// NewRelayBuilder returns the builder of USDC transfers whose fee relay pays. It fails with a [*RelayError] if the
+// wallet's balance, the payee's token account or the gas budget would keep the transfer from executing.
+func (w *Wallet) NewRelayBuilder(relay *Relay) TransactionBuilder { return relayBuilder{w, relay} }
+
+type relayBuilder struct {
+	wallet *Wallet
+	relay  *Relay
+}
+
+func (b relayBuilder) BuildTransaction(ctx context.Context, address api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	var plan api.PreflightResult
+	request := &api.PreflightRequest{RequestID: requestID, Intent: intent, CreatePayeeAccount: b.relay.CreatePayeeAccount}
+	request.Intent.Description = ""
+	if err := b.wallet.callRelay(ctx, b.relay, "v1/preflight", &request.Wallet, request, &plan); err != nil {
+		return b.findStoredTransaction(ctx, requestID, err)
+	}
+	if address.Chain == api.ChainBase {
+		return b.wallet.client.NewBaseAuthorizationBuilder(0).BuildTransaction(ctx, address, requestID, intent)
+	}
+	return SolanaTransfer{
+		GetBlockhash: func(context.Context) ([32]byte, error) { return plan.Blockhash.Bytes, nil },
+		FeePayer:     plan.FeePayer, ComputeUnitLimit: plan.ComputeUnitLimit, ComputeUnitPrice: plan.ComputeUnitPrice,
+		CreatePayeeAccount: plan.CreatePayeeAccount && b.relay.CreatePayeeAccount, WalletPaysRent: true,
+	}.BuildTransaction(ctx, address, requestID, intent)
+}
+
+// findStoredTransaction lets a retry pass a failed preflight, which the payment's own effect on the balance can cause.
+// The cluster answers a sealed or final payment's bytes with that payment.
+func (b relayBuilder) findStoredTransaction(ctx context.Context, requestID string, preflightError error) ([]byte, error) {
+	switch stored, err := b.wallet.GetPayment(ctx, requestID, 0); {
+	case getProblemCode(err) == api.ProblemNotFound:
+		return nil, preflightError
+	case err != nil:
+		return nil, wrapErrorAfterEffect(fmt.Errorf("%w, after %s", err, preflightError.Error()))
+	case stored.Status == api.StatusPendingApproval || stored.Status == api.StatusApproved:
+		return nil, preflightError
+	default:
+		_, err := reportVerdict(stored, nil)
+		return stored.Transaction, err
+	}
+}

@@ -1,0 +1,99 @@
+package mockchain
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/gagliardetto/solana-go"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const maxRPCBodySize = 1 << 20
+
+// history holds the executed transactions in the form that RPC servers report.
+type history struct {
+	solanaByID      map[solana.Signature]*solanaTransaction
+	solanaByAccount map[api.Address][]*solanaTransaction
+	baseByID        map[common.Hash]*baseTransaction
+	// baseByNonce is keyed by the authorizer and the nonce of an authorization, as event topics.
+	baseByNonce map[[2]common.Hash]*baseTransaction
+	// accountNonces holds a lower bound of each Base account's next nonce.
+	accountNonces map[common.Address]uint64
+}
+
+func newHistory() history {
+	return history{
+		map[solana.Signature]*solanaTransaction{}, map[api.Address][]*solanaTransaction{},
+		map[common.Hash]*baseTransaction{}, map[[2]common.Hash]*baseTransaction{}, map[common.Address]uint64{},
+	}
+}
+
+// getCurrentBlock returns the number of the latest block or slot, which is its Unix time.
+func getCurrentBlock() int64 { return time.Now().Unix() }
+
+// recordTransfer adds an executed submission to the history. It requires mutex.
+func (v *Verifier) recordTransfer(decoded transfer, submission SignedTransaction) {
+	if decoded.wallet.Chain == api.ChainBase {
+		v.recordBaseTransfer(decoded, submission, nil)
+	} else {
+		v.recordSolanaTransfer(decoded, submission.Message, []solana.Signature{solana.SignatureFromBytes(submission.Signature)})
+	}
+}
+
+type (
+	object     = map[string]any
+	parameters []json.RawMessage
+	rpcMethod  func(parameters) (any, error)
+)
+
+// decodeInto leaves the targets of omitted parameters unchanged.
+func (p parameters) decodeInto(targets ...any) (err error) {
+	for i := range min(len(p), len(targets)) {
+		err = errors.Join(err, json.Unmarshal(p[i], targets[i]))
+	}
+	return err
+}
+
+func newConstantMethod(result any) rpcMethod {
+	return func(parameters) (any, error) { return result, nil }
+}
+
+// newReadMethod calls read with the first parameter, and with the verifier's mutex held.
+func newReadMethod[T any](v *Verifier, read func(T) any) rpcMethod {
+	return func(p parameters) (any, error) {
+		var first T
+		if err := p.decodeInto(&first); err != nil {
+			return nil, err
+		}
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		return read(first), nil
+	}
+}
+
+func newRPCHandler(methods map[string]rpcMethod) http.Handler {
+	const serverErrorCode = -32000
+	return http.MaxBytesHandler(endpoint(func(request *http.Request) (any, error) {
+		var call struct {
+			ID     json.RawMessage
+			Method string
+			Params parameters
+		}
+		if err := json.NewDecoder(request.Body).Decode(&call); err != nil {
+			return nil, err
+		}
+		result, err := any(nil), fmt.Errorf("the development verifier has no method %.80q", call.Method)
+		if method := methods[call.Method]; method != nil {
+			result, err = method(call.Params)
+		}
+		if err != nil {
+			return object{"jsonrpc": "2.0", "id": call.ID, "error": object{"code": serverErrorCode, "message": fmt.Sprint(err)}}, nil
+		}
+		return object{"jsonrpc": "2.0", "id": call.ID, "result": result}, nil
+	}), maxRPCBodySize)
+}

@@ -1,0 +1,113 @@
+package mockchain
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+var (
+	transferTopic          = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
+	authorizationUsedTopic = crypto.Keccak256Hash([]byte("AuthorizationUsed(address,bytes32)"))
+)
+
+type baseLog struct {
+	Address         common.Address `json:"address"`
+	Topics          []common.Hash  `json:"topics"`
+	Data            hexutil.Bytes  `json:"data"`
+	LogIndex        hexutil.Uint   `json:"logIndex"`
+	TransactionHash common.Hash    `json:"transactionHash"`
+}
+
+// baseTransaction has the fields of both a transaction and its receipt.
+type baseTransaction struct {
+	Hash        common.Hash    `json:"transactionHash"`
+	BlockNumber hexutil.Uint64 `json:"blockNumber"`
+	Status      hexutil.Uint64 `json:"status"`
+	Input       hexutil.Bytes  `json:"input"`
+	Logs        []baseLog      `json:"logs"`
+}
+
+func newBaseTransaction(hash common.Hash, input []byte) *baseTransaction {
+	return &baseTransaction{Hash: hash, BlockNumber: hexutil.Uint64(getCurrentBlock()), Status: 1, Input: input}
+}
+
+func (t *baseTransaction) addLog(address common.Address, data []byte, topics ...common.Hash) {
+	t.Logs = append(t.Logs, baseLog{address, topics, data, hexutil.Uint(len(t.Logs)), t.Hash})
+}
+
+func (v *Verifier) listBaseMethods() map[string]rpcMethod {
+	getTransaction := newReadMethod(v, func(hash common.Hash) any { return v.history.baseByID[hash] })
+	return map[string]rpcMethod{
+		"eth_chainId":               newConstantMethod((*hexutil.Big)(v.networks.base.chainID)),
+		"eth_getBalance":            newConstantMethod(hexutil.Uint64(1e19)),
+		"eth_maxPriorityFeePerGas":  newConstantMethod(hexutil.Uint64(1)),
+		"eth_getCode":               newConstantMethod(hexutil.Bytes{0}),
+		"eth_getTransactionByHash":  getTransaction,
+		"eth_getTransactionReceipt": getTransaction,
+		"eth_getTransactionCount":   newReadMethod(v, func(sender common.Address) any { return hexutil.Uint64(v.getAccountNonce(sender)) }),
+		"eth_getBlockByNumber":      newReadMethod(v, describeBlock),
+		"eth_getLogs":               newReadMethod(v, v.findAuthorizationLogs),
+		"eth_call":                  v.callContract,
+		"eth_sendRawTransaction":    v.sendBatch,
+	}
+}
+
+// describeBlock takes every tag for the latest block.
+func describeBlock(numberOrTag string) any {
+	number, err := hexutil.DecodeUint64(numberOrTag)
+	if err != nil {
+		number = uint64(getCurrentBlock())
+	}
+	return object{"number": hexutil.Uint64(number), "timestamp": hexutil.Uint64(number), "baseFeePerGas": hexutil.Uint64(1)}
+}
+
+// getAccountNonce returns the sender's first unused account nonce. It requires mutex.
+func (v *Verifier) getAccountNonce(sender common.Address) uint64 {
+	for v.spentNonces[spentNonce{convertBaseAddress(sender), formatAccountNonce(new(big.Int).SetUint64(v.history.accountNonces[sender]))}] {
+		v.history.accountNonces[sender]++
+	}
+	return v.history.accountNonces[sender]
+}
+
+// findAuthorizationLogs answers only a filter with all topics of AuthorizationUsed.
+func (v *Verifier) findAuthorizationLogs(filter struct{ Topics [3]common.Hash }) any {
+	logs := []baseLog{}
+	if executed := v.history.baseByNonce[[2]common.Hash(filter.Topics[1:])]; executed != nil {
+		logs = append(logs, executed.Logs...)
+	}
+	return slices.DeleteFunc(logs, func(log baseLog) bool { return !slices.Equal(log.Topics, filter.Topics[:]) })
+}
+
+// recordBaseTransfer adds the events of an executed submission to batch or, if that is nil, to a transaction of
+// its own. It requires mutex.
+func (v *Verifier) recordBaseTransfer(decoded transfer, submission SignedTransaction, batch *baseTransaction) {
+	executed, message, from := batch, decoded.base, common.BytesToHash(decoded.wallet.Bytes[:common.AddressLength])
+	if batch == nil {
+		executed = wrapSubmission(message, submission)
+		v.history.baseByID[executed.Hash] = executed
+	}
+	if message.sender != nil {
+		executed.addLog(v.networks.base.token, nil, authorizationUsedTopic, from, message.authorizationNonce)
+		v.history.baseByNonce[[2]common.Hash{from, message.authorizationNonce}] = executed
+	}
+	executed.addLog(v.networks.base.token, encodeWord(message.amount), transferTopic, from, common.BytesToHash(message.payee[:]))
+}
+
+// wrapSubmission returns the transaction that carries a submission. That of an authorization has only its
+// arguments as the input.
+func wrapSubmission(message *baseMessage, submission SignedTransaction) *baseTransaction {
+	if message.sender != nil {
+		return newBaseTransaction(crypto.Keccak256Hash(submission.Signature), slices.Concat(encodeWord(message.sender.Big()), encodeWord(message.payee.Big()),
+			encodeWord(message.amount), encodeWord(message.validAfter), encodeWord(message.validBefore), message.authorizationNonce[:]))
+	}
+	var fields []any
+	_ = rlp.DecodeBytes(submission.Message[1:], &fields) // decodeMessage has decoded it.
+	signature := submission.Signature
+	signed, _ := rlp.EncodeToBytes(append(fields, signature[64], new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:64])))
+	return newBaseTransaction(crypto.Keccak256Hash([]byte{dynamicFeeType}, signed), nil)
+}

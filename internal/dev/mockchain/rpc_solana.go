@@ -1,0 +1,157 @@
+package mockchain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	bin "github.com/gagliardetto/binary"
+	"github.com/gagliardetto/solana-go"
+	"github.com/gagliardetto/solana-go/programs/token"
+)
+
+const (
+	// An issued blockhash is blockhashPrefix and its slot. It is valid for blockhashLifetime slots.
+	blockhashPrefix   = "cuvane verifier slot no."
+	blockhashLifetime = 60
+	signaturePageSize = 1000
+)
+
+var genesisHashes = map[solanaNetwork]string{
+	solanaMainnet: "5eykt4UsFv8P8NJdTREpY1vzqKqZKvdpKuc147dw2N9d",
+	solanaDevnet:  "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG",
+}
+
+// genesisTransaction stands for the creation of all token accounts. It ends every account's history.
+var genesisTransaction = &solanaTransaction{signatures: []solana.Signature{{1}}, slot: 1}
+
+type solanaTransaction struct {
+	message []byte
+	// signatures has only the wallet's if Submit stood in for the fee payer.
+	signatures []solana.Signature
+	slot       int64
+}
+
+func hasBlockhashExpired(blockhash solana.Hash) bool {
+	slot, isIssued := bytes.CutPrefix(blockhash[:], []byte(blockhashPrefix))
+	return isIssued && getCurrentBlock()-int64(binary.BigEndian.Uint64(slot)) > blockhashLifetime
+}
+
+func addContext(value any) object {
+	return object{"context": object{"slot": getCurrentBlock()}, "value": value}
+}
+
+func (v *Verifier) listSolanaMethods() map[string]rpcMethod {
+	return map[string]rpcMethod{
+		"getGenesisHash":              newConstantMethod(genesisHashes[v.networks.solana]),
+		"getFirstAvailableBlock":      newConstantMethod(0),
+		"getRecentPrioritizationFees": newConstantMethod([]any{}),
+		"getSlot":                     newReadMethod(v, func(any) any { return getCurrentBlock() }),
+		"getBlockTime":                newReadMethod(v, func(slot int64) any { return slot }),
+		"getBalance":                  newReadMethod(v, func(any) any { return addContext(1000 * solana.LAMPORTS_PER_SOL) }),
+		"isBlockhashValid":            newReadMethod(v, func(blockhash solana.Hash) any { return addContext(!hasBlockhashExpired(blockhash)) }),
+		"getLatestBlockhash": newReadMethod(v, func(any) any {
+			slot := getCurrentBlock()
+			blockhash := solana.Hash(binary.BigEndian.AppendUint64([]byte(blockhashPrefix), uint64(slot)))
+			return addContext(object{"blockhash": blockhash, "lastValidBlockHeight": slot + blockhashLifetime})
+		}),
+		"getAccountInfo":          v.getAccountInfo,
+		"getSignatureStatuses":    newReadMethod(v, v.getSignatureStatuses),
+		"getSignaturesForAddress": v.listSignatures,
+		"getTransaction":          v.getSolanaTransaction,
+		"sendTransaction":         v.sendSolanaTransaction,
+	}
+}
+
+// getAccountInfo reports a token account for each derived address, and no account for a public key.
+func (v *Verifier) getAccountInfo(p parameters) (any, error) {
+	var key solana.PublicKey
+	if err := p.decodeInto(&key); err != nil || key.IsOnCurve() {
+		return addContext(nil), err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	data, err := bin.MarshalBin(token.Account{Mint: v.networks.solana.mint, Amount: uint64(v.balances[convertKey(key)]), State: token.Initialized})
+	return addContext(object{"owner": solana.TokenProgramID, "data": []any{data, "base64"}}), err
+}
+
+func (v *Verifier) getSignatureStatuses(ids []solana.Signature) any {
+	statuses := make([]any, len(ids))
+	for i, id := range ids {
+		if executed := v.history.solanaByID[id]; executed != nil {
+			statuses[i] = object{"slot": executed.slot, "err": nil, "confirmationStatus": "finalized"}
+		}
+	}
+	return addContext(statuses)
+}
+
+func (v *Verifier) listSignatures(p parameters) (any, error) {
+	var account solana.PublicKey
+	var options struct{ Before solana.Signature }
+	if err := p.decodeInto(&account, &options); err != nil {
+		return nil, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	page, hasPassedCursor := []object{}, options.Before.IsZero()
+	for _, executed := range slices.Backward(append([]*solanaTransaction{genesisTransaction}, v.history.solanaByAccount[convertKey(account)]...)) {
+		if hasPassedCursor && len(page) < signaturePageSize {
+			page = append(page, object{"signature": executed.signatures[0], "slot": executed.slot, "blockTime": executed.slot, "err": nil})
+		}
+		hasPassedCursor = hasPassedCursor || executed.signatures[0] == options.Before
+	}
+	return page, nil
+}
+
+func (v *Verifier) getSolanaTransaction(p parameters) (any, error) {
+	var id solana.Signature
+	err := p.decodeInto(&id)
+	v.mutex.Lock()
+	executed := v.history.solanaByID[id]
+	v.mutex.Unlock()
+	if executed == nil {
+		return nil, err
+	}
+	var transaction solana.Transaction
+	if err := transaction.Message.UnmarshalWithDecoder(bin.NewBinDecoder(executed.message)); err != nil {
+		return nil, err
+	}
+	transaction.Signatures = make([]solana.Signature, transaction.Message.Header.NumRequiredSignatures)
+	copy(transaction.Signatures, executed.signatures)
+	encoded, err := transaction.ToBase64()
+	return object{"slot": executed.slot, "transaction": []string{encoded, "base64"}, "meta": object{"err": nil}}, err
+}
+
+func (v *Verifier) sendSolanaTransaction(p parameters) (any, error) {
+	var encoded string
+	if err := p.decodeInto(&encoded); err != nil {
+		return nil, err
+	}
+	transaction, err := solana.TransactionFromBase64(encoded)
+	if err != nil {
+		return nil, err
+	}
+	message, err := transaction.Message.MarshalBinary()
+	if err := errors.Join(err, transaction.VerifySignatures()); err != nil {
+		return nil, err
+	}
+	decoded, err := v.networks.solana.decodeTransfer(message, nil)
+	if err != nil {
+		return nil, err
+	}
+	signature := transaction.Signatures[slices.Index(transaction.Message.AccountKeys, decoded.wallet.Bytes)]
+	receipt := v.submitTransfer(SignedTransaction{Message: message, Signature: signature[:]},
+		func(decoded transfer) { v.recordSolanaTransfer(decoded, message, transaction.Signatures) })
+	if receipt.Status != StatusExecuted && receipt.Status != StatusDuplicate {
+		return nil, errors.New(receipt.Detail)
+	}
+	return transaction.Signatures[0], nil
+}
+
+// recordSolanaTransfer requires mutex.
+func (v *Verifier) recordSolanaTransfer(decoded transfer, message []byte, signatures []solana.Signature) {
+	executed := &solanaTransaction{slices.Clone(message), signatures, getCurrentBlock()}
+	v.history.solanaByID[signatures[0]] = executed
+	v.history.solanaByAccount[decoded.source] = append(v.history.solanaByAccount[decoded.source], executed)
+}
