@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/business/relay"
-	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 func init() { register(newRelayCommand()) }
@@ -28,7 +27,8 @@ The first start creates a gas key for each chain in data_dir. Fund the addresses
 A configuration needs one chain or both:
 
   listen = "127.0.0.1:7398"
-  manifest_file = "manifest.json"
+  cluster_id = "HEX"
+  urls = ["https://node1.example", "https://node2.example"]
   data_dir = "relay-data"
 
   [solana]
@@ -45,11 +45,7 @@ A configuration needs one chain or both:
 			if err != nil {
 				return err
 			}
-			manifest, err := config.LoadManifest(settings.ManifestFile)
-			if err != nil {
-				return err
-			}
-			service, err := relay.Open(settings, manifest, vfs.Default)
+			service, err := relay.Open(command.Context(), settings, vfs.Default)
 			if err != nil {
 				return err
 			}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 
@@ -13,13 +12,12 @@ import (
 	"github.com/cuvane/cuvane/internal/business/relay"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
 	"github.com/cuvane/cuvane/internal/dev/mockchain"
-	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 func init() { register(newVerifierCommand()) }
 
 func newVerifierCommand() *cobra.Command {
-	var address, manifestFile string
+	var address, relayConfigFile string
 	var isTestnet bool
 	command := &cobra.Command{
 		Use:   "verifier",
@@ -47,28 +45,25 @@ It serves JSON over HTTP, without authentication:
 			if isTestnet {
 				verifier = mockchain.NewTestnet()
 			}
-			if manifestFile == "" {
+			if relayConfigFile == "" {
 				return serveHTTP(command.Context(), listener, mockchain.NewHandler(verifier))
 			}
-			return serveVerifierWithRelay(command.Context(), listener, verifier, manifestFile)
+			return serveVerifierWithRelay(command.Context(), listener, verifier, relayConfigFile)
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7399", "host and port to listen on")
 	command.Flags().BoolVar(&isTestnet, "testnet", false, "stand in for Solana devnet and Base Sepolia")
-	command.Flags().StringVar(&manifestFile, "manifest", "", "also serve a relay at /relay, for the cluster of this manifest `file`")
+	command.Flags().StringVar(&relayConfigFile, "relay-config", "", "also serve the relay of this TOML `file` at /relay, with its state in memory")
 	return command
 }
 
 // serveVerifierWithRelay keeps the relay's state in memory, so that it ends with the verifier's.
-func serveVerifierWithRelay(ctx context.Context, listener net.Listener, verifier *mockchain.Verifier, manifestFile string) error {
-	manifest, err := config.LoadManifest(manifestFile)
+func serveVerifierWithRelay(ctx context.Context, listener net.Listener, verifier *mockchain.Verifier, relayConfigFile string) error {
+	settings, err := relay.LoadConfig(relayConfigFile)
 	if err != nil {
 		return err
 	}
-	newChain := func(path string) *relay.ChainConfig {
-		return &relay.ChainConfig{RPCURL: "http://" + listener.Addr().String() + path, DailyBudget: math.MaxInt64}
-	}
-	service, err := relay.Open(&relay.Config{Solana: newChain("/solana"), Base: newChain("/base")}, manifest, vfs.NewMem())
+	service, err := relay.Open(ctx, settings, vfs.NewMem())
 	if err != nil {
 		return err
 	}

@@ -21,20 +21,23 @@ and get_budget for one wallet.`,
 		Example: "  cuvane mcp purchasing --key agent --submit",
 		Args:    requireArguments(1), ValidArgsFunction: completeWallet,
 	}
-	submits := command.Flags().Bool("submit", false, "send signed payments to the profile's Solana RPC server, or to a development cluster's verifier")
+	submits := command.Flags().Bool("submit", false, "send payments through a relay or, without one, to the profile's Solana RPC server")
+	var relayURL string
+	addRelayURLFlag(command, &relayURL)
 	return defineRemote(command, func(s *session, arguments []string) (err error) {
 		wallet := &mcpserver.Wallet{Client: s.client, Business: s.business, ID: arguments[0]}
 		if wallet.Handle, err = s.client.OpenWallet(s.ctx, s.business, wallet.ID); err != nil {
 			return err
 		}
-		chain := wallet.Handle.Address().Chain
-		if wallet.Builder, err = s.selectBuilder(chain, client.SolanaTransfer{}); err != nil {
-			return err
-		}
 		if *submits {
-			if wallet.Submit, err = s.selectSubmitter(chain); err != nil {
+			if err := s.selectSubmitter(wallet, relayURL); err != nil {
 				return err
 			}
+		} else if relayURL != "" {
+			return errRelayWithoutSubmit
+		}
+		if wallet.Builder, err = s.selectBuilder(wallet.Handle, client.SolanaTransfer{}, wallet.Relay); err != nil {
+			return err
 		}
 		if err := mcpserver.New(s.ctx, wallet).Run(s.ctx, &mcp.StdioTransport{}); !errors.Is(err, context.Canceled) {
 			return err
@@ -43,14 +46,15 @@ and get_budget for one wallet.`,
 	})
 }
 
-// selectSubmitter sends a Solana payment to the server from which selectBuilder takes its blockhash.
-func (s *session) selectSubmitter(chain api.Chain) (func(context.Context, *api.Payment) error, error) {
-	if chain == api.ChainSolana && s.profile.SolanaRPCURL != "" {
-		return chainrpc.New(s.profile.SolanaRPCURL).SendPayment, nil
-	}
-	verifier, err := s.getVerifier()
-	return func(ctx context.Context, payment *api.Payment) error {
-		_, err := submitPayment(ctx, verifier, payment)
+// selectSubmitter sets wallet.Relay. Without a relay, a Solana payment goes to the server from which selectBuilder takes its blockhash.
+func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (err error) {
+	chain := wallet.Handle.Address().Chain
+	if wallet.Relay, err = s.selectRelay(relayURL, chain); err != nil || wallet.Relay != nil {
 		return err
-	}, err
+	}
+	if chain != api.ChainSolana || s.profile.SolanaRPCURL == "" {
+		return errNoRelay
+	}
+	wallet.Submit = chainrpc.New(s.profile.SolanaRPCURL).SendPayment
+	return nil
 }

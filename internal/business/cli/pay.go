@@ -20,6 +20,7 @@ type payOptions struct {
 	transaction    transactionOptions
 	solana         client.SolanaTransfer
 	wait           time.Duration
+	relay          relayOptions
 	funds, submits bool
 }
 
@@ -36,9 +37,12 @@ transaction and signature, or gets an approved payment signed.
 Without --transaction, the command builds a Solana transfer with a fresh blockhash, or a Base
 EIP-3009 authorization that is valid for 10 minutes.
 
-Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repeat the command),
-6 the ID belongs to another payment, 10 failed, 11 signed but not executed, 12 the cluster lost data
-(check the chain), 13 a quota is used up (repeat the command later).`,
+With --submit, a relay checks the balance and the payee before anything is signed, pays the fee
+and sends the transaction. The command then waits for a finalized block.
+
+Exit codes: 0 signed (with --submit: settled), 3 refused, 4 waiting for approval, 5 outcome unknown
+(repeat the command), 6 the ID belongs to another payment, 10 failed, 11 signed but not executed,
+12 the cluster lost data (check the chain), 13 a quota is used up (repeat the command later).`,
 		Example: `  cuvane pay purchasing order-1 --key agent --to ADDRESS --amount 12.50 --fund --submit
   cuvane pay purchasing order-2 --key agent --to ADDRESS --amount 300 --wait 1h`,
 		Args: requireArguments(2), ValidArgsFunction: completeWallet,
@@ -53,7 +57,8 @@ Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repe
 	flags.Uint32Var(&options.solana.ComputeUnitLimit, "compute-unit-limit", 0, "Solana: the limit in compute `units`")
 	flags.Uint64Var(&options.solana.ComputeUnitPrice, "compute-unit-price", 0, "Solana: the priority fee in `micro-lamports` for each unit")
 	flags.BoolVar(&options.funds, "fund", false, "development cluster: give the wallet the test USDC that it lacks")
-	flags.BoolVar(&options.submits, "submit", false, "development cluster: have the verifier execute the signed transaction")
+	flags.BoolVar(&options.submits, "submit", false, "send the payment through a relay, and wait until it has settled")
+	options.relay.addFlags(command)
 	excludeFlags(command, "transaction", "wait", "create-payee-account", "fee-payer", "compute-unit-limit", "compute-unit-price")
 	return defineRemote(command, func(s *session, arguments []string) error { return s.pay(arguments[0], arguments[1], &options) })
 }
@@ -62,12 +67,17 @@ Exit codes: 0 signed, 3 refused, 4 waiting for approval, 5 outcome unknown (repe
 type paymentResult struct {
 	*api.Payment
 	TransactionID string             `json:"transaction_id,omitzero"`
+	Settlement    api.Outcome        `json:"settlement,omitzero"`
 	Receipt       *mockchain.Receipt `json:"receipt,omitzero"`
 }
 
 func (s *session) pay(walletID, requestID string, options *payOptions) error {
+	relay, err := s.selectPaymentRelay(options)
+	if err != nil {
+		return err
+	}
 	chain, err := s.getVerifier()
-	if err != nil && (options.funds || options.submits) {
+	if err != nil && options.funds {
 		return err
 	}
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, walletID)
@@ -81,17 +91,45 @@ func (s *session) pay(walletID, requestID string, options *payOptions) error {
 			return err
 		}
 	}
-	payment, err := unwrapVerdict(s.sendPayment(wallet, requestID, options))
+	payment, err := unwrapVerdict(s.sendPayment(wallet, requestID, options, relay))
 	if err != nil {
 		return err
 	}
 	result, text, verdict := paymentResult{Payment: payment}, formatPayment(payment), getVerdict(payment)
+	if verdict == nil && relay != nil {
+		return s.deliverPayment(wallet, payment, relay, options.relay.settlementWait)
+	}
 	if verdict == nil && options.submits {
 		if result.Receipt, verdict = submitPayment(s.ctx, chain, payment); result.Receipt != nil {
 			text += formatFields(field{"Verifier", string(result.Receipt.Status)})
 		}
 	}
 	return cmp.Or(s.printResult(result, text), verdict)
+}
+
+// selectPaymentRelay returns nil without --submit, or if a development cluster's verifier executes the payment by itself.
+func (s *session) selectPaymentRelay(options *payOptions) (*client.Relay, error) {
+	if !options.submits {
+		if options.relay.url != "" {
+			return nil, errRelayWithoutSubmit
+		}
+		return nil, nil
+	}
+	relay, err := s.selectRelay(options.relay.url, options.intent.Payee.Chain)
+	solana := &options.solana
+	choosesBytes := options.transaction.path != "" || solana.FeePayer != api.Address{} || solana.ComputeUnitLimit != 0 || solana.ComputeUnitPrice != 0
+	switch {
+	case err != nil:
+		return nil, err
+	case relay == nil && s.profile.VerifierURL == "":
+		return nil, errNoRelay
+	case choosesBytes && s.getRelayURL(options.relay.url) != "":
+		return nil, errors.New("a relay chooses the fee, so --submit excludes --transaction, --fee-payer and --compute-unit-*")
+	case choosesBytes || relay == nil:
+		return nil, nil
+	}
+	relay.CreatePayeeAccount = solana.CreatePayeeAccount
+	return relay, nil
 }
 
 // unwrapVerdict returns a refused or failed payment in place of its error, so that it can be printed.
@@ -105,7 +143,7 @@ func unwrapVerdict(payment *api.Payment, err error) (*api.Payment, error) {
 	return payment, err
 }
 
-func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *payOptions) (*api.Payment, error) {
+func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *payOptions, relay *client.Relay) (*api.Payment, error) {
 	transaction, err := options.transaction.read(s.input)
 	if err != nil {
 		return nil, err
@@ -117,7 +155,7 @@ func (s *session) sendPayment(wallet *client.Wallet, requestID string, options *
 		}
 		return payment, err
 	}
-	builder, err := s.selectBuilder(wallet.Address().Chain, options.solana)
+	builder, err := s.selectBuilder(wallet, options.solana, relay)
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ func newProfileSetCommand() *cobra.Command {
 	flags.String("platform-key", "", "the name or file of the `key` that creates businesses")
 	flags.StringP("business", "b", "", "the default business's `ID`")
 	flags.String("solana-rpc-url", "", "the Solana RPC `URL` that supplies blockhashes")
+	flags.String("relay-url", "", "the `URL` of the relay that sends payments and pays their fees")
 	excludeFlags(command, "dev", "url", "cluster-id", "ca-file", "platform-key")
 	registerCompletion(command, "key", completeStored((*profile.Store).ListKeys))
 	return defineLocal(command, func(s *session, arguments []string) error {
@@ -109,6 +110,8 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			settings.Business = value
 		case "solana-rpc-url":
 			settings.SolanaRPCURL = value
+		case "relay-url":
+			settings.RelayURL = value
 		}
 		if flagError != nil && err == nil {
 			err = fmt.Errorf("--%s: %w", flag.Name, flagError)

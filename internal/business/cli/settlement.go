@@ -34,6 +34,9 @@ Only finalized blocks count. The exit code is 5 if a server cannot prove the out
 }
 
 func (s *session) exportSettlement(export *paymentExport, solanaURL, baseURL string) error {
+	if solanaURL == "" && baseURL == "" && s.profile.VerifierURL != "" && s.getRelayURL("") == "" {
+		solanaURL, baseURL = s.profile.VerifierURL+"/solana", s.profile.VerifierURL+"/base"
+	}
 	if solanaURL == "" && baseURL == "" {
 		return errors.New("no RPC server is selected: pass --solana-rpc-url, --base-rpc-url or both")
 	}

@@ -58,10 +58,10 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 		newOrder := func(id string, amount any) map[string]any {
 			return map[string]any{"request_id": id, "payee": payee, "amount": amount}
 		}
-		expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^error: .*is signed, and this submission failed.*balance`)
+		expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^error: .*insufficient_funds`)
 		runCommand(0, "wallet fund", chain, "312.50")
 		for range 2 {
-			expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^\{.*It was submitted`)
+			expectToolResult(t, session, "pay", newOrder("small", "12.50"), `"settlement":"settled"`)
 		}
 		expectToolResult(t, session, "pay", newOrder("small", "13"), `^error: .*request_id_conflict`)
 		expectToolResult(t, session, "pay", newOrder("number", 13), `^error: .*amount`)
@@ -69,22 +69,25 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 		expectToolResult(t, session, "pay", newOrder("large", "300"), `"status":"pending_approval"`)
 		runCommand(0, "approve --key approver --yes --amount 300 --to", payee, chain, "large")
 		expectToolResult(t, session, "get_payment", map[string]any{"request_id": "large", "wait_seconds": 86400}, `"status":"approved"`)
-		expectToolResult(t, session, "pay", newOrder("large", "300"), `^\{.*It was submitted`)
+		expectToolResult(t, session, "pay", newOrder("large", "300"), `"settlement":"settled"`)
 		expectToolResult(t, session, "get_budget", nil, `"remaining":"687.500000"`)
 	}
 
+	runCommand(0, "pay solana direct --key agent --amount 1 --to", solanaPayee)
 	export := runCommand(0, "export")
 	expectMatch(t, export, `(?m),base,small,signed,.*,0x\w{40},,0x\w{64},\d{4}-.*Z,$`)
-	transactionID := expectMatch(t, export, `(?m),solana,small,signed,.*,\w{32,44},(\w{64,88}),,,$`)[1]
+	transactionID := expectMatch(t, export, `(?m),solana,direct,signed,.*,\w{32,44},(\w{64,88}),,,$`)[1]
 	expectMatch(t, runCommand(0, "export --key approver"), ",,"+transactionID+",,")
 
 	rpcURL := startTestnetRPC(t, transactionID)
-	output := runCommand(0, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
-	for _, pattern := range []string{`,solana,small,.*,settled,` + transactionID, `,solana,large,.*,expired,`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
+	runCommand(0, "pay solana unsent --key agent --amount 1 --to", solanaPayee)
+	// This server has no getTransaction, without which a payment with another fee payer cannot be found.
+	output := runCommand(5, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
+	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,expired,`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
 		expectMatch(t, output, pattern)
 	}
 	expectMatch(t, runCommand(5, "settlement --solana-rpc-url", rpcURL), `,base,large,.*,unknown,,no RPC URL`)
-	runCommand(0, "settlement solana --key agent --request-id small --solana-rpc-url", rpcURL)
+	runCommand(0, "settlement solana --key agent --request-id direct --solana-rpc-url", rpcURL)
 	runCommand(7, "settlement --key approver --solana-rpc-url", rpcURL)
 
 	order := map[string]any{"request_id": "over-rpc", "payee": solanaPayee, "amount": "1"}

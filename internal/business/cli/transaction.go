@@ -75,16 +75,18 @@ func decodeTransaction(data []byte, encoding string) ([]byte, error) {
 
 func (s *session) getVerifier() (*mockchain.Client, error) {
 	if s.profile.VerifierURL == "" {
-		return nil, errors.New("funding and submitting need the verifier of a development cluster, and the profile was not made with --dev")
+		return nil, errors.New("funding needs the verifier of a development cluster, and the profile was not made with --dev")
 	}
 	return mockchain.NewClient(s.profile.VerifierURL), nil
 }
 
-// selectBuilder returns the builder for a chain. solana holds the flags for that chain.
-func (s *session) selectBuilder(chain api.Chain, solana client.SolanaTransfer) (client.TransactionBuilder, error) {
-	switch {
+// selectBuilder returns the builder for wallet. solana holds the flags for that chain, and relay may be nil.
+func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTransfer, relay *client.Relay) (client.TransactionBuilder, error) {
+	switch chain := wallet.Address().Chain; {
 	case chain == api.ChainBase && !reflect.ValueOf(solana).IsZero():
 		return nil, errors.New("the wallet is on base, and --create-payee-account, --fee-payer and --compute-unit-* are for solana")
+	case relay != nil:
+		return wallet.NewRelayBuilder(relay), nil
 	case chain == api.ChainBase:
 		return s.client.NewBaseAuthorizationBuilder(0), nil
 	case s.profile.SolanaRPCURL != "":

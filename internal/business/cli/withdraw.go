@@ -20,6 +20,7 @@ type withdrawOptions struct {
 	withdrawal                           api.Withdrawal
 	requestID, amount, rpcURL            string
 	solana                               client.SolanaTransfer
+	relay                                relayOptions
 	withdrawsAll, signsOnly, isConfirmed bool
 	// awaitedTransactionID is the earlier Solana withdrawal that this command has already waited for.
 	awaitedTransactionID string
@@ -34,6 +35,7 @@ func newWithdrawCommand() *cobra.Command {
 
 The command adds your signature. Once the admin quorum has signed, it builds a fresh transaction,
 has the cluster sign it, and sends it to the chain. Repeating it never withdraws twice.
+USDC goes through the relay, if one is set, so that the wallet needs no SOL or ETH.
 
 Exit codes: 0 sent, 3 refused, 4 waiting for admins, 5 outcome unknown (repeat the command),
 6 the ID belongs to another payment, 10 failed, 11 signed but not accepted by the chain.`,
@@ -53,6 +55,8 @@ Exit codes: 0 sent, 3 refused, 4 waiting for admins, 5 outcome unknown (repeat t
 	flags.BoolVar(&options.solana.CreatePayeeAccount, "create-payee-account", false, "Solana: create the payee's token account unless it exists")
 	flags.StringVar(&options.rpcURL, "rpc-url", "", "the chain's RPC `URL` ($CUVANE_BASE_RPC_URL, $CUVANE_SOLANA_RPC_URL, or the profile's)")
 	flags.BoolVar(&options.signsOnly, "sign-only", false, "print the signed transaction without sending it")
+	options.relay.addFlags(command)
+	excludeFlags(command, "sign-only", "relay-url")
 	addYesFlag(command, &options.isConfirmed)
 	requireFlags(command, "to")
 	command.MarkFlagsOneRequired("amount", "units", "all")
@@ -77,17 +81,21 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	options.requestID = requestID
-	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
-	builder, send, err := s.connectToChain(walletID, options)
+	relay, err := s.selectWithdrawalRelay(options)
 	if err != nil {
 		return err
 	}
+	options.rpcURL = cmp.Or(options.rpcURL, s.getRPCURL(options.withdrawal.Payee.Chain))
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, walletID)
 	if err != nil {
 		return err
 	}
 	if payee := options.withdrawal.Payee; payee.Chain != wallet.Address().Chain {
 		return fmt.Errorf("--to %s is an address on %s, and wallet %s is on %s", payee, payee.Chain, walletID, wallet.Address().Chain)
+	}
+	builder, err := s.selectWithdrawalBuilder(wallet, walletID, options, relay)
+	if err != nil {
+		return err
 	}
 	if options.rpcURL != "" && wallet.Address().Chain == api.ChainSolana {
 		if err := chainrpc.New(options.rpcURL).CheckSolanaPayee(s.ctx, options.withdrawal.Payee); err != nil {
@@ -118,8 +126,11 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	verdict := getVerdict(payment)
+	if verdict == nil && relay != nil {
+		return s.deliverPayment(wallet, payment, relay, options.relay.settlementWait)
+	}
 	if verdict == nil && !options.signsOnly {
-		if err := send(s.ctx, payment); err != nil {
+		if err := chainrpc.New(options.rpcURL).SendPayment(s.ctx, payment); err != nil {
 			verdict = &exitError{exitNotExecuted, fmt.Errorf("withdrawal %s is signed, but sending it failed. It may have been executed "+
 				"already, so run `cuvane settlement` before you use another request ID: %w", requestID, err)}
 		}

@@ -13,32 +13,44 @@ import (
 	"github.com/cuvane/cuvane/internal/business/settlement"
 	"github.com/cuvane/cuvane/internal/core/chain"
 	"github.com/cuvane/cuvane/internal/core/policy"
-	"github.com/cuvane/cuvane/internal/dev/mockchain"
 )
 
 // recentPaymentCount bounds the search for nonces that a lagging server's transaction count omits.
 const recentPaymentCount = 100
 
-type paymentSender func(context.Context, *api.Payment) error
+// selectWithdrawalRelay returns nil if the wallet pays the withdrawal's fee.
+func (s *session) selectWithdrawalRelay(options *withdrawOptions) (*client.Relay, error) {
+	isUSDC, isRequested := options.withdrawal.Asset == api.AssetUSDC, options.relay.url != ""
+	switch {
+	case isRequested && !isUSDC:
+		return nil, fmt.Errorf("--asset is %s, and a relay sends only USDC", options.withdrawal.Asset)
+	case !isUSDC || options.signsOnly || options.rpcURL != "" && !isRequested:
+		return nil, nil
+	}
+	relay, err := s.selectRelay(options.relay.url, options.withdrawal.Payee.Chain)
+	if relay != nil {
+		relay.CreatePayeeAccount = options.solana.CreatePayeeAccount
+	}
+	return relay, err
+}
 
-// connectToChain uses an RPC server, or else the verifier of a development cluster.
-func (s *session) connectToChain(walletID string, options *withdrawOptions) (client.TransactionBuilder, paymentSender, error) {
+// selectWithdrawalBuilder uses relay, an RPC server, or else the verifier of a development cluster.
+func (s *session) selectWithdrawalBuilder(wallet *client.Wallet, walletID string, options *withdrawOptions, relay *client.Relay) (client.TransactionBuilder, error) {
 	payeeChain := options.withdrawal.Payee.Chain
 	switch {
 	case options.rpcURL != "":
-		server := chainrpc.New(options.rpcURL)
-		builder, err := s.newServerBuilder(server, walletID, options)
-		return builder, server.SendPayment, err
+		if builder, err := s.newServerBuilder(chainrpc.New(options.rpcURL), walletID, options); err != nil || relay == nil {
+			return builder, err
+		}
+	case relay != nil && options.withdrawsAll && s.getRelayURL(options.relay.url) != "":
+		return nil, errors.New("--all reads the balance from an RPC server: pass --rpc-url together with --relay-url, or pass --amount")
+	case relay != nil:
 	case s.profile.VerifierURL == "":
-		return nil, nil, fmt.Errorf("no RPC server is selected for %s: pass --rpc-url", payeeChain)
+		return nil, fmt.Errorf("no RPC server is selected for %s: pass --rpc-url", payeeChain)
 	case options.withdrawal.Asset != api.AssetUSDC && (!options.signsOnly || payeeChain == api.ChainBase):
-		return nil, nil, errors.New("a development cluster's verifier executes only USDC: pass --rpc-url or, on solana, --sign-only")
+		return nil, errors.New("a development cluster's verifier executes only USDC: pass --rpc-url or, on solana, --sign-only")
 	}
-	builder, err := s.selectBuilder(payeeChain, options.solana)
-	return builder, func(ctx context.Context, payment *api.Payment) error {
-		_, err := submitPayment(ctx, mockchain.NewClient(s.profile.VerifierURL), payment)
-		return err
-	}, err
+	return s.selectBuilder(wallet, options.solana, relay)
 }
 
 // newServerBuilder rejects a server of another network, whose balances, blockhashes and nonces do not apply.

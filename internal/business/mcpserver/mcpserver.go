@@ -24,7 +24,8 @@ type Wallet struct {
 	Business, ID string
 	Handle       *client.Wallet
 	Builder      client.TransactionBuilder
-	// Submit, unless it is nil, sends a signed payment to the chain.
+	// Relay or Submit, unless both are nil, sends a signed payment to the chain.
+	Relay  *client.Relay
 	Submit func(context.Context, *api.Payment) error
 }
 
@@ -113,6 +114,8 @@ func (w *Wallet) pay(ctx context.Context, input payInput) (any, error) {
 	output := paymentOutput{payment, nextSteps[payment.Status]}
 	switch {
 	case payment.Status != api.StatusSigned:
+	case w.Relay != nil:
+		return w.deliverPayment(ctx, payment)
 	case w.Submit == nil:
 		output.NextStep += " It was not submitted: pass its transaction and signature to the program that submits it."
 	default:
@@ -126,6 +129,9 @@ func (w *Wallet) pay(ctx context.Context, input payInput) (any, error) {
 }
 
 func addNextStep(err error) error {
+	if _, ok := errors.AsType[*client.RelayError](err); ok {
+		return fmt.Errorf("%w. Report it, and once a person has resolved it, repeat pay with the same arguments", err)
+	}
 	if _, ok := errors.AsType[*client.RefusedError](err); ok {
 		return fmt.Errorf("%w. %s", err, nextSteps[api.StatusRefused])
 	}
@@ -153,8 +159,8 @@ func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, er
 		return nil, err
 	}
 	output := paymentOutput{payment, nextSteps[payment.Status]}
-	if payment.Status == api.StatusSigned && w.Submit != nil {
-		output.NextStep += " Unless pay has said that it was submitted, repeat pay with the same arguments."
+	if payment.Status == api.StatusSigned && (w.Relay != nil || w.Submit != nil) {
+		output.NextStep += " Unless pay has said that it was submitted or has settled, repeat pay with the same arguments."
 	}
 	return output, nil
 }

@@ -27,11 +27,13 @@ const maxMaxFee = 1e16
 
 // Config is a relay's configuration file.
 type Config struct {
-	Listen       string       `toml:"listen"`
-	ManifestFile string       `toml:"manifest_file"`
-	DataDir      string       `toml:"data_dir"`
-	Solana       *ChainConfig `toml:"solana"`
-	Base         *ChainConfig `toml:"base"`
+	Listen    string       `toml:"listen"`
+	ClusterID api.Hash     `toml:"cluster_id"`
+	URLs      []string     `toml:"urls"`
+	CAFile    string       `toml:"ca_file"`
+	DataDir   string       `toml:"data_dir"`
+	Solana    *ChainConfig `toml:"solana"`
+	Base      *ChainConfig `toml:"base"`
 }
 
 // ChainConfig configures one chain. Quantities are in lamports or wei.
@@ -74,8 +76,8 @@ func LoadConfig(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, file := range []*string{&settings.ManifestFile, &settings.DataDir} {
-		if !filepath.IsAbs(*file) {
+	for _, file := range []*string{&settings.CAFile, &settings.DataDir} {
+		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
 	}
@@ -95,8 +97,8 @@ func parseConfig(data []byte) (*Config, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case settings.ManifestFile == "" || settings.DataDir == "" || settings.Listen == "":
-		return nil, errors.New("manifest_file and data_dir are required, and listen must not be empty")
+	case settings.ClusterID == api.Hash{} || len(settings.URLs) == 0 || settings.DataDir == "" || settings.Listen == "":
+		return nil, errors.New("cluster_id, urls and data_dir are required, and listen must not be empty")
 	case settings.Solana == nil && settings.Base == nil:
 		return nil, errors.New("expected a [solana] table, a [base] table or both")
 	}

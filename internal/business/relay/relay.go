@@ -14,9 +14,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -40,61 +42,62 @@ type broadcaster interface {
 	advanceDeliveries(ctx context.Context) error
 }
 
-// identity is created at the first start.
-type identity struct {
-	ClusterID api.Hash `json:"cluster_id"`
-	SolanaKey [32]byte `json:"solana_key"`
-	BaseKey   [32]byte `json:"base_key"`
+// gasKeys are created at the first start.
+type gasKeys struct {
+	Solana [32]byte `json:"solana"`
+	Base   [32]byte `json:"base"`
 }
 
 // Relay is safe for concurrent use.
 type Relay struct {
-	manifest  *cluster.Manifest
-	clusterID api.Hash
-	store     *store
-	queues    map[api.Chain]*queue
+	settings *Config
+	store    *store
+	queues   map[api.Chain]*queue
+
+	manifests    atomic.Pointer[cluster.ManifestChain]
+	refreshMutex sync.Mutex
+	// refreshLimit bounds the reads of the cluster that requests can cause.
+	refreshLimit rate.Sometimes
 }
 
-// Open loads or creates the state in settings.DataDir. It calls no server.
-func Open(settings *Config, manifest *cluster.Manifest, fileSystem vfs.FS) (_ *Relay, err error) {
-	r := &Relay{manifest: manifest, clusterID: api.Hash(manifest.ComputeClusterID()), queues: make(map[api.Chain]*queue)}
+// Open loads or creates the state in settings.DataDir.
+func Open(ctx context.Context, settings *Config, fileSystem vfs.FS) (_ *Relay, err error) {
+	r := &Relay{settings: settings, queues: make(map[api.Chain]*queue), refreshLimit: rate.Sometimes{Interval: time.Second}}
 	if r.store, err = openStore(fileSystem, filepath.Join(settings.DataDir, "state")); err != nil {
 		return nil, err
 	}
-	if err := r.loadQueues(settings); err != nil {
-		return nil, errors.Join(fmt.Errorf("data_dir %s: %w", settings.DataDir, err), r.Close())
+	if err = r.loadManifests(ctx); err == nil {
+		err = r.loadQueues()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
 }
 
-func (r *Relay) loadIdentity() (*identity, error) {
-	keys := &identity{ClusterID: r.clusterID}
-	switch isFound, err := r.store.readValue("identity", keys); {
-	case err != nil:
-		return nil, err
-	case keys.ClusterID != r.clusterID:
-		return nil, fmt.Errorf("it belongs to cluster %s, and the manifest to %s", keys.ClusterID, r.clusterID)
-	case !isFound:
-		rand.Read(keys.SolanaKey[:])
-		rand.Read(keys.BaseKey[:])
-		r.store.applyChanges(changeSet{"identity": keys})
+func (r *Relay) loadGasKeys() (keys gasKeys, _ error) {
+	if isFound, err := r.store.readValue("keys", &keys); isFound || err != nil {
+		return keys, err
 	}
+	rand.Read(keys.Solana[:])
+	rand.Read(keys.Base[:])
+	r.store.applyChanges(changeSet{"keys": keys})
 	return keys, r.store.syncChanges()
 }
 
-func (r *Relay) loadQueues(settings *Config) error {
-	keys, err := r.loadIdentity()
+func (r *Relay) loadQueues() error {
+	keys, err := r.loadGasKeys()
 	if err != nil {
 		return err
 	}
-	for chain, table := range settings.getChains() {
-		q, err := loadQueue(chain, table, r.manifest, r.store)
+	for chain, table := range r.settings.getChains() {
+		q, err := loadQueue(chain, table, r.manifests.Load().GetFirst(), r.store)
 		if err != nil {
 			return err
 		}
 		if r.queues[chain] = q; chain == api.ChainSolana {
-			q.broadcaster = newSolanaBroadcaster(q, keys.SolanaKey)
-		} else if q.broadcaster, err = loadBaseBroadcaster(q, keys.BaseKey); err != nil {
+			q.broadcaster = newSolanaBroadcaster(q, keys.Solana)
+		} else if q.broadcaster, err = loadBaseBroadcaster(q, keys.Base); err != nil {
 			return err
 		}
 	}

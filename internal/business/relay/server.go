@@ -61,7 +61,7 @@ func newRejection(code api.ProblemCode, format string, arguments ...any) error {
 }
 
 func (r *Relay) handlePreflight(ctx context.Context, request *api.PreflightRequest) (api.PreflightResult, error) {
-	q, err := r.authenticateWallet(&request.Wallet, request.RequestID, &request.Intent)
+	q, err := r.authenticateWallet(ctx, &request.Wallet, request.RequestID, &request.Intent)
 	if err != nil {
 		return api.PreflightResult{}, err
 	}
@@ -69,7 +69,7 @@ func (r *Relay) handlePreflight(ctx context.Context, request *api.PreflightReque
 }
 
 func (r *Relay) handleDelivery(ctx context.Context, request *api.DeliveryRequest) (api.Settlement, error) {
-	q, err := r.authenticateWallet(&request.Wallet, request.Payment.RequestID, &request.Payment.Intent)
+	q, err := r.authenticateWallet(ctx, &request.Wallet, request.Payment.RequestID, &request.Payment.Intent)
 	if err != nil {
 		return api.Settlement{}, err
 	}

@@ -12,7 +12,8 @@ import (
 
 // store keeps JSON values under these keys. DAY counts UTC days since 1970.
 //
-//	identity                   identity
+//	cluster                    api.Cluster
+//	keys                       gasKeys
 //	CHAIN/delivery/ID          deliveryRecord
 //	CHAIN/day/DAY/result/ID    api.Settlement
 //	CHAIN/day/DAY/fee/BUSINESS the fees that the business has spent

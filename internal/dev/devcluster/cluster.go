@@ -83,9 +83,6 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.description, err = directory.describe(layout); err != nil {
 		return err
 	}
-	if err := c.startVerifier(directory, layout.VerifierAddress); err != nil {
-		return err
-	}
 	c.nodes = make([]*process, len(c.description.Nodes))
 	for i := range c.nodes {
 		if err := c.startNode(&c.description.Nodes[i], &c.nodes[i]); err != nil {
@@ -93,6 +90,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 	}
 	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.startVerifier(directory, layout.VerifierAddress); err != nil {
 		return err
 	}
 	if err := waitForListener(ctx, c.verifier, layout.VerifierAddress); err != nil {
@@ -106,7 +106,10 @@ func (c *Cluster) startVerifier(directory directory, address string) error {
 	if err != nil {
 		return err
 	}
-	arguments := []string{c.options.Binary, "verifier", "--listen", address, "--manifest", directory.getPath(manifestName)}
+	if err := writeRelayConfig(directory.getPath(relayConfigName), c.description); err != nil {
+		return err
+	}
+	arguments := []string{c.options.Binary, "verifier", "--listen", address, "--relay-config", directory.getPath(relayConfigName)}
 	if manifest.Solana == cluster.SolanaDevnet {
 		arguments = append(arguments, "--testnet")
 	}

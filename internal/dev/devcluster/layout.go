@@ -20,13 +20,11 @@ const (
 	manifestName    = "manifest.json"
 	caName          = "ca.pem"
 	platformKeyName = "platform.key"
+	relayConfigName = "relay.toml"
 	verifierLogName = "verifier.log"
 
 	layoutVersion = 1
 )
-
-// RelayPath is where the verifier's process serves the relay of a development cluster.
-const RelayPath = "/relay"
 
 // layout holds what the manifest and the configuration files do not. Its file is written last, and
 // so marks a complete cluster.

@@ -29,6 +29,7 @@ type Profile struct {
 	// SolanaRPCURL supplies blockhashes. VerifierURL is set only for a development cluster.
 	SolanaRPCURL string `json:"solana_rpc_url,omitzero"`
 	VerifierURL  string `json:"verifier_url,omitzero"`
+	RelayURL     string `json:"relay_url,omitzero"`
 }
 
 // ImportDevCluster points p at the development cluster of the dev.json at the absolute path.
@@ -53,6 +54,11 @@ func (p *Profile) Validate() error {
 	for _, nodeURL := range p.URLs {
 		if parsed, err := url.Parse(nodeURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 			return fmt.Errorf("url %q must have the form https://host:port", nodeURL)
+		}
+	}
+	if p.RelayURL != "" {
+		if _, err := client.NewRelay(p.RelayURL); err != nil {
+			return err
 		}
 	}
 	if p.Business != "" {
