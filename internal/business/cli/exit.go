@@ -70,6 +70,9 @@ func newExitError(err error) error {
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return &exitError{exitOutcomeUnknown, fmt.Errorf("%w; repeat this command unchanged", err)}
 	}
+	if failure, ok := errors.AsType[*client.RelayError](err); ok && problemExitCodes[failure.Code] == exitUnavailable {
+		return &exitError{exitUnavailable, err}
+	}
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return &exitError{max(problemExitCodes[problem.Code], exitInvalid), err}
 	}

@@ -59,7 +59,7 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 			return map[string]any{"request_id": id, "payee": payee, "amount": amount}
 		}
 		expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^error: .*insufficient_funds`)
-		runCommand(0, "wallet fund", chain, "312.50")
+		runCommand(0, "wallet fund", chain, "600")
 		for range 2 {
 			expectToolResult(t, session, "pay", newOrder("small", "12.50"), `"settlement":"settled"`)
 		}
