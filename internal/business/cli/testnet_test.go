@@ -81,7 +81,7 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 
 	rpcURL := startTestnetRPC(t, transactionID)
 	runCommand(0, "pay solana unsent --key agent --amount 1 --to", solanaPayee)
-	// This server has no getTransaction, without which a payment with another fee payer cannot be found.
+	// This server lacks the messages, without which a payment with another fee payer cannot be found.
 	output := runCommand(5, "settlement --solana-rpc-url", rpcURL, "--base-rpc-url", rpcURL)
 	for _, pattern := range []string{`,solana,direct,.*,settled,` + transactionID, `,solana,unsent,.*,expired,`, `,base,large,.*,expired,`, `,base,excessive,.*,unsigned,`} {
 		expectMatch(t, output, pattern)
@@ -123,7 +123,7 @@ func startTestnetRPC(t *testing.T, transactionID string) string {
 		_ = json.NewDecoder(request.Body).Decode(&call)
 		genesisHash := cmp.Or(request.URL.Path[1:], "EtWTRABZaYq6iMfeYKouRu166VU2xqa1wcaWoxPkrZBG")
 		results := map[string]string{
-			"getGenesisHash": fmt.Sprintf("%q", genesisHash), "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0",
+			"getGenesisHash": fmt.Sprintf("%q", genesisHash), "getSlot": fmt.Sprint(tomorrow), "getFirstAvailableBlock": "0", "getTransaction": "null",
 			"getBlockTime": strings.Trim(string(call.Params), "[]"), "isBlockhashValid": fmt.Sprintf(`{"context":{"slot":%d},"value":false}`, tomorrow),
 			"getSignaturesForAddress": fmt.Sprintf(`[{"signature":%q,"err":null},{"signature":"old","err":null,"blockTime":1}]`, transactionID),
 			"getSignatureStatuses":    fmt.Sprintf(`{"context":{"slot":%d},"value":[null]}`, tomorrow), "eth_chainId": `"0x14a34"`,

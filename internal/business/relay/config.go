@@ -1,15 +1,11 @@
 package relay
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -86,15 +82,7 @@ func LoadConfig(path string) (*Config, error) {
 
 func parseConfig(data []byte) (*Config, error) {
 	settings := &Config{Listen: defaultListenAddress}
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(settings)
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		return nil, fmt.Errorf("unknown key %.80q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		line, _ := invalid.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	}
-	switch {
+	switch err := config.DecodeSecretTOML(data, settings); {
 	case err != nil:
 		return nil, err
 	case settings.ClusterID == api.Hash{} || len(settings.URLs) == 0 || settings.DataDir == "" || settings.Listen == "":

@@ -25,6 +25,8 @@ export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js"
 export type { List, PageOptions } from "./list.js";
 export { ManifestConflictError } from "./manifestchain.js";
 export type { Purchase, Transfer } from "./purchase.js";
+export { Relay, RelayError, type RelayErrorCode, type RelayOptions } from "./relay.js";
+export { UnsettledError, type SettledPayment } from "./send.js";
 export { verifySignature } from "./signature.js";
 export type * from "./types.js";
 export type { BuildRequest, TransactionBuilder, Wallet } from "./wallet.js";

@@ -21,6 +21,7 @@ import {
   decompileTransactionMessage,
   getCompiledTransactionMessageDecoder,
   getTransactionLifetimeConstraintFromCompiledTransactionMessage,
+  getU32Encoder,
   getU64Decoder,
   getU64Encoder,
   pipe,
@@ -57,6 +58,9 @@ export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
 };
 const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
+const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
+const COMPUTE_LIMIT_TAG = 2;
+const COMPUTE_PRICE_TAG = 3;
 const SYSTEM_TRANSFER_TAG = [2, 0, 0, 0];
 /** Maps the tag of each transfer instruction to the index of its destination account. */
 const DESTINATION_INDEXES = new Map<number | undefined, number>([
@@ -73,6 +77,11 @@ export interface TransferOptions {
   feePayer?: Address;
   /** Creates the payee's USDC account unless it exists. Its rent counts toward `max_fee_lamports`. */
   createPayeeAccount?: boolean;
+  /** Makes the wallet fund that account instead of `feePayer`. */
+  walletPaysRent?: boolean;
+  computeUnitLimit?: number;
+  /** The priority fee, in micro-lamports for each compute unit. */
+  computeUnitPrice?: bigint;
 }
 
 /**
@@ -83,6 +92,9 @@ export function createTransferBuilder({
   getBlockhash,
   feePayer,
   createPayeeAccount,
+  walletPaysRent,
+  computeUnitLimit,
+  computeUnitPrice,
 }: TransferOptions): TransactionBuilder {
   return async ({ wallet, requestId, intent, otherAsset }) => {
     const authority = createNoopSigner(address(wallet.address));
@@ -92,7 +104,7 @@ export function createTransferBuilder({
       token: USDC_MINTS[wallet.solanaNetwork],
       units: parseAmount(intent.amount),
     };
-    const instructions: Instruction[] = [];
+    const instructions = getComputeBudgetInstructions(computeUnitLimit, computeUnitPrice);
     if (token === undefined) {
       instructions.push(getSolTransferInstruction(authority.address, payee, amount));
     } else {
@@ -103,7 +115,12 @@ export function createTransferBuilder({
       ]);
       if (createPayeeAccount) {
         instructions.push(
-          getCreateAssociatedTokenIdempotentInstruction({ payer, ata: destination, owner: payee, mint }),
+          getCreateAssociatedTokenIdempotentInstruction({
+            payer: walletPaysRent ? authority : payer,
+            ata: destination,
+            owner: payee,
+            mint,
+          }),
         );
       }
       // TransferChecked needs the mint's decimals, which are known only for USDC.
@@ -124,6 +141,14 @@ export function createTransferBuilder({
     );
     return Uint8Array.from(compileTransaction(message).messageBytes);
   };
+}
+
+function getComputeBudgetInstructions(unitLimit?: number, unitPrice?: bigint): Instruction[] {
+  const settings = [
+    ...(unitLimit ? [Uint8Array.of(COMPUTE_LIMIT_TAG, ...getU32Encoder().encode(unitLimit))] : []),
+    ...(unitPrice ? [Uint8Array.of(COMPUTE_PRICE_TAG, ...getU64Encoder().encode(unitPrice))] : []),
+  ];
+  return settings.map((data) => ({ programAddress: COMPUTE_BUDGET_PROGRAM, data }));
 }
 
 /**

@@ -25,6 +25,8 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
+import type { Relay } from "./relay.js";
+import { PaymentSender, type SettledPayment } from "./send.js";
 import { verifySignature } from "./signature.js";
 import { MAX_SUBMISSION_COUNT, RESUBMIT_DELAY_MS, TransactionSubmitter, type Submission } from "./submission.js";
 import type {
@@ -74,6 +76,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #connection: Connection;
   readonly #validityHint: ValidityHint;
+  readonly #sender: PaymentSender;
 
   /** Use `Client.openWallet`. */
   constructor(
@@ -89,6 +92,7 @@ export class Wallet {
     this.solanaNetwork = connection.manifest.solanaNetwork;
     this.#client = client;
     this.#connection = connection;
+    this.#sender = new PaymentSender(client, this, details.address_proof, connection.timeoutMs);
     this.#validityHint = new ValidityHint(details.policy.max_authorization_seconds ?? 0, details.policy.version);
   }
 
@@ -115,6 +119,31 @@ export class Wallet {
       payment = reportVerdict(await withUnknownOutcome(this.#advancePayment(request, build, options)));
     }
     return payment;
+  }
+
+  /**
+   * Is {@link pay} with the relay's builder, followed by {@link deliver}. It resolves once the payee is paid, and the
+   * wallet needs no SOL or ETH. Another call with the same ID and intent never pays twice.
+   */
+  async send(requestId: string, intent: Intent, relay: Relay, options?: CallOptions): Promise<SettledPayment> {
+    const payment = await this.pay(requestId, intent, this.createRelayBuilder(relay, options), options);
+    return this.deliver(payment, relay, options);
+  }
+
+  /**
+   * Returns the builder of USDC transfers whose fee `relay` pays. It throws RelayError if the wallet's balance, the
+   * payee's token account or the gas budget would keep the transfer from executing.
+   */
+  createRelayBuilder(relay: Relay, options?: CallOptions): TransactionBuilder {
+    return (request) => this.#sender.buildTransaction(request, relay, options?.signal);
+  }
+
+  /**
+   * Gives a signed payment or withdrawal of USDC to `relay`, and waits until a finalized block decides it. It throws
+   * UnsettledError or OutcomeUnknownError. The relay continues after the signal has aborted.
+   */
+  deliver(payment: SignedPayment, relay: Relay, options?: CallOptions): Promise<SettledPayment> {
+    return this.#sender.deliverPayment(payment, relay, options?.signal);
   }
 
   /** Is like {@link pay}, but returns an open payment instead of waiting for approvers. */

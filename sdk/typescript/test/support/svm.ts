@@ -23,7 +23,7 @@ import { FailedTransactionMetadata, LiteSVM } from "litesvm";
 
 import { startServer } from "./server.js";
 
-function decodeTransaction(encoded: string): Transaction {
+export function decodeTransaction(encoded: string): Transaction {
   return getTransactionDecoder().decode(Buffer.from(encoded, "base64"));
 }
 
@@ -39,6 +39,10 @@ export class LocalSolana {
   /** Gives `owner` 1 SOL and a USDC account. */
   async fundAccount(owner: string, amount: bigint): Promise<void> {
     this.svm.airdrop(address(owner), lamports(10n ** 9n));
+    await this.setUsdcBalance(owner, amount);
+  }
+
+  async setUsdcBalance(owner: string, amount: bigint): Promise<void> {
     const unset = { delegate: null, isNative: null, delegatedAmount: 0n, closeAuthority: null };
     const token = {
       ...unset,
@@ -63,16 +67,21 @@ export class LocalSolana {
     }
   }
 
+  /** Maps the RPC methods that read an account to their values. */
+  readonly accountMethods: Record<string, (key: string) => unknown> = {
+    getAccountInfo: (key) => this.#getAccountInfo(address(key)),
+    getBalance: (key) => Number(this.svm.getBalance(address(key))),
+    getTokenAccountBalance: (key) => {
+      const account = this.svm.getAccount(address(key));
+      assert.ok(account.exists);
+      return { amount: String(getTokenDecoder().decode(account.data).amount) };
+    },
+  };
+
   /** Serves the RPC methods that the x402 scheme and `cuvane withdraw` call, and returns the URL. */
   async startRpcServer(context: TestContext): Promise<string> {
     const methods: Record<string, (parameter: string) => unknown> = {
-      getAccountInfo: (key) => this.#getAccountInfo(address(key)),
-      getBalance: (key) => Number(this.svm.getBalance(address(key))),
-      getTokenAccountBalance: (key) => {
-        const account = this.svm.getAccount(address(key));
-        assert.ok(account.exists);
-        return { amount: String(getTokenDecoder().decode(account.data).amount) };
-      },
+      ...this.accountMethods,
       getLatestBlockhash: () => ({ blockhash: this.svm.latestBlockhash(), lastValidBlockHeight: 150 }),
       isBlockhashValid: (blockhash) => blockhash === this.svm.latestBlockhash(),
       simulateTransaction: (encoded) => {

@@ -1,0 +1,137 @@
+// Takes a wallet's payments through a relay to their settlement.
+
+import { createAuthorizationBuilder } from "./authorization.js";
+import type { Client } from "./client.js";
+import {
+  FailedError,
+  getErrorMessage,
+  isProblem,
+  OutcomeUnknownError,
+  RefusedError,
+  wrapErrorAfterEffect,
+} from "./errors.js";
+import { postToRelay, RelayError, type Relay } from "./relay.js";
+import type { TransferOptions } from "./solana.js";
+import type { AddressProof, SignedPayment } from "./types.js";
+import type { BuildRequest, Wallet } from "./wallet.js";
+
+/** A payment that a finalized block has executed. */
+export interface SettledPayment {
+  payment: SignedPayment;
+  transactionId: string;
+}
+
+interface Settlement {
+  outcome: "settled" | "open" | "unknown" | UnsettledError["outcome"];
+  transaction_id?: string;
+  detail?: string;
+}
+
+interface SolanaPlan {
+  fee_payer: TransferOptions["feePayer"];
+  blockhash: Awaited<ReturnType<TransferOptions["getBlockhash"]>>;
+  compute_unit_limit: number;
+  compute_unit_price?: number;
+  create_payee_account?: boolean;
+}
+
+/** The payment is signed and stays counted, but it can never execute. */
+export class UnsettledError extends Error {
+  override readonly name = "UnsettledError";
+
+  constructor(
+    readonly payment: SignedPayment,
+    readonly outcome: "expired" | "reverted" | "replaced",
+    readonly transactionId?: string,
+    detail = `see transaction ${transactionId}`,
+  ) {
+    super(`payment "${payment.request_id}" is signed, and its settlement is ${outcome}: ${detail}`);
+  }
+}
+
+export class PaymentSender {
+  constructor(
+    private readonly client: Client,
+    private readonly wallet: Wallet,
+    private proof: AddressProof,
+    private readonly timeoutMs: number,
+  ) {}
+
+  async buildTransaction(request: BuildRequest, relay: Relay, signal?: AbortSignal): Promise<Uint8Array> {
+    const intent = { ...request.intent, description: undefined };
+    const body = { request_id: request.requestId, intent, create_payee_account: relay.createPayeeAccount };
+    let plan: SolanaPlan;
+    try {
+      plan = await this.#callRelay(relay, "/v1/preflight", body, signal);
+    } catch (error) {
+      return this.#findStoredTransaction(request.requestId, error, signal);
+    }
+    if (this.wallet.chain === "base") {
+      return createAuthorizationBuilder()(request);
+    }
+    const { createTransferBuilder } = await import("./solana.js"); // Its dependencies are optional.
+    return createTransferBuilder({
+      getBlockhash: () => plan.blockhash,
+      feePayer: plan.fee_payer,
+      computeUnitLimit: plan.compute_unit_limit,
+      computeUnitPrice: BigInt(plan.compute_unit_price ?? 0),
+      createPayeeAccount: relay.createPayeeAccount && plan.create_payee_account,
+      walletPaysRent: true,
+    })(request);
+  }
+
+  async deliverPayment(payment: SignedPayment, relay: Relay, signal?: AbortSignal): Promise<SettledPayment> {
+    // The relay needs no description.
+    const body = {
+      payment: { ...payment, intent: { ...payment.intent, description: undefined }, withdrawal: undefined },
+    };
+    const context = `payment "${payment.request_id}" is signed, and its settlement is unknown: `;
+    for (;;) {
+      const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch((error: unknown) => {
+        throw new OutcomeUnknownError(error, context + getErrorMessage(error));
+      });
+      switch (state.outcome) {
+        case "open":
+          break;
+        case "settled":
+          return { payment, transactionId: state.transaction_id ?? "" };
+        case "expired":
+        case "reverted":
+        case "replaced":
+          throw new UnsettledError(payment, state.outcome, state.transaction_id, state.detail);
+        default:
+          throw new OutcomeUnknownError(state, `${context}${state.detail}`);
+      }
+    }
+  }
+
+  /** Lets a retry pass a failed preflight, which the payment's own effect on the balance can cause. */
+  async #findStoredTransaction(requestId: string, preflightError: unknown, signal?: AbortSignal): Promise<Uint8Array> {
+    const stored = await this.wallet.getPayment(requestId, { signal }).catch((error: unknown) => {
+      throw isProblem(error, "not_found") ? preflightError : wrapErrorAfterEffect(error);
+    });
+    if (stored.status === "pending_approval" || stored.status === "approved") {
+      throw preflightError;
+    }
+    if (stored.reason !== undefined) {
+      throw new (stored.status === "refused" ? RefusedError : FailedError)(stored, stored.reason);
+    }
+    return Buffer.from(stored.transaction ?? "", "base64");
+  }
+
+  async #callRelay<T>(relay: Relay, path: string, fields: object, signal?: AbortSignal): Promise<T> {
+    const { business, id, address } = this.wallet;
+    const post = (): Promise<T> => {
+      const body = { wallet: { business, id, address, address_proof: this.proof }, ...fields };
+      return postToRelay(relay.url + path, body, this.timeoutMs, signal);
+    };
+    return post().catch(async (error: unknown) => {
+      if (!(error instanceof RelayError && error.code === "forbidden")) {
+        throw error;
+      }
+      // The operators may have replaced the keys that signed the proof.
+      this.proof = (await this.client.getWallet(business, id, { signal })).address_proof;
+      return post();
+    });
+  }
+}
