@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -37,14 +38,24 @@ type ChainConfig struct {
 	RPCURL string `toml:"rpc_url"`
 	// MaxFee bounds the fee of one payment. Zero selects the default.
 	MaxFee uint64 `toml:"max_fee"`
-	// DailyBudget is what each business that BusinessBudgets omits may spend in a UTC day.
-	DailyBudget     uint64            `toml:"daily_budget"`
-	BusinessBudgets map[string]uint64 `toml:"business_budgets"`
+	// DailyBudget is what each business that Businesses omits may spend in a UTC day.
+	DailyBudget uint64           `toml:"daily_budget"`
+	Businesses  []BusinessConfig `toml:"businesses"`
+}
+
+// BusinessConfig gives one business its own budget.
+type BusinessConfig struct {
+	ID          string `toml:"id"`
+	DailyBudget uint64 `toml:"daily_budget"`
+}
+
+func (c *ChainConfig) findBusiness(id string) int {
+	return slices.IndexFunc(c.Businesses, func(business BusinessConfig) bool { return business.ID == id })
 }
 
 func (c *ChainConfig) getBudget(business string) uint64 {
-	if budget, isListed := c.BusinessBudgets[business]; isListed {
-		return budget
+	if index := c.findBusiness(business); index >= 0 {
+		return c.Businesses[index].DailyBudget
 	}
 	return c.DailyBudget
 }
@@ -104,12 +115,15 @@ func (c *ChainConfig) validate(chain api.Chain) error {
 		return errors.New("rpc_url must be an http or https URL")
 	case c.MaxFee < minMaxFees[chain] || c.MaxFee > maxMaxFee:
 		return fmt.Errorf("max_fee = %d: expected %d to %d", c.MaxFee, minMaxFees[chain], uint64(maxMaxFee))
-	case c.DailyBudget == 0 && len(c.BusinessBudgets) == 0:
-		return errors.New("daily_budget or business_budgets is required")
+	case c.DailyBudget == 0 && len(c.Businesses) == 0:
+		return errors.New("daily_budget or businesses is required")
 	}
-	for business := range c.BusinessBudgets {
-		if err := api.CheckID("business_budgets key", business); err != nil {
-			return err
+	for index, business := range c.Businesses {
+		if err := api.CheckID("id", business.ID); err != nil {
+			return fmt.Errorf("businesses[%d]: %w", index, err)
+		}
+		if c.findBusiness(business.ID) != index {
+			return fmt.Errorf("businesses[%d]: id %q appears twice", index, business.ID)
 		}
 	}
 	return nil

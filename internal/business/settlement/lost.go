@@ -38,9 +38,9 @@ func (c *Checker) addLostTransactions(ctx context.Context, payment *api.Payment,
 		detail = "paid more than once: " + detail
 	}
 	if stored.Outcome == Settled {
-		return Result{Settled, stored.TransactionID, detail}, nil
+		return Result{Outcome: Settled, TransactionID: stored.TransactionID, Detail: detail}, nil
 	}
-	return Result{Settled, settledIDs[0], detail}, nil
+	return Result{Outcome: Settled, TransactionID: settledIDs[0], Detail: detail}, nil
 }
 
 func (c *solanaChecker) isTransactionSettled(ctx context.Context, id api.TransactionID) (bool, error) {

@@ -77,6 +77,6 @@ export async function startAnvil(blockSeconds: number): Promise<LocalBase> {
     getUsdcBalance: (owner) => client.readContract({ ...USDC, functionName: "balanceOf", args: [owner as Address] }),
     fundGas: (owner) => client.setBalance({ address: owner as Address, value: 100n * 10n ** 18n }),
     getGasBalance: (owner) => client.getBalance({ address: owner as Address }),
-    advanceClock: async (seconds) => void (await client.increaseTime({ seconds })),
+    advanceClock: (seconds) => client.increaseTime({ seconds }).then(() => undefined),
   };
 }

@@ -20,7 +20,7 @@ export interface LocalChain {
 export interface RpcCall {
   id: unknown;
   method: string;
-  params: unknown[];
+  params?: unknown[];
 }
 
 /** Serves JSON-RPC on a loopback port. `handle` returns the result or the error, and optionally an HTTP status. */

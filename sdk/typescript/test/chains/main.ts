@@ -11,7 +11,7 @@ const faucet = await startRpcServer(async ({ method, params }) => {
   try {
     const [owner = "", dollars = "0"] = params as string[];
     const chain = owner.startsWith("0x") ? base : solana;
-    const methods: Record<string, () => Promise<string | void>> = {
+    const methods: Record<string, () => Promise<unknown>> = {
       fundGas: () => chain.fundGas(owner),
       setUsdcBalance: () => chain.setUsdcBalance(owner, parseAmount(dollars)),
       getUsdcBalance: async () => formatAmount(await chain.getUsdcBalance(owner)),
