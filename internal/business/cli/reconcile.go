@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 )
 
-type reconcileOptions struct{ isConfirmed, countsOnlyListed bool }
+type reconcileOptions struct{ isConfirmed, countsOnlyListed, allowsMissingWallets bool }
 
 func newReconcileCommand() *cobra.Command {
 	var options reconcileOptions
@@ -33,6 +33,8 @@ fee, in lamports or wei, and transaction_id are optional. The amount of a withdr
 	addYesFlag(command, &options.isConfirmed)
 	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
 		"do not count the unlisted payments that were open at the recovery, or that operators reported")
+	command.Flags().BoolVar(&options.allowsMissingWallets, "allow-missing-wallets", false,
+		"accept lines of wallets that do not exist; they count only against the business's cap")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
@@ -52,6 +54,11 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	if budget.Unreconciled == nil && len(payments) == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
 	}
+	if !options.allowsMissingWallets {
+		if err := s.checkWalletsExist(payments); err != nil {
+			return err
+		}
+	}
 	list := api.Reconciliation{PolicyVersion: current.Version, Payments: payments, CountsOnlyListed: options.countsOnlyListed}
 	s.printContext(review.FormatReconciliation(&list) + "\n")
 	if otherCount > 0 {
@@ -69,6 +76,24 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	}
 	return s.printOutcome(s.sendReconciliation(list), current,
 		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
+}
+
+// checkWalletsExist rejects a mistyped wallet ID, which would leave the real wallet's request ID free for a second signature.
+func (s *session) checkWalletsExist(payments []api.LostPayment) error {
+	exists := make(map[string]bool)
+	for wallet, err := range s.client.ListWallets(s.business, "").All(s.ctx) {
+		if err != nil {
+			return err
+		}
+		exists[wallet.ID] = true
+	}
+	for _, payment := range payments {
+		if !exists[payment.Wallet] {
+			return fmt.Errorf("business %s has no wallet %q, which the line of request ID %q names: "+
+				"correct the ID, create the lost wallet again, or pass --allow-missing-wallets", s.business, payment.Wallet, payment.RequestID)
+		}
+	}
+	return nil
 }
 
 // sendReconciliation sends list in parts of at most api.MaxLostPayments, and returns the result of the last one. It sorts

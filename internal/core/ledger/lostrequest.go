@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
@@ -51,6 +52,22 @@ func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
 	prefix := api.Hash(id)
 	return prefix == getSealID(p) || prefix == r.OwnSealID && prefix != api.Hash{} ||
 		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
+}
+
+// addLine keeps the longest ID and the largest cost of each transaction, so that a later list can correct an amount upward.
+func (r *lostRequest) addLine(line *api.LostPayment) {
+	id, cost := line.TransactionID, record.Cost{Amount: uint64(line.Amount), Fee: line.Fee}
+	switch index := slices.IndexFunc(r.Listed, func(listed record.ListedTransaction) bool { return listed.HasID(id) }); {
+	case index >= 0:
+		known := &r.Listed[index]
+		if known.Cost = known.Max(cost); len(id) > len(known.ID) {
+			known.ID = id
+		}
+	case len(r.Listed) < maxIDsPerLostRequest:
+		r.Listed = append(r.Listed, record.ListedTransaction{ID: id, Cost: cost})
+	default:
+		r.Overflow = r.Overflow.Add(cost)
+	}
 }
 
 // consumeRequestID stores a payment for which record.Payment.IsLost holds. r must have no payment.

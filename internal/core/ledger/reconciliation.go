@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
@@ -111,8 +108,7 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 
 func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
 	r := l.loadLostRequest(b, listed.Wallet, listed.RequestID, listed.Payee)
-	if r.isOwnTransaction(listed.TransactionID) ||
-		slices.ContainsFunc(r.TransactionIDs, func(id api.TransactionID) bool { return bytes.Equal(id, listed.TransactionID) }) {
+	if r.isOwnTransaction(listed.TransactionID) {
 		return
 	}
 	switch {
@@ -123,10 +119,21 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
 	case r.payment.Phase == record.PhaseHeld || r.payment.Phase.IsReserved():
 		//guard:effect I3 TestHeldSealOpensUnlessTheListNamesIt
 		l.endRivalPayment(r)
+	case isDecidedAfterRecovery(r.payment): // The earlier lists were incomplete, so no verdict since them excludes a lost signature.
+		l.setBusinessField(b, record.TagRecoveryIndex, l.meta.Head.Index)
+		//guard:effect I3 TestLaterListMarksWhatWasDecidedAfterTheRecovery
+		l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 	}
-	r.Listed = r.Listed.Add(record.Cost{Amount: uint64(listed.Amount), Fee: listed.Fee})
-	r.TransactionIDs = appendWithinLimit(r.TransactionIDs, listed.TransactionID)
+	r.addLine(listed)
 	l.chargeLostRequest(r)
+}
+
+// isDecidedAfterRecovery reports whether p, which is sealed or final, reads as the only outcome of its request ID.
+func isDecidedAfterRecovery(p *Payment) bool {
+	if p.Record.Status == api.StatusRefused {
+		return !p.IsBeforeRecovery
+	}
+	return !p.Record.HasUnknownOutcome() && p.Record.EvaluationIndex >= p.Business.Fields.GetUint(record.TagRecoveryIndex)
 }
 
 // releaseSeal lets a held seal open, as if this entry had made it.

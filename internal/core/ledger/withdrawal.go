@@ -131,6 +131,9 @@ func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest,
 	if s.withdrawal, s.withdrawalDeadline = l.findGrantedWithdrawal(b, w, request); s.withdrawal != nil {
 		return s, answer{}
 	}
+	if problem := l.checkNoDataLoss(b, request.RequestID); problem != nil {
+		return s, answer{problem: problem}
+	}
 	return s, answer{problem: api.NewProblem(api.ProblemForbidden,
 		"withdrawal %q of wallet %q is not authorized: the admin quorum has not sent it, or a policy has changed or %s have passed since",
 		request.RequestID, w.ID, api.WithdrawalLifetime)}

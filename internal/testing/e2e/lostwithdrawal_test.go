@@ -28,7 +28,10 @@ func TestReconciliationEndsAWithdrawalFromAnEmptyWallet(t *testing.T) {
 	for number := range api.MaxLostPayments { // The withdrawal is then in the list's second part.
 		lost = append(lost, api.LostPayment{Wallet: "absent", RequestID: fmt.Sprint("order-", number), Payee: payee, Amount: 1})
 	}
-	f.reconcileBusinesses(lost...)
+	f.reconcileBusinesses()
+	reconcileArguments := []string{"business", "reconcile", "--yes", f.writeLostPayments(lost)}
+	f.runCommand(1, `has no wallet "absent"`, append(reconcileArguments, "--profile", "test", "--key", keyFile, "--business", business)...)
+	f.runAdminCommand(business, "is reconciled", append(reconcileArguments, "--allow-missing-wallets")...)
 	f.runAdminCommand(business, ",absent,order-1999,failed,", "export")
 
 	expectFailedWithdrawal := func() {

@@ -83,7 +83,7 @@ func (f *fixture) liftStoredFreezes(wallets []storedWallet) {
 		if frozen[0].RecoveryStage == stageUnreconciled {
 			lost = listStoredLosses(frozen)
 		}
-		f.runAdminCommand(business, "", "business", "reconcile", "--yes", f.writeLostPayments(lost))
+		f.runAdminCommand(business, "is reconciled", "business", "reconcile", "--yes", f.writeLostPayments(lost))
 		f.runAdminCommand(business, "is in force", "unfreeze", "--all", "--yes")
 		for _, stored := range frozen {
 			f.expectUnknownOutcome(0, f.payFromStoredWallet(stored, "lost"))

@@ -35,7 +35,11 @@ func (r *Lister) describeLosses(b *state.Business, sequence uint64, event *recor
 	}
 	r.spend(pointReadCost, 0)
 	lost, _ := r.store.LoadLostRequest(state.WalletKey{BusinessNumber: b.Number, ID: payment.Wallet}, payment.RequestID)
-	payment.LostTransactionIDs = slices.DeleteFunc(lost.TransactionIDs, func(id api.TransactionID) bool { return len(id) == 0 })
+	for _, listed := range lost.Listed {
+		if len(listed.ID) > 0 {
+			payment.LostTransactionIDs = append(payment.LostTransactionIDs, listed.ID)
+		}
+	}
 }
 
 // describeChangeEvent is DescribeChange for a change that took effect. It adds LostSince to a recovery's freeze.

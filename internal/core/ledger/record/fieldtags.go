@@ -17,6 +17,7 @@ const (
 	// TagReplacementSteps is the number of steps that an approved payment without an approval deadline still waits for fresh bytes.
 	TagReplacementSteps
 	// TagRecoveryIndex is the log index of a business's latest logformat.Recovery, and TagEventCountAtRecovery its number of events then.
+	// A reconciliation that lists the request ID of a later verdict advances both.
 	TagRecoveryIndex
 	TagEventCountAtRecovery
 	// TagIsReconciled is 1 in a business whose admins have sent a complete list since the latest logformat.FreezeAll.

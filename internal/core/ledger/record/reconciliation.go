@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -51,44 +52,77 @@ func (c Cost) Subtract(other Cost) Cost {
 	return Cost{c.Amount - min(other.Amount, c.Amount), c.Fee - min(other.Fee, c.Fee)}
 }
 
+// Max returns the larger amount and the larger fee.
+func (c Cost) Max(other Cost) Cost { return Cost{max(c.Amount, other.Amount), max(c.Fee, other.Fee)} }
+
 // LostRequest is what recoveries and reconciliations have shown of one request ID's payments in other logs.
 type LostRequest struct {
-	// Open is the cost of the payment that a recovery ended. Dropped and Listed sum those of SealIDs and of TransactionIDs.
-	// The three may describe the same transactions, so only the largest counts.
-	Open, Dropped, Listed Cost
+	// Open is the cost of the payment that a recovery ended, and Dropped sums those of SealIDs. Both may describe the
+	// same transactions as Listed, so only the largest of the three counts.
+	Open, Dropped Cost
 	// Charged is the part of that which the totals have had.
 	Charged Cost
+	// Overflow sums the lines for which Listed had no capacity.
+	Overflow Cost
 	// SealedAt is the time of the uncommitted seal that charged Open, until the next charge.
 	SealedAt int64
 	// OwnSealID is that of a committed seal that this log has charged and then ended.
 	OwnSealID api.Hash
 	SealIDs   []api.Hash
-	// TransactionIDs has an empty element for a line without an ID.
-	TransactionIDs []api.TransactionID
+	Listed    []ListedTransaction
+}
+
+// ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
+type ListedTransaction struct {
+	ID api.TransactionID
+	Cost
+}
+
+// HasID reports whether id equals t.ID, or one of them is a signature and the other the ID of its seal.
+func (t *ListedTransaction) HasID(id api.TransactionID) bool {
+	size := min(len(id), len(t.ID))
+	return bytes.Equal(id[:size], t.ID[:size]) && (size > 0 || len(id) == len(t.ID))
+}
+
+// sumListed counts only the larger of two sums that may describe the same transactions: that of the seals, and that of
+// the IDs which cannot be compared with a seal's, such as a Base transaction's hash.
+func (r *LostRequest) sumListed() Cost {
+	var signatures, seals, others Cost
+	for _, listed := range r.Listed {
+		switch {
+		case len(listed.ID) > len(api.Hash{}):
+			signatures = signatures.Add(listed.Cost)
+		case slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) }):
+			seals = seals.Add(listed.Cost)
+		default:
+			others = others.Add(listed.Cost)
+		}
+	}
+	return signatures.Add(seals.Max(others)).Add(r.Overflow)
 }
 
 // ComputeUncharged returns what the totals lack.
 func (r *LostRequest) ComputeUncharged() Cost {
-	return Cost{max(r.Open.Amount, r.Dropped.Amount, r.Listed.Amount), max(r.Open.Fee, r.Dropped.Fee, r.Listed.Fee)}.Subtract(r.Charged)
+	return r.Open.Max(r.Dropped).Max(r.sumListed()).Subtract(r.Charged)
 }
 
 // Append appends the stored form of r.
 func (r *LostRequest) Append(data []byte) []byte {
-	for _, cost := range [...]Cost{r.Open, r.Dropped, r.Listed, r.Charged} {
+	for _, cost := range [...]Cost{r.Open, r.Dropped, r.Overflow, r.Charged} {
 		data = codec.AppendUvarints(data, cost.Amount, cost.Fee)
 	}
 	data = codec.AppendUvarints(append(data, r.OwnSealID[:]...), uint64(r.SealedAt), uint64(len(r.SealIDs)))
 	for _, id := range r.SealIDs {
 		data = append(data, id[:]...)
 	}
-	for _, id := range r.TransactionIDs {
-		data = codec.AppendBytes(data, id)
+	for _, listed := range r.Listed {
+		data = codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee)
 	}
 	return data
 }
 
 func (r *LostRequest) Read(d *codec.Decoder) {
-	for _, cost := range [...]*Cost{&r.Open, &r.Dropped, &r.Listed, &r.Charged} {
+	for _, cost := range [...]*Cost{&r.Open, &r.Dropped, &r.Overflow, &r.Charged} {
 		*cost = Cost{d.ReadUvarint(), d.ReadUvarint()}
 	}
 	d.ReadFixed(r.OwnSealID[:])
@@ -98,6 +132,6 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 		d.ReadFixed(r.SealIDs[i][:])
 	}
 	for d.Len() > 0 {
-		r.TransactionIDs = append(r.TransactionIDs, slices.Clone(d.ReadAliasedBytes()))
+		r.Listed = append(r.Listed, ListedTransaction{slices.Clone(d.ReadAliasedBytes()), Cost{d.ReadUvarint(), d.ReadUvarint()}})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
-// IsBeforeRecovery reports whether the event at sequence precedes b's latest logformat.Recovery.
+// IsBeforeRecovery reports whether the event at sequence is among b's first record.TagEventCountAtRecovery.
 func (b *Business) IsBeforeRecovery(sequence uint64) bool {
 	return sequence <= b.Fields.GetUint(record.TagEventCountAtRecovery)
 }
