@@ -186,6 +186,21 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/discarded-change:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: getDiscardedChange
+      tags: [businesses]
+      summary: Get the reason why a pending change ended without effect (admins and readers)
+      parameters:
+        - {name: id, in: query, required: true, description: The change's ID or its start., schema: {type: string, pattern: "^[0-9a-fA-F]{1,64}$"}}
+      responses:
+        "200":
+          description: The change, without its content.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DiscardedChange"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/history:
     parameters: [$ref: "#/components/parameters/business"]
     get:
@@ -957,7 +972,7 @@ components:
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         cause:
           $ref: "#/components/schemas/Hash"
-          description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` is then empty.
+          description: The ID of the rotation or closure that this wallet policy follows from. `sent_by` and `required` are then the cause's in the history, and empty in an event.
         lost_since:
           $ref: "#/components/schemas/Time"
           description: On a recovery's freeze. The operators' estimate of when the loss began, or in 1970 if they have none.
@@ -1176,6 +1191,20 @@ components:
       properties:
         intent: {$ref: "#/components/schemas/Intent"}
         transaction: {$ref: "#/components/schemas/Bytes"}
+    DiscardedChange:
+      type: object
+      additionalProperties: false
+      required: [id, kind, reason, time]
+      properties:
+        id: {$ref: "#/components/schemas/Hash"}
+        kind: {type: string}
+        wallet: {type: string}
+        reason:
+          type: string
+          enum: [superseded, expired, freeze, recovery]
+          description: "`freeze` means that an admin repeated the freeze that it would have lifted, and `recovery` that it is a withdrawal which lost data may hold."
+        version: {type: integer, format: int64, description: That of the policy which superseded the change.}
+        time: {type: string, format: date-time}
     CheckResult:
       type: object
       additionalProperties: false
@@ -1218,6 +1247,15 @@ components:
         approval_digest: {$ref: "#/components/schemas/Hash"}
         approvals_required: {type: integer}
         approved_by: {$ref: "#/components/schemas/Keys"}
+        rejected_by: {$ref: "#/components/schemas/Key"}
+        expected_refusal:
+          allOf: [$ref: "#/components/schemas/Reason"]
+          description: Why a freeze, the payees or the limit for one payment would refuse this open payment after its approval.
+        transaction_expired:
+          type: boolean
+          description: >
+            The signed authorization has ended, or a Solana transaction was signed 3 minutes ago or more. It may have
+            executed before. Lists and events omit this.
         decision_ids:
           type: object
           description: For an open payment, outside events. The ID of each current approver's latest decision, by its key.

@@ -93,9 +93,17 @@ type Payment struct {
 	Day            string `json:"day,omitzero"`
 	Signers        []int  `json:"signers,omitempty"`
 	ApprovalDigest Hash   `json:"approval_digest,omitzero"`
+	// IsTransactionExpired says that the chain no longer accepts the signed transaction, which may have executed before.
+	// On Solana it is an estimate from the payment's age. Lists and events never set it.
+	IsTransactionExpired bool `json:"transaction_expired,omitzero"`
 
 	ApprovalsRequired int   `json:"approvals_required,omitzero"`
 	ApprovedBy        []Key `json:"approved_by,omitempty"`
+	// RejectedBy accompanies ReasonApprovalRejected.
+	RejectedBy Key `json:"rejected_by,omitzero"`
+	// ExpectedRefusal is set in StatusPendingApproval and StatusApproved while a freeze, the payees or the limit for one
+	// payment would refuse the agent's next PUT after the approval.
+	ExpectedRefusal *Reason `json:"expected_refusal,omitzero"`
 	// DecisionIDs identifies the latest decision of each current approver that has made one. It is set until the payment
 	// is sealed or refused, except in events. See PreviousDecisionParameter.
 	DecisionIDs map[Key]Hash `json:"decision_ids,omitempty"`

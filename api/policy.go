@@ -116,7 +116,8 @@ type Change struct {
 	Withdrawal     *Withdrawal     `json:"withdrawal,omitzero"`
 	SentBy         []Key           `json:"sent_by"`
 	Required       int             `json:"required"`
-	// Cause is the ID of the rotation or closure that this wallet policy follows from. SentBy is then empty.
+	// Cause is the ID of the rotation or closure that this wallet policy follows from. In the history, SentBy and
+	// Required are then those of the cause. In an event, which follows that of the cause, they are empty.
 	Cause Hash `json:"cause,omitzero"`
 	// IsObsolete marks, in the list of pending changes, a rotation that takes no vote under its wallets' current policies.
 	IsObsolete bool `json:"obsolete,omitzero"`

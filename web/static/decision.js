@@ -4,7 +4,8 @@ import { decidePayment, ProblemError } from "./api.js";
 import {
   clearToast, createElement, createFields, createNotice, createShortCode, createTime, createUntrustedText, describeError, showToast,
 } from "./components.js";
-import { formatChain, formatCode, formatDollars } from "./format.js";
+import { abbreviateText, formatChain, formatCode, formatDollars } from "./format.js";
+import { describeReason } from "./reason.js";
 
 const DECISION_TEXTS = {
   approve: { title: "Approve", confirmation: "Approve payment", hint: "Your key signs exactly this amount, payee and note.", result: "approved it" },
@@ -25,6 +26,14 @@ const isAwaiting = ({ status }) => status === "pending_approval" || status === "
 export function createApproverList(payment, session) {
   const names = (payment.approved_by ?? []).flatMap((key) => [", ", createShortCode(key), key === session.key ? " (you)" : ""]);
   return createElement("span", {}, ...names.slice(1));
+}
+
+/**
+ * @param {Payment} payment
+ * @returns {string} Empty unless the policy in force would refuse payment after its approval.
+ */
+export function describeExpectedRefusal({ expected_refusal: reason }) {
+  return reason ? `${describeReason(reason)} Unless an admin changes that first, an approval leads to a final refusal.` : "";
 }
 
 /**
@@ -77,7 +86,8 @@ export function createDecisionButtons(payment, session, reloadList) {
 function openDecisionDialog(payment, decision, session, reloadList) {
   const { title, confirmation, hint } = DECISION_TEXTS[decision];
   const heading = `${title} ${formatDollars(payment.intent.amount)} ${payment.intent.asset}?`;
-  const message = createElement("div", "message", createElement("p", "muted", hint));
+  const warning = decision === "approve" && describeExpectedRefusal(payment);
+  const message = createElement("div", "message", warning ? createNotice(warning, "warning") : createElement("p", "muted", hint));
   const closeButton = createGuardedButton({ autofocus: true, onclick: () => dialog.close() }, "Cancel");
   const confirmButton = createGuardedButton({ className: decision === "reject" ? "primary bad" : "primary", onclick: sendDecision }, confirmation);
   const { Payee: payee, ...details } = createPaymentFields(payment, session);
@@ -111,13 +121,13 @@ function openDecisionDialog(payment, decision, session, reloadList) {
       showToast(outcome.text);
       return;
     }
-    message.replaceChildren(createNotice(outcome.text, "bad"));
+    message.replaceChildren(createNotice(outcome.text, outcome.tone ?? "bad"));
     confirmButton.hidden = !outcome.canRetry;
     closeButton.focus();
   }
 }
 
-/** @typedef {{ text: string, isSuccess?: boolean, canRetry?: boolean }} Outcome */
+/** @typedef {{ text: string, tone?: string, isSuccess?: boolean, canRetry?: boolean }} Outcome */
 
 /**
  * Reports the status that the cluster returned, which differs from the decision if that came too late.
@@ -130,7 +140,7 @@ function describeOutcome(payment, decision, session) {
   const hasApproved = payment.approved_by?.includes(session.key);
   const isInEffect = {
     approve: hasApproved && !payment.reason,
-    reject: payment.reason?.code === "approval_rejected",
+    reject: payment.rejected_by === session.key,
     retract: !hasApproved && isAwaiting(payment),
   }[decision];
   const status = `${payment.status}${payment.reason ? ` (${payment.reason.code})` : ""}`.replaceAll("_", " ");
@@ -142,7 +152,9 @@ function describeOutcome(payment, decision, session) {
     return { text: `${text} Your decision had no effect. If the signing times out, the payment may wait again, and you can then repeat it.`, canRetry: true };
   }
   if (payment.status === "failed") return { text: `${text} ${FAILURE_HINT}` };
+  if (!isInEffect && payment.rejected_by) return { text: `${text} Approver ${abbreviateText(payment.rejected_by)} had already rejected it.` };
   if (!isInEffect) return { text: `Your decision came too late. ${text}` };
+  if (decision === "approve" && payment.expected_refusal) return { text: `Your approval is recorded. ${describeExpectedRefusal(payment)}`, tone: "warning" };
   if (decision === "retract" && payment.status === "approved") return { text: `${text} It has enough approvals without yours. Reject it to stop it.` };
   return { text: `${text} You ${DECISION_TEXTS[decision].result}.`, isSuccess: true };
 }

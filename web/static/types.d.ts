@@ -27,6 +27,8 @@ export interface Payment {
   reason?: Reason;
   approvals_required?: number;
   approved_by?: string[];
+  rejected_by?: string;
+  expected_refusal?: Reason;
   decision_ids?: Record<string, string>;
   created_at: string;
   decided_at?: string;

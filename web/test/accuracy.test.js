@@ -108,6 +108,43 @@ test("a rejection can be repeated after a quota, and during signing", async () =
   await page.getByText("You rejected it.").waitFor();
 });
 
+test("the second of two approvers who reject a payment learns that it was already rejected", async () => {
+  sendPayment("tiers", "twice", "2", "Rejected twice", EXIT_PENDING);
+  await loadPage("#approvals");
+  await clickCardButton("Rejected twice", "Reject");
+  fixture.run("reject tiers twice --key approver --yes");
+  await clickButton("Reject payment");
+  assert.match(await page.getByText("Payment twice is refused").innerText(), /Approver \S+ had already rejected it\.$/);
+});
+
+test("an approval in a frozen wallet gets a warning, before it is sent and after it", async () => {
+  createWallets("frozen", "5000");
+  for (const requestId of ["first", "second"]) sendPayment("frozen", requestId, "901", "Frozen wallet", EXIT_PENDING);
+  const warning = /The wallet is frozen. .* an approval leads to a final refusal/;
+  await loadPage("#approvals");
+  await clickCardButton("frozen / first", "Approve");
+  fixture.run("freeze frozen");
+  await clickButton("Approve payment");
+  assert.match(await page.getByText(/Your approval is recorded|You approved it/).innerText(), warning);
+  await clickButton("Close");
+  await page.locator("article", { hasText: "frozen / second" }).getByText(warning).waitFor();
+  await saveScreenshot("phone-frozen-card");
+  await clickCardButton("frozen / second", "Approve");
+  assert.match(await page.getByRole("dialog").innerText(), warning);
+  await saveScreenshot("phone-frozen-dialog");
+  for (const requestId of ["first", "second"]) fixture.run(`cancel frozen ${requestId}`);
+});
+
+test("a wallet's history names the admin who rotated its agent", async () => {
+  fixture.run("key generate next-agent");
+  fixture.run("agent rotate agent next-agent --prefix frozen --yes");
+  const { admins: [admin] } = JSON.parse(fixture.run("policy show --json"));
+  await loadPage("#changes?wallet=frozen");
+  const change = page.locator("details", { hasText: "through change" });
+  assert.match(await change.innerText(), /1 of 1 admins/);
+  assert.equal(await change.getByTitle(admin).count(), 1);
+});
+
 test("a failed payment without signers is shown as possibly paid", async () => {
   const payment = JSON.parse(fixture.run("show tiers messages --json"));
   const items = [{ ...payment, status: "failed", reason: { code: "outcome_unknown", message: "the cluster lost data" } }];

@@ -37,7 +37,9 @@ test("the payments and an open diff return by themselves after an outage", async
   }
 });
 
-test("Next is one Tab from the filter, shows that it is loading, and opens the page at its first row", async () => {
+test("Next is one Tab from the filter, shows that it is loading, and opens the page at its first row", async (context) => {
+  const intercepted = new Promise((resolve) => void page.route(/api\/wallets\?cursor=./, resolve));
+  context.after(() => page.unrouteAll());
   await loadPage("#wallets");
   await page.getByText("Page 1").waitFor();
   await page.getByRole("button", { name: "Filter" }).focus();
@@ -45,7 +47,6 @@ test("Next is one Tab from the filter, shows that it is loading, and opens the p
   assert.equal(await getFocusedText(), "Next");
   await page.getByRole("link", { name: "worker-149" }).scrollIntoViewIfNeeded();
   assert.ok(await isInViewport(page.getByRole("button", { name: "Next" })));
-  const intercepted = new Promise((resolve) => void page.route(/api\/wallets\?cursor=./, resolve, { times: 1 }));
   await page.keyboard.press("Enter");
   await page.getByText("Loading…").waitFor();
   await saveScreenshot("loading");

@@ -60,11 +60,43 @@ func formatVotes(keys []api.Key, requiredCount int) string {
 
 func (s *session) findChange(id string) (change *api.Change, isPending bool, err error) {
 	change, err = review.Find(s.ctx, s.client.ListChanges(s.business), "", s.business, id)
-	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.ProblemNotFound {
+	if !isNotFound(err) {
 		return change, true, err
 	}
 	change, err = review.Find(s.ctx, s.client.ListHistory(s.business, ""), "", s.business, id)
-	return change, false, err
+	if !isNotFound(err) {
+		return change, false, err
+	}
+	discarded, readError := s.client.GetDiscardedChange(s.ctx, s.business, id)
+	if readError == nil {
+		err = &exitError{exitConflict, fmt.Errorf("change %s ended without effect at %s: %s",
+			abbreviateID(discarded.ID), display.FormatTime(discarded.Time), describeDiscard(discarded))}
+	} else if !isNotFound(readError) {
+		err = readError
+	}
+	return nil, false, err
+}
+
+func isNotFound(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Code == api.ProblemNotFound
+}
+
+func describeDiscard(change *api.DiscardedChange) string {
+	switch change.Reason {
+	case api.DiscardSuperseded:
+		if change.Wallet == "" {
+			return fmt.Sprintf("it was superseded by version %d of the business's policy", change.Version)
+		}
+		return fmt.Sprintf("it was superseded by version %d of the policy of wallet %q", change.Version, change.Wallet)
+	case api.DiscardExpired:
+		return "it expired before enough admins had signed it"
+	case api.DiscardFreeze:
+		return "an admin repeated the freeze that it would have lifted"
+	case api.DiscardRecovery:
+		return "the cluster may have signed this withdrawal before it lost data, so check the chain"
+	}
+	return fmt.Sprintf("the reason is %.80q", change.Reason)
 }
 
 func (s *session) formatChange(change *api.Change) (string, error) {
@@ -133,7 +165,7 @@ func (s *session) confirmAndSendChange(change *api.Change, options *unfreezeOpti
 func (s *session) describeNextWithdrawalStep(change *api.Change) (string, error) {
 	command := fmt.Sprintf("`cuvane withdraw %s %s` with the same flags", change.Wallet, change.RequestID)
 	payment, err := s.client.GetPayment(s.ctx, s.business, change.Wallet, change.RequestID, 0)
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.ProblemNotFound {
+	if isNotFound(err) {
 		return "The withdrawal is authorized. To send it, an admin repeats " + command + " within 24 hours.", nil
 	} else if err != nil {
 		return "", err

@@ -37,6 +37,9 @@ func formatPayment(payment *api.Payment) string {
 		{"Created", display.FormatTime(payment.CreatedAt)}, {"Expires", display.FormatTime(payment.ExpiresAt)},
 		{"Decided", display.FormatTime(payment.DecidedAt)},
 	}
+	if warning := display.FormatPaymentWarning(payment); warning != "" {
+		fields = append(fields, field{"Warning", warning})
+	}
 	if payment.ApprovalsRequired > 0 {
 		fields = append(fields, field{"Approvals", formatVotes(payment.ApprovedBy, payment.ApprovalsRequired)})
 	}
@@ -143,6 +146,10 @@ func (s *session) decide(wallet, requestID string, options *decisionOptions) err
 		return s.printStatus(payment, &exitError{exitConflict, fmt.Errorf("payment %s is %s, and can no longer be rejected", requestID, payment.Status)})
 	case options.decision == api.DecisionApprove && payment.Status.IsFinal():
 		return s.printStatus(payment, getVerdict(payment))
+	case options.decision == api.DecisionApprove && payment.ExpectedRefusal != nil:
+		s.printMessage("WARNING: %s", display.FormatPaymentWarning(payment))
+	case payment.RejectedBy != api.Key{} && payment.RejectedBy != s.client.PublicKey():
+		s.printMessage("Approver %s had already rejected it.", payment.RejectedBy)
 	}
 	return s.printStatus(payment, nil)
 }

@@ -17,5 +17,5 @@ func (l *Ledger) checkClosure(request *logformat.Request) state.ChangeCheck {
 func (l *Ledger) closeWallet(b *state.Business, w *state.Wallet, changeID api.Hash) {
 	w.IsClosed = true
 	l.storeChange(b, newDerivedChange(b, w.ID, w.Policy.DeriveClosed(), changeID))
-	l.removeProposals(b, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && p.Wallet == w.ID })
+	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && p.Wallet == w.ID })
 }

@@ -65,7 +65,7 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 	}
 	proposalCount := len(b.Proposals)
 	//guard:effect I5 TestRenewedFreezeVoidsPendingVotesToLiftIt
-	l.removeProposals(b, func(p *record.Proposal) bool {
+	l.removeProposals(b, api.DiscardFreeze, func(p *record.Proposal) bool {
 		return p.Kind == kind && p.Wallet == request.Wallet && !p.IsFrozenPolicy
 	})
 	if len(b.Proposals) < proposalCount {

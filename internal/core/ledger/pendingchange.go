@@ -10,15 +10,32 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
+// notDiscarded is the reason for removing a proposal that has taken effect.
+const notDiscarded api.DiscardReason = ""
+
 // removeProposals deletes pending changes of a business. The caller must then save the admin state.
-func (l *Ledger) removeProposals(b *state.Business, matches func(*record.Proposal) bool) {
+func (l *Ledger) removeProposals(b *state.Business, reason api.DiscardReason, matches func(*record.Proposal) bool) {
 	b.Proposals = slices.DeleteFunc(b.Proposals, func(p record.Proposal) bool {
 		if !matches(&p) && !p.IsExpired(l.meta.Head.Time) {
 			return false
 		}
 		l.store.Delete(l.store.MakeProposalKey(b.Number, p.ID))
+		if discarded := p.Discard(reason, l.meta.Head.Time); discarded.Reason != notDiscarded && l.hasRule(rule.DiscardedChanges) {
+			l.storeDiscardedChange(b, discarded)
+		}
 		return true
 	})
+}
+
+func (l *Ledger) storeDiscardedChange(b *state.Business, change *api.DiscardedChange) {
+	switch {
+	case change.Reason != api.DiscardSuperseded:
+	case change.Wallet == "":
+		change.Version = b.Policy.Version
+	default:
+		change.Version = l.store.LoadWallet(b, change.Wallet).Policy.Version
+	}
+	l.store.Set(append(l.store.MakeBusinessKey(state.PrefixDiscardedChange, b.Number), change.ID[:]...), record.AppendDiscardedChange(nil, change))
 }
 
 // voteForChange adds request to the votes for c, and commits c if they make a quorum.
@@ -64,7 +81,7 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 		if problem := checkProposalQuota(b, request.Key, l.classifyUrgency(b, request), now); problem != nil {
 			return answer{problem: problem}
 		}
-		l.removeProposals(b, func(p *record.Proposal) bool { return p.ID == c.ID })
+		l.removeProposals(b, api.DiscardExpired, func(p *record.Proposal) bool { return p.ID == c.ID })
 		index, b.Proposals = len(b.Proposals), append(b.Proposals, summary)
 		l.store.SaveAdminState(b)
 	}

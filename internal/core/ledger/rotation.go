@@ -56,7 +56,7 @@ func (l *Ledger) rotateAgent(b *state.Business, change *api.Change) {
 			isRotated[id], wallets[w] = true, true
 		}
 	}
-	l.removeProposals(b, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && isRotated[p.Wallet] })
+	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool { return p.Kind == api.ChangeWalletPolicy && isRotated[p.Wallet] })
 	//guard:effect I5 TestRotationReplacesTheKeyInOneChange
 	l.updateDeadlines(wallets)
 	l.expireOverduePayments()

@@ -45,12 +45,20 @@ func CheckPayee(business *Business, wallet *Wallet, address, payee api.Address) 
 	return nil
 }
 
+// CheckPaymentLimit returns a refusal if amount exceeds the wallet's limit for one payment.
+func CheckPaymentLimit(wallet *Wallet, amount api.Amount) *Refusal {
+	if limit := wallet.PerPaymentLimit; amount > limit {
+		return &Refusal{Code: api.ReasonPerPaymentLimitExceeded, Limit: uint64(limit), Remaining: uint64(limit)}
+	}
+	return nil
+}
+
 // CheckLimits returns a refusal for the first limit that reserving intent at now would exceed.
 //
 // Every cap counts all open reservations, whenever they were made. A payment may therefore be sealed
 // at any later time, on another day or in another month, without exceeding a cap.
 func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage Usage, now int64) *Refusal {
-	var refusal *Refusal
+	refusal := CheckPaymentLimit(wallet, intent.Amount)
 	checkCap := func(code api.ReasonCode, limit, sealed, reserved api.Amount) {
 		remaining := computeRemainder(limit, sealed, reserved)
 		if refusal == nil && intent.Amount > remaining {
@@ -58,7 +66,6 @@ func CheckLimits(business *Business, wallet *Wallet, intent *api.Intent, usage U
 		}
 	}
 	spending, reserved := usage.Spending, usage.Reservations.Total
-	checkCap(api.ReasonPerPaymentLimitExceeded, wallet.PerPaymentLimit, 0, 0)
 	checkCap(api.ReasonDailyCapExceeded, wallet.DailyCap, spending.GetDayTotal(now), reserved)
 	// Without a cap, the business's total must still fit an Amount.
 	checkCap(api.ReasonBusinessCapExceeded, getOrDefault(business.DailyCap, math.MaxUint64), usage.BusinessTotal, 0)

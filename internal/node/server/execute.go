@@ -134,16 +134,16 @@ func (s *Server) describeOutcome(c *call, outcome *ledger.Outcome) response {
 	return unavailableResponse
 }
 
-// verifyPayment returns the outcome's payment, but never with a signature that the chain would reject.
+// verifyPayment returns the outcome's payment, marked if its transaction has expired, and never with an invalid signature.
 func (s *Server) verifyPayment(c *call, outcome *ledger.Outcome) *api.Payment {
 	if outcome.Verifier == nil {
-		return outcome.Payment
+		return s.markIfExpired(outcome.Payment)
 	}
 	payment, isValid := outcome.Verifier.Verify(outcome.Payment)
 	if !isValid {
 		s.config.Logger.Error("the log records an invalid signature", "business", c.business, "wallet", c.wallet, "request_id", c.requestID)
 	}
-	return payment
+	return s.markIfExpired(payment)
 }
 
 // describeSubmittedPayment omits the transaction, which the caller has just sent.

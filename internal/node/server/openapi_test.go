@@ -115,7 +115,12 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "PUT", businessPath, policy)
 	f.expect(202, admin, "PUT", walletPath+"/policy", newWalletPolicy(3), `"required":2`)
 	f.expect(200, admin, "GET", businessPath+"/changes", nil, `"kind":"wallet_policy"`)
+	competing := newWalletPolicy(3)
+	competing.DailyCap++
+	discardedPath := businessPath + "/discarded-change?id=" + decode[api.Change](f.expect(202, admin, "PUT", walletPath+"/policy", competing)).ID.String()
+	f.expect(404, admin, "GET", discardedPath, nil)
 	f.expect(200, secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(3))
+	f.expect(200, admin, "GET", discardedPath, nil, `"reason":"superseded","version":3`)
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil, `"frozen":true`)
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)
 	decode[api.BusinessFreeze](f.expect(200, f.PlatformKey, "POST", businessPath+"/freeze", nil, `"frozen":true`)) // It rejects any other key.

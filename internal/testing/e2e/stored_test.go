@@ -208,7 +208,9 @@ func (f *fixture) checkStoredWallet(stored storedWallet, newRequestID string) {
 		if actual.Reason != nil && payment.Reason != nil {
 			actual.Reason.Message = payment.Reason.Message // The wording may change.
 		}
-		if !reflect.DeepEqual(actual, payment) {
+		// All signed transactions are years old, and only an EIP-1559 transaction never expires.
+		payment.IsTransactionExpired = payment.Status == api.StatusSigned && (expected.Chain == api.ChainSolana || json.Valid(payment.Transaction))
+		if !reflect.DeepEqual(actual, payment) || err == nil && retried.IsTransactionExpired != payment.IsTransactionExpired {
 			f.Errorf("the payment is %s, expected %s", must(api.Encode(actual)), must(api.Encode(payment)))
 		}
 	}

@@ -130,6 +130,11 @@ export interface Payment {
   approval_digest?: string;
   approvals_required?: number;
   approved_by?: PublicKey[];
+  rejected_by?: PublicKey;
+  /** Why a freeze, the payees or the limit for one payment would refuse this open payment after its approval. */
+  expected_refusal?: Reason;
+  /** The chain no longer accepts the signed transaction, which may have executed before. Lists and events omit it. */
+  transaction_expired?: boolean;
   /** Identifies each approver's latest decision, while the payment is open. */
   decision_ids?: Record<PublicKey, string>;
   /** Only in lists of payments. A log that a recovery dropped may have signed this request ID too. */

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   connect,
@@ -63,6 +64,15 @@ test("every spelling of an intent is the same payment", async () => {
   const first = await wallet.pay("order:1", { ...INTENT, description }, builder);
   const respelled = { description, amount: "01.000", payee: INTENT.payee.toLowerCase(), asset: "USDC" } as const;
   assert.equal((await wallet.pay("order:1", respelled, createAuthorizationBuilder(60))).signature, first.signature);
+});
+
+test("a payment that is repeated after its authorization has ended is marked as expired", async () => {
+  const { wallet } = await createFixture(cluster, "base");
+  const first = await wallet.pay("order-1", INTENT, createAuthorizationBuilder(5));
+  await wallet.pay("order-2", INTENT, builder);
+  await sleep(6000);
+  assert.deepEqual(await wallet.pay("order-1", INTENT, builder), { ...first, transaction_expired: true });
+  assert.equal((await wallet.pay("order-2", INTENT, builder)).transaction_expired, undefined);
 });
 
 test("a refusal names the rule, the limit and the remainder", async () => {

@@ -1,7 +1,7 @@
 /** @import { Payment, ViewContext } from "../types.js" */
 import { fetchResource } from "../api.js";
-import { createBadge, createElement, createFields, createView } from "../components.js";
-import { createDecisionButtons, createPaymentFields } from "../decision.js";
+import { createBadge, createElement, createFields, createNotice, createView } from "../components.js";
+import { createDecisionButtons, createPaymentFields, describeExpectedRefusal } from "../decision.js";
 import { setItemKey } from "../focus.js";
 import { formatDollars } from "../format.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
@@ -24,6 +24,7 @@ export function renderApprovals({ session }) {
 
   /** @type {(payment: Payment) => HTMLElement} */
   const createCard = (payment) => setItemKey(createElement("article", "card padded approval",
+    payment.expected_refusal ? createNotice(describeExpectedRefusal(payment), "warning") : "",
     createElement("div", "figure", formatDollars(payment.intent.amount)),
     createElement("dl", "fields", ...createFields(createPaymentFields(payment, session))),
     createElement("div", "row",

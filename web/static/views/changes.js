@@ -104,5 +104,5 @@ function createChange(change, parameters) {
  */
 function describeSenders(change) {
   if (change.from_platform) return "Platform key";
-  return change.required > 0 ? `${change.sent_by.length} of ${change.required} admins` : "Automatic";
+  return change.required > 0 ? `${change.sent_by.length} of ${change.required} admins` : "Operators, after a recovery";
 }

@@ -33,6 +33,7 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 	if cursor != "" && !seekHistory(lists, cursor, b.LastChange) {
 		return page, newInvalidCursor(cursor)
 	}
+	var cause causeEvent
 	for lists[0].sequence != 0 && !r.isPageFull(len(page.Items), limit) {
 		list := findNewestList(lists)
 		event := r.readEvent(b, list.sequence)
@@ -44,6 +45,15 @@ func (r *Lister) ListHistory(walletID string, kind api.ChangeKind, cursor string
 		}
 		r.restoreContent(b, event)
 		change := r.describeChangeEvent(event)
+		if change.Cause != (api.Hash{}) {
+			if cause.Event == nil || cause.sequence > list.sequence {
+				cause = r.findCause(b, event, list.sequence)
+			}
+			if cause.Event == nil {
+				break
+			}
+			change.SentBy, change.Required = record.ListCallers(cause.Change.Calls), cause.Change.Required
+		}
 		if list.sequence = list.getNext(event.Links); w != nil {
 			change.Wallets = slices.DeleteFunc(change.Wallets, func(created api.NewWallet) bool { return created.ID != walletID })
 		}

@@ -104,9 +104,10 @@ func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 		f.Payee != (api.Address{}) && f.Payee != record.Intent.Payee || q.isTooOld(logTime) || q.isTooNew(logTime) {
 		return
 	}
+	var expectedRefusal *api.Reason
 	if record.Status == api.StatusApproved || record.Status == api.StatusPendingApproval && (f.Status == "" || f.Status == record.Status) {
 		if w := q.readWallet(q.business, record.Wallet); w != nil {
-			record = state.WithCurrentApprovals(record, q.business, w)
+			record, expectedRefusal = state.WithCurrentApprovals(record, q.business, w), state.PredictRefusal(record, q.business, w)
 		}
 	}
 	needsVerification := f.Status == api.StatusFailed && record.Status == api.StatusSigned
@@ -118,6 +119,7 @@ func (q *paymentQuery) addIfMatching(record *record.Payment, logTime int64) {
 			payment, _ = (&state.RecordVerifier{Chain: w.Chain, Address: w.Address}).Verify(payment)
 		}
 		if payment != nil && (!needsVerification || payment.Status == api.StatusFailed) {
+			payment.ExpectedRefusal = expectedRefusal
 			q.page.Items = append(q.page.Items, *payment)
 		}
 	}

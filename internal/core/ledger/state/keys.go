@@ -31,6 +31,7 @@ const (
 	PrefixPendingRefusals  = 'M' // business: PendingRefusals
 	PrefixLastUnverified   = 'N' // business from before entry version 3: its event count at the switch
 	prefixProposal         = 'Q' // business, change ID: Change
+	PrefixDiscardedChange  = 'C' // business, change ID: api.DiscardedChange
 	PrefixExecutedRequest  = 'X' // hash of an executed request other than a payment: nothing
 	PrefixAcknowledgement  = 'V' // the receipt leaf of an admin request that took effect: nothing
 	PrefixRejection        = 'J' // hash of a rejected request, or of an interval of them: rejection

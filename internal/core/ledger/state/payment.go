@@ -101,6 +101,10 @@ func (p *Payment) Describe() *api.Payment {
 	if p.Phase.IsAwaiting() {
 		current := WithCurrentApprovals(r, p.Business, p.Wallet)
 		description.Status, description.ApprovalsRequired, description.ApprovedBy = current.Status, current.ApprovalsRequired, record.ListCallers(current.Approvals)
+		description.ExpectedRefusal = PredictRefusal(r, p.Business, p.Wallet)
+	}
+	if len(r.Veto) > 0 && r.Refusal != nil && r.Refusal.Code == api.ReasonApprovalRejected {
+		description.RejectedBy = r.Veto[0].Key
 	}
 	if p.Phase.IsReserved() {
 		description.DecisionIDs = p.Business.DescribeDecisionIDs(&p.CallOrder)

@@ -109,6 +109,8 @@ const (
 	ReplaceableBytes Rule = 4
 	// Stored records may have codec.Fields, and the metadata always has them.
 	TaggedFields Rule = 4
+	// A pending change that ends without effect leaves its reason in the state.
+	DiscardedChanges Rule = 4
 	// A business policy may have readers.
 	Readers Rule = 4
 	// A payment stores the caps that it took to api.CapWarningPercent.

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+// GetDiscardedChange says why the pending change whose ID starts with idPrefix ended without effect. The error is a
+// not_found problem if there is none.
+func (c *Client) GetDiscardedChange(ctx context.Context, business, idPrefix string) (*api.DiscardedChange, error) {
+	request := c.newCall(http.MethodGet, businessPath+"/discarded-change", business)
+	request.target += "?id=" + url.QueryEscape(idPrefix)
+	return fetch[api.DiscardedChange](ctx, c, request, nil)
+}

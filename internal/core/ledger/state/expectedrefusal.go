@@ -1,0 +1,21 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/policy"
+)
+
+// PredictRefusal returns why the current policies would refuse an awaiting payment, or nil. It leaves out the caps,
+// whose verdict depends on the time of the signing.
+func PredictRefusal(r *record.Payment, b *Business, w *Wallet) *api.Reason {
+	refusal := cmp.Or(
+		policy.CheckFrozen(b.Policy, w.Policy), policy.CheckPayee(b.Policy, w.Policy, w.Address, r.Intent.Payee),
+		policy.CheckPaymentLimit(w.Policy, r.Intent.Amount))
+	if refusal == nil || r.Withdrawal != nil {
+		return nil
+	}
+	return refusal.Describe(w.Chain, nil, w.MakeTransfer(&r.Intent))
+}

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+)
+
+// maxBlockhashLifetime is the 150 blocks for which Solana accepts a blockhash, at a third of their usual rate.
+const maxBlockhashLifetime = 3 * time.Minute
+
+// markIfExpired returns payment, or a copy with IsTransactionExpired.
+func (s *Server) markIfExpired(payment *api.Payment) *api.Payment {
+	now, _ := s.config.Backend.GetClusterTime()
+	if !isTransactionExpired(payment, time.UnixMilli(now)) {
+		return payment
+	}
+	marked := *payment
+	marked.IsTransactionExpired = true
+	return &marked
+}
+
+func isTransactionExpired(payment *api.Payment, now time.Time) bool {
+	age := now.Sub(payment.DecidedAt)
+	switch {
+	case payment.Status != api.StatusSigned || age < time.Second: // A first answer does not parse its transaction again.
+		return false
+	case payment.Intent.Payee.Chain == api.ChainSolana:
+		return age >= maxBlockhashLifetime
+	}
+	terms, err := evm.DecodeReplayTerms(payment.Transaction)
+	return err == nil && terms.Authorization != nil && uint64(now.Unix()) >= terms.Authorization.ValidBefore
+}
