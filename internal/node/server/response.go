@@ -121,7 +121,8 @@ func (s *Server) newErrorResponse(c *call, err error) response {
 func appendSignedPayment(body []byte, p *api.Payment) ([]byte, bool) {
 	isSealed := p.Signature != nil && p.Day != "" && len(p.Signers) > 0 && p.ApprovalDigest != api.Hash{} && !p.DecidedAt.IsZero()
 	if !isSealed || p.Withdrawal != nil || p.Transaction != nil || p.IsTransactionExpired || p.RejectedBy != (api.Key{}) || p.ExpectedRefusal != nil ||
-		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy)+len(p.DecisionIDs) > 0 || p.MayHaveOtherSignature || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
+		p.Reason != nil || p.ApprovalsRequired != 0 || len(p.ApprovedBy)+len(p.LostTransactionIDs)+len(p.DecisionIDs) > 0 ||
+		p.MayHaveOtherSignature || p.IsBeforeRecovery || p.LatestTimestamp != 0 || !p.ExpiresAt.IsZero() {
 		return body, false
 	}
 	body = appendString(body, `{"request_id":`, p.RequestID)
