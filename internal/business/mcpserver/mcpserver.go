@@ -111,11 +111,12 @@ func (w *Wallet) pay(ctx context.Context, input payInput) (any, error) {
 	if err != nil {
 		return nil, addNextStep(err)
 	}
-	output := paymentOutput{payment, nextSteps[payment.Status]}
+	output := describePayment(payment)
 	switch {
 	case payment.Status != api.StatusSigned:
 	case w.Relay != nil:
 		return w.deliverPayment(ctx, payment)
+	case w.Submit == nil && payment.IsTransactionExpired:
 	case w.Submit == nil:
 		output.NextStep += " It was not submitted: pass its transaction and signature to the program that submits it."
 	default:
@@ -123,9 +124,19 @@ func (w *Wallet) pay(ctx context.Context, input payInput) (any, error) {
 			return nil, fmt.Errorf("payment %q is signed, and this submission failed: %w. It may have executed or may still execute: "+
 				"repeat pay with the same arguments, never with a new request_id. After three failures, ask a person to run `cuvane settlement`", input.RequestID, err)
 		}
-		output.NextStep += " It was submitted to the chain."
+		output.NextStep = nextSteps[api.StatusSigned] + " It was submitted to the chain."
 	}
 	return output, nil
+}
+
+func describePayment(payment *api.Payment) paymentOutput {
+	if payment.IsTransactionExpired {
+		return paymentOutput{payment, "The signed transaction has expired, and may have executed before that. Do not pay again; ask a person to run `cuvane settlement`."}
+	}
+	if payment.ExpectedRefusal != nil {
+		return paymentOutput{payment, display.FormatPaymentWarning(payment) + " Report that, and repeat pay only when get_payment shows no expected_refusal."}
+	}
+	return paymentOutput{payment, nextSteps[payment.Status]}
 }
 
 func addNextStep(err error) error {
@@ -158,7 +169,7 @@ func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, er
 	if err != nil {
 		return nil, err
 	}
-	output := paymentOutput{payment, nextSteps[payment.Status]}
+	output := describePayment(payment)
 	if payment.Status == api.StatusSigned && (w.Relay != nil || w.Submit != nil) {
 		output.NextStep += " Unless pay has said that it was submitted or has settled, repeat pay with the same arguments."
 	}

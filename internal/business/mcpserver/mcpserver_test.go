@@ -9,6 +9,7 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 )
 
@@ -46,6 +47,18 @@ func TestRemovedAgentIsNotToldToRepeatPay(t *testing.T) {
 	} {
 		if message := addNextStep(fmt.Errorf("pay: %w", err)).Error(); !strings.Contains(message, expected) {
 			t.Errorf("message = %q, expected %q in it", message, expected)
+		}
+	}
+}
+
+func TestNextStepHeedsAnExpiryAndAnExpectedRefusal(t *testing.T) {
+	for expected, payment := range map[string]*api.Payment{
+		"the payee is paid once":     {Status: api.StatusSigned},
+		"has expired":                {Status: api.StatusSigned, IsTransactionExpired: true},
+		"while the wallet is frozen": {Status: api.StatusApproved, ExpectedRefusal: &api.Reason{Message: "the wallet is frozen"}},
+	} {
+		if nextStep := describePayment(payment).NextStep; !strings.Contains(nextStep, expected) {
+			t.Errorf("next_step = %q, expected %q in it", nextStep, expected)
 		}
 	}
 }
