@@ -5,6 +5,7 @@ package statedb
 
 import (
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,6 +54,8 @@ type Engine struct {
 	batchPool       batchPool
 	// committedSize counts the bytes of all batches.
 	committedSize atomic.Uint64
+	// backgroundFlushMutex runs the flushes that nobody waits for one at a time, because their syncs delay the log's.
+	backgroundFlushMutex sync.Mutex
 }
 
 // NewEngine returns an engine that the caller closes after its states.

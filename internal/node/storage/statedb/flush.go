@@ -23,12 +23,14 @@ const (
 	flushCheckInterval = time.Second
 )
 
+// drawFlushDelay is random, so that the shards which one burst made flush together do not stay in phase.
+func drawFlushDelay() time.Duration { return flushInterval/2 + rand.N(flushInterval/2) }
+
 func (s *State) startFlusher() {
 	checkedSize := s.engine.committedSize.Load()
 	go func() {
 		var unflushedSize uint64
-		// The first interval is random, so that the shards do not all flush at once.
-		periodicFlushes, checks := time.NewTimer(flushInterval/2+rand.N(flushInterval/2)), time.Tick(flushCheckInterval)
+		periodicFlushes, checks := time.NewTimer(drawFlushDelay()), time.Tick(flushCheckInterval)
 		for {
 			select {
 			case <-s.lifetime.Done():
@@ -42,8 +44,10 @@ func (s *State) startFlusher() {
 				}
 			}
 			unflushedSize = 0
-			periodicFlushes.Reset(flushInterval)
+			periodicFlushes.Reset(drawFlushDelay())
+			s.engine.backgroundFlushMutex.Lock()
 			_ = s.Flush() // an error fails the store
+			s.engine.backgroundFlushMutex.Unlock()
 		}
 	}()
 }
