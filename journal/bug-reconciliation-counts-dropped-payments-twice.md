@@ -18,6 +18,8 @@ them are summed separately, and the larger sum counts. The stored cost also lets
 | Merge the files in the CLI | They can arrive in different lists. |
 
 **Limit.** On Base, a seal that the plan lacks looks like a transaction's hash. It counts beside a line that has no signature.
+The file of the fourth release has no seals, so its lines count beside those with an ID: about 130 payments counted twice in one run.
+The upgrade steps therefore finish a recovery with the release that began it.
 
 ## Three more findings of that test
 
