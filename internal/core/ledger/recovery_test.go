@@ -313,3 +313,21 @@ func TestVotesForALostWithdrawalEndWithTheFreeze(t *testing.T) {
 	f.expect(f.call(admin2, "PUT", "", f.unfreezeBusiness().Pending.BusinessPolicy), "ok")
 	f.expect(f.call(admin2, "PUT", withdrawalPath, testWithdrawal), "pending")
 }
+
+func BenchmarkLargestRecovery(b *testing.B) {
+	var recovery logformat.Recovery
+	for _, requestID := range listIDs("dropped", 50_000) {
+		recovery.DroppedSeals = append(recovery.DroppedSeals, newDroppedSeal(requestID, 1))
+	}
+	for b.Loop() {
+		f := newFixture(b)
+		f.mirror = nil
+		start := time.Now()
+		f.recoverShard(recovery)
+		b.ReportMetric(float64(time.Since(start).Milliseconds()), "recovery-ms")
+		f.check(f.Flush())
+		start = time.Now()
+		f.expect(f.reconcile(), "ok")
+		b.ReportMetric(float64(time.Since(start).Milliseconds()), "reconciliation-ms")
+	}
+}
