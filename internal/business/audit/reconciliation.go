@@ -38,9 +38,10 @@ func (h *policyHistory) checkNotConsumed(sealed *record.Payment) error {
 	return nil
 }
 
-// checkLostPayment checks a record for which record.Payment.IsLost holds. That of a dropped log's seal is in no list.
+// checkLostPayment checks a record for which record.Payment.IsLost holds. That of a dropped log's seal is in no list,
+// and follows the first policy if that log alone had the business.
 func (v *verifier) checkLostPayment(lost *record.Payment) (*api.Payment, error) {
-	if business := v.policies.business.getCurrent(); business == nil || !business.Frozen || lost.Signers != 0 || len(lost.Signature) > 0 {
+	if business := v.policies.business.getCurrent(); business == nil || !business.Frozen && business.Version > 1 || lost.Signers != 0 || len(lost.Signature) > 0 {
 		return nil, fmt.Errorf("payment %.160q of wallet %.160q is recorded as lost, but it is sealed, or its business was not frozen", lost.RequestID, lost.Wallet)
 	}
 	v.policies.markConsumed(requestName{lost.Wallet, lost.RequestID})

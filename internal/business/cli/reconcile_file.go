@@ -5,15 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
 )
 
 // maxLostPaymentsFileSize allows for about a million payments.
@@ -39,7 +37,7 @@ type droppedPaymentLine struct {
 // readLostPayments returns the payments of business in the files at paths, and the number of lines of other businesses.
 func readLostPayments(business string, paths []string) (payments []api.LostPayment, otherCount int, _ error) {
 	for _, path := range paths {
-		text, err := readDecodedFile(path)
+		text, err := policyfile.ReadTextWithLimit(path, maxLostPaymentsFileSize)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -50,19 +48,6 @@ func readLostPayments(business string, paths []string) (payments []api.LostPayme
 		payments, otherCount = append(payments, parsed...), otherCount+skippedCount
 	}
 	return payments, otherCount, nil
-}
-
-func readDecodedFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxLostPaymentsFileSize+1))
-	if len(text) > maxLostPaymentsFileSize {
-		return nil, fmt.Errorf("%s has more than %d bytes", path, maxLostPaymentsFileSize)
-	}
-	return text, err
 }
 
 // parseLostPayments reads a sequence of JSON objects, or of arrays of them.

@@ -25,7 +25,7 @@ func TestLostPaymentsAreReadInEachLayout(t *testing.T) {
 func TestInvalidLostPaymentNamesItsLine(t *testing.T) {
 	for line, expected := range map[string]string{
 		strings.Replace(lostPaymentLine, `"12.5"`, `12.5`, 1):                   "line 3: amount: expected a string",
-		strings.Replace(lostPaymentLine, `"amount"`, `"total"`, 1):            `line 3: unknown key "total"`,
+		strings.Replace(lostPaymentLine, `"amount"`, `"total"`, 1):              `line 3: unknown key "total"`,
 		strings.Replace(lostPaymentLine, `"order"`, `"an order"`, 1):            "line 3: request_id",
 		strings.Replace(lostPaymentLine, `}`, `, "transaction_id": "0x12"}`, 1): "line 3: transaction_id",
 		"w,order,12.5":        "line 3: expected a JSON object",

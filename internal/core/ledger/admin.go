@@ -93,6 +93,8 @@ func (l *Ledger) createBusiness(request *logformat.Request) *state.Business {
 	c := newChange(request)
 	c.Required, c.Calls = 1, []logformat.SignedCall{request.GetSignedCall()}
 	l.commitChange(b, c)
+	//guard:effect I3 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
+	l.consumeSealsOfLostBusiness(b)
 	return b
 }
 

@@ -240,7 +240,7 @@ func (l *Ledger) reportPayment(p *Payment) {
 func (l *Ledger) refusePayment(p *Payment, refusal *policy.Refusal) {
 	r := &p.Record
 	r.Status, r.Refusal, r.ExpiresAt, r.DecidedAt = api.StatusRefused, refusal, 0, l.meta.Head.Time
-	//guard:reject I3 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+	//guard:reject I3 TestBusinessThatVersion3LeftFrozenIsReconciled
 	if l.mayHaveLostPayments(p.Business) {
 		l.markOutcomeUnknown(p)
 		l.chargeUnknownOutcome(p)

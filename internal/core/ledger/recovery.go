@@ -17,6 +17,9 @@ import (
 // It has no stamp, so it charges nothing: each request ID that another log may have signed is doubtful until the admins'
 // reconciliation. journal/reconciliation-list.md has the design.
 
+// unchargedFields are those of a dropped seal's payment.
+var unchargedFields = codec.Fields("").WithUint(record.TagIsChargedLater, 1)
+
 // mayHaveLostPayments reports whether b has been frozen ever since a recovery. Any of its unused request IDs may then have
 // a signature that only a lost log held.
 func (l *Ledger) mayHaveLostPayments(b *state.Business) bool {
@@ -145,6 +148,8 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 		//guard:effect I3 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
 		l.applyDroppedSeal(&recovery.DroppedSeals[i])
 	}
+	//guard:effect I3 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
+	l.saveSealsOfLostBusinesses(recovery.DroppedSeals)
 }
 
 func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
@@ -157,7 +162,7 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 		return
 	}
 	if r.payment == nil {
-		l.consumeRequestID(r, seal.Amount, codec.Fields("").WithUint(record.TagIsChargedLater, 1))
+		l.consumeRequestID(r, seal.Amount, unchargedFields)
 	} else if r.payment.Phase != record.PhaseFinal {
 		//guard:effect I3 TestSealOfARequestIDThatADroppedLogSealedIsNeverOpened
 		l.endRivalPayment(r)

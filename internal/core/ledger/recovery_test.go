@@ -244,15 +244,26 @@ func TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend(t *testing.T) {
 }
 
 func TestAdminsCanWaiveTheAmountOfAnInventedSeal(t *testing.T) {
-	f, missingBusiness := newFixture(t), newDroppedSeal("other", 1)
-	missingBusiness.Business = "missing"
-	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{missingBusiness, newDroppedSeal("invented", math.MaxUint64), newDroppedSeal("paid", 7)}})
+	f := newFixture(t)
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("invented", math.MaxUint64), newDroppedSeal("paid", 7)}})
 	list := f.newReconciliation(newLostPayment("paid", 7))
 	list.CountsOnlyListed = true
 	f.expect(f.call(admin1, "POST", "/reconciliations", list), "ok")
 	f.expect(f.unfreezeBusiness(), "ok")
 	f.expectBudget(7, 0)
 	f.expectUnknownOutcome(f.reserve("invented", 1))
+}
+
+func TestDroppedSealOfALostBusinessIsConsumedAtItsCreation(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("first", 1), newDroppedSeal("both", 1)}})
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("both", 1)}})
+	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+	f.createWallets(newWalletPolicy(), "w")
+	f.expectUnknownOutcome(f.reserve("first", 1))
+	f.expectUnknownOutcome(f.reserve("both", 1))
+	expectEqual(t, "payments", len(must(f.openLister(admin1.key).ListPayments(api.PaymentFilter{}, "", 10)).Items), 2)
+	f.expect(f.reserve("new", 1), "signing")
 }
 
 func TestHeldSealOpensUnlessTheListNamesIt(t *testing.T) {

@@ -43,13 +43,22 @@ type DroppedSeal struct {
 	Fee    uint64     `json:"fee,omitempty"`
 }
 
-func (s *DroppedSeal) append(data []byte) []byte {
+// Append appends the encoding of s.
+func (s *DroppedSeal) Append(data []byte) []byte {
 	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(data, s.ID[:]...), s.Business), s.Wallet), s.RequestID)
 	return codec.AppendUvarints(codec.AppendAddress(data, s.Payee), uint64(s.Amount), s.Fee)
 }
 
+// ReadDroppedSeal inverts DroppedSeal.Append.
+func ReadDroppedSeal(d *codec.Decoder) (s DroppedSeal) {
+	d.ReadFixed(s.ID[:])
+	s.Business, s.Wallet, s.RequestID = d.ReadString(), d.ReadString(), d.ReadString()
+	s.Payee, s.Amount, s.Fee = d.ReadAddress(), api.Amount(d.ReadUvarint()), d.ReadUvarint()
+	return s
+}
+
 // Measure returns the number of bytes that s takes in an entry.
-func (s *DroppedSeal) Measure() int { return len(s.append(nil)) }
+func (s *DroppedSeal) Measure() int { return len(s.Append(nil)) }
 
 // AppendStatement appends the bytes that each of r.Signatures signs.
 func (r *Recovery) AppendStatement(statement []byte, clusterID cluster.ID, shard cluster.Shard) []byte {
@@ -64,7 +73,7 @@ func (r *Recovery) appendSignedFields(data []byte) []byte {
 	}
 	data = codec.AppendUvarints(data, uint64(len(r.DroppedSeals)))
 	for i := range r.DroppedSeals {
-		data = r.DroppedSeals[i].append(data)
+		data = r.DroppedSeals[i].Append(data)
 	}
 	return data
 }
@@ -86,10 +95,7 @@ func readRecovery(d *codec.Decoder) *Recovery {
 	}
 	r.DroppedSeals = make([]DroppedSeal, d.ReadCount(len(api.Hash{})))
 	for i := range r.DroppedSeals {
-		s := &r.DroppedSeals[i]
-		d.ReadFixed(s.ID[:])
-		s.Business, s.Wallet, s.RequestID = d.ReadString(), d.ReadString(), d.ReadString()
-		s.Payee, s.Amount, s.Fee = d.ReadAddress(), api.Amount(d.ReadUvarint()), d.ReadUvarint()
+		r.DroppedSeals[i] = ReadDroppedSeal(d)
 	}
 	for i := range r.Signatures {
 		d.ReadFixed(r.Signatures[i][:])

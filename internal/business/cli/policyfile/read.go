@@ -107,16 +107,19 @@ func parseDocument(text []byte) (root *yaml.Node, err error) {
 
 // ReadText returns the file at path as UTF-8, without Markdown code fences. A byte-order mark
 // selects UTF-16. The file may have at most api.MaxBodySize bytes.
-func ReadText(path string) ([]byte, error) {
+func ReadText(path string) ([]byte, error) { return ReadTextWithLimit(path, api.MaxBodySize) }
+
+// ReadTextWithLimit is ReadText for a file of at most maxSize bytes.
+func ReadTextWithLimit(path string, maxSize int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	decoded := transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
-	text, err := io.ReadAll(io.LimitReader(decoded, api.MaxBodySize+1))
-	if len(text) > api.MaxBodySize {
-		return nil, fmt.Errorf("%s has more than %d bytes", path, api.MaxBodySize)
+	text, err := io.ReadAll(io.LimitReader(decoded, int64(maxSize)+1))
+	if len(text) > maxSize {
+		return nil, fmt.Errorf("%s has more than %d bytes", path, maxSize)
 	}
 	return codeFence.ReplaceAll(text, nil), err
 }

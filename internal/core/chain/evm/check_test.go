@@ -279,3 +279,13 @@ func BenchmarkCheck(b *testing.B) {
 		})
 	}
 }
+
+func TestTransactionIDIsGoEthereumsHash(t *testing.T) {
+	signature := make([]byte, evm.SignatureSize)
+	if actual, expected := base.DeriveTransactionID(standardCall, signature), must(decodeWithGeth(standardCall)).Hash(); !bytes.Equal(actual, expected[:]) {
+		t.Errorf("DeriveTransactionID = %s, expected %s", actual, expected)
+	}
+	if id := base.DeriveTransactionID([]byte(standardAuthorization), signature); id != nil {
+		t.Errorf("an authorization has transaction ID %s, expected none", id)
+	}
+}
