@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -238,11 +239,14 @@ func TestConnectIgnoresDescribedURLWithPath(t *testing.T) {
 
 func TestDescriptionSizeIsBounded(t *testing.T) {
 	f := newFixture(t)
-	f.intercept(func(_ int, _ *http.Request, forward func() reply) reply {
-		answer := forward()
-		answer.body += strings.Repeat(" ", 4<<20)
-		return answer
-	})
+	// The fixture's proxies would scan the whole body before they send its first byte, which can outlast an attempt.
+	node := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "{}"+strings.Repeat(" ", 4<<20))
+	}))
+	defer node.Close()
+	f.config.URLs = []string{node.URL}
+	f.config.RootCAs = x509.NewCertPool()
+	f.config.RootCAs.AddCert(node.Certificate())
 	if _, err := client.Connect(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "too large") {
 		t.Errorf("Connect = %v, expected an error for the response's size", err)
 	}
