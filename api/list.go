@@ -9,6 +9,8 @@ type Page[T any] struct {
 	NextCursor string `json:"next_cursor,omitzero"`
 	// LastSequence is set only in a page of events. No existing event has a higher Sequence, and every later one does.
 	LastSequence uint64 `json:"last_sequence,omitzero"`
+	// SequenceOffset is what recoveries have added to the Sequence of every event of the page.
+	SequenceOffset uint64 `json:"sequence_offset,omitzero"`
 }
 
 // PaymentFilter selects payments. A zero field selects all.

@@ -251,6 +251,7 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   next_cursor: {type: string, pattern: "^[0-9]+$"}
                   last_sequence: {type: integer, format: int64, description: "No existing event has a higher sequence number, and every later one does."}
+                  sequence_offset: {type: integer, format: int64, description: "What recoveries have added to every sequence number. It is absent before the first."}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}

@@ -12,7 +12,13 @@ An approver learned of a waiting payment only by looking. The platform needs one
 | One cursor for each endpoint, with messages in strict order | Not built. One message that a receiver rejects blocks all later ones, and a 50 ms endpoint takes 20 messages a second while an agent at its cap causes 300. |
 | **One cursor for each endpoint, with 64 deliveries in any order** | Chosen. The cluster keeps every event, so it is the queue. The stored cursor is that of the oldest undelivered message. Messages repeat after a crash, and 64 rejected ones stop their endpoint. |
 
-IDs hash the event's content and log time, not its sequence number, because a recovery renumbers all events.
+## IDs
+
+| Hashed | Verdict |
+| --- | --- |
+| The sequence number | A recovery renumbers all events, so receivers would handle a day of messages twice. |
+| The content and the log time | Tried. With approvals and retractions sent back to back, 4 of 256 IDs on real processes covered two events of one log entry. Log time also stands still after the clocks step back. And a signature that a recovery records again has a new time. |
+| **For a final payment its request ID and `decided_at`; otherwise the log time and the sequence number without the recoveries' offset** | Chosen. Pages of events give that offset. |
 
 ## Finding a cap at 80%
 

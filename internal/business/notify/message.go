@@ -40,8 +40,8 @@ type Message struct {
 	Timestamp time.Time   `json:"timestamp"`
 	Data      Data        `json:"data"`
 
-	// subject distinguishes the messages that have one business, wallet, type and time.
-	subject string
+	// eventID is a result of identifyEvent.
+	eventID string
 }
 
 // Data is what a Message reports. It has no transaction and no signature, with which its receiver could move
@@ -63,18 +63,30 @@ type PolicySummary struct {
 	IsFrozen bool   `json:"frozen"`
 }
 
-// computeID returns the header webhook-id. It does not depend on the sequence number, which a recovery changes.
+// computeID returns the header webhook-id.
 func (m *Message) computeID() string {
-	d := &m.Data
-	identity := fmt.Sprintln("cuvane-webhook-v1", d.ClusterID, d.Business, d.Wallet, m.Type, m.Timestamp.UnixMilli(), m.subject)
+	identity := fmt.Sprintln("cuvane-webhook-v1", m.Data.ClusterID, m.Data.Business, m.Type, m.eventID)
+	if m.Data.Cap != nil {
+		identity += string(m.Data.Cap.Name)
+	}
 	return fmt.Sprintf("msg_%.16x", sha256.Sum256([]byte(identity)))
 }
 
-// listMessages returns the webhooks of one event.
-func listMessages(clusterID api.Hash, business string, event *api.Event) (messages []Message) {
+// identifyEvent returns a text that no other event of the business has, and that no recovery changes.
+func identifyEvent(event *api.Event, sequenceOffset uint64) string {
+	// A recovery can record a sealed payment again, at another index and time.
+	if p := event.Payment; p != nil && !p.DecidedAt.IsZero() {
+		return fmt.Sprintln(p.Wallet, p.RequestID, p.DecidedAt.UnixMilli())
+	}
+	// Equal events can share a millisecond, and a new event can have a lost one's index.
+	return fmt.Sprintln(event.Sequence-sequenceOffset, event.Time.UnixMilli())
+}
+
+// listMessages returns the webhooks of one event. sequenceOffset is that of its page.
+func listMessages(clusterID api.Hash, business string, event *api.Event, sequenceOffset uint64) (messages []Message) {
 	data := Data{ClusterID: clusterID, Business: business, Sequence: event.Sequence}
-	addMessage := func(messageType MessageType, subject ...any) {
-		messages = append(messages, Message{messageType, event.Time, data, fmt.Sprintln(subject...)})
+	addMessage := func(messageType MessageType) {
+		messages = append(messages, Message{messageType, event.Time, data, identifyEvent(event, sequenceOffset)})
 	}
 	switch {
 	case event.Payment != nil:
@@ -82,15 +94,15 @@ func listMessages(clusterID api.Hash, business string, event *api.Event) (messag
 		payment.Transaction, payment.Signature = nil, nil
 		data.Wallet, data.Payment = payment.Wallet, &payment
 		if messageType, isReported := typesByStatus[payment.Status]; isReported {
-			addMessage(messageType, payment.RequestID)
+			addMessage(messageType)
 		}
 		for _, warning := range event.CapWarnings {
 			data.Cap = &warning
-			addMessage(TypeCapWarning, payment.RequestID, warning.Name)
+			addMessage(TypeCapWarning)
 		}
 	case event.PendingChange != nil:
 		data.Wallet, data.Change = event.PendingChange.Wallet, event.PendingChange
-		addMessage(TypeChangePending, data.Change.ID, len(data.Change.SentBy))
+		addMessage(TypeChangePending)
 	case event.Change != nil:
 		change, freezeType := event.Change, TypeBusinessFrozen
 		data.Wallet, data.Change = change.Wallet, summarizeChange(change)
@@ -99,11 +111,11 @@ func listMessages(clusterID api.Hash, business string, event *api.Event) (messag
 		} else if policy := change.BusinessPolicy; policy != nil {
 			data.Policy = &PolicySummary{policy.Version, policy.Frozen}
 		} else {
-			addMessage(TypeChangeApplied, change.ID)
+			addMessage(TypeChangeApplied)
 			break
 		}
-		if addMessage(TypePolicyChanged, change.ID); data.Policy.IsFrozen {
-			addMessage(freezeType, change.ID)
+		if addMessage(TypePolicyChanged); data.Policy.IsFrozen {
+			addMessage(freezeType)
 		}
 	}
 	return messages

@@ -42,7 +42,11 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // fakeSource gives every business eventCount refusals, whose sequence numbers follow offset.
-type fakeSource struct{ eventCount, offset uint64 }
+type fakeSource struct {
+	eventCount, offset uint64
+	// editEvent, unless nil, changes each event.
+	editEvent func(*api.Event)
+}
 
 var eventTime = time.Now().UTC().Truncate(time.Millisecond)
 
@@ -50,11 +54,15 @@ func (s fakeSource) GetAlertPage(_ context.Context, _ string, cursor api.EventCu
 	if cursor.After != 0 && cursor.After < s.offset {
 		return nil, 0, api.NewProblem(api.ProblemVersionConflict, "renumbered")
 	}
-	page := &api.Page[api.Event]{LastSequence: s.offset + s.eventCount}
+	page := &api.Page[api.Event]{LastSequence: s.offset + s.eventCount, SequenceOffset: s.offset}
 	for sequence := max(cursor.After, s.offset) + 1; sequence <= page.LastSequence && !cursor.Since.After(eventTime); sequence++ {
-		payment := &api.Payment{Wallet: "w", RequestID: fmt.Sprint(sequence - s.offset), Status: api.StatusRefused}
+		payment := &api.Payment{Wallet: "w", RequestID: fmt.Sprint(sequence - s.offset), Status: api.StatusRefused, DecidedAt: eventTime}
 		payment.Intent.Payee.Chain = api.ChainSolana
-		page.Items = append(page.Items, api.Event{Sequence: sequence, Time: eventTime, Payment: payment})
+		event := api.Event{Sequence: sequence, Time: eventTime, Payment: payment}
+		if s.editEvent != nil {
+			s.editEvent(&event)
+		}
+		page.Items = append(page.Items, event)
 	}
 	return page, page.LastSequence, nil
 }
@@ -157,15 +165,30 @@ func TestHungEndpointDelaysNoOther(t *testing.T) {
 }
 
 func TestRecoveryRepeatsMessagesUnderTheirIDs(t *testing.T) {
-	r := startReceiver(t, acceptAll)
-	settings := writeConfig(t, formatEndpoint("acme", r.URL))
-	for _, source := range []fakeSource{{eventCount: 5}, {eventCount: 8, offset: 1000}} {
-		stop := startService(t, settings, source)
-		waitUntil(t, "the cursor is at the end", func() bool { return readSavedSequence(settings, "acme") == source.offset+source.eventCount })
-		stop()
-	}
-	if r.distinctCount.Load() != 8 || r.acceptedCount.Load() != 13 {
-		t.Errorf("got %d messages with %d IDs, expected 13 with 8", r.acceptedCount.Load(), r.distinctCount.Load())
+	for name, editEvent := range map[string]func(*api.Event){
+		"refusals": nil,
+		"one payment waits repeatedly in one millisecond": func(event *api.Event) {
+			event.Payment.RequestID, event.Payment.Status, event.Payment.DecidedAt = "order", api.StatusPendingApproval, time.Time{}
+		},
+		"one vote recurs in one millisecond": func(event *api.Event) { event.Payment, event.PendingChange = nil, new(api.Change) },
+		"signatures are recorded again after the recovery": func(event *api.Event) {
+			event.Time = event.Time.Add(time.Duration(event.Sequence) * time.Millisecond)
+			event.Payment.Status, event.CapWarnings = api.StatusSigned, []api.CapWarning{{Name: api.CapDaily}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startReceiver(t, acceptAll)
+			settings := writeConfig(t, formatEndpoint("acme", r.URL))
+			for _, source := range []fakeSource{{eventCount: 5, editEvent: editEvent}, {eventCount: 8, offset: 1000, editEvent: editEvent}} {
+				stop := startService(t, settings, source)
+				waitUntil(t, "the cursor is at the end", func() bool { return readSavedSequence(settings, "acme") == source.offset+source.eventCount })
+				stop()
+			}
+			if r.distinctCount.Load() != 8 || r.acceptedCount.Load() != 13 {
+				t.Errorf("got %d messages with %d IDs, expected 13 with 8", r.acceptedCount.Load(), r.distinctCount.Load())
+			}
+		})
 	}
 }
 
@@ -194,7 +217,7 @@ func TestFailedAttemptIsRetriedAndFilterApplies(t *testing.T) {
 
 func TestResultsOfOneAttempt(t *testing.T) {
 	page, _, _ := fakeSource{eventCount: 1}.GetAlertPage(t.Context(), "", api.EventCursor{}, 0)
-	message := &listMessages(api.Hash{}, "acme", &page.Items[0])[0]
+	message := &listMessages(api.Hash{}, "acme", &page.Items[0], 0)[0]
 	for _, test := range []struct {
 		status                     int
 		original, replacement, err string

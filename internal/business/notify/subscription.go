@@ -67,7 +67,7 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
 		}
 		for i := range page.Items {
 			event := &page.Items[i]
-			s.startDeliveries(ctx, deliveries, event)
+			s.startDeliveries(ctx, deliveries, listMessages(s.ClusterID, s.endpoint.Business, event, page.SequenceOffset))
 			cursor = api.EventCursor{After: event.Sequence, Since: event.Time}
 			s.progress.advanceCursor(cursor)
 		}
@@ -81,8 +81,8 @@ func (s *subscription) run(ctx context.Context, cursor api.EventCursor) {
 }
 
 // startDeliveries blocks while maxRunningDeliveries are running.
-func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup.Group, event *api.Event) {
-	for _, message := range listMessages(s.ClusterID, s.endpoint.Business, event) {
+func (s *subscription) startDeliveries(ctx context.Context, deliveries *errgroup.Group, messages []Message) {
+	for _, message := range messages {
 		if s.endpoint.Types != nil && !slices.Contains(s.endpoint.Types, message.Type) {
 			continue
 		}

@@ -34,6 +34,7 @@ func TestRetractionVoidsEveryEarlierApproval(t *testing.T) {
 	for _, approval := range approvals {
 		f.expect(f.submit(approval), "version_conflict")
 	}
+	f.expect(f.reserve("a", 300), "pending_approval")
 }
 
 func TestDelayedRejectionFromAFastClockUndoesNoApproval(t *testing.T) {

@@ -212,3 +212,17 @@ func TestInterruptedWithdrawalEndsWithItsAuthorization(t *testing.T) {
 		f.expect(f.getPayment("out"), c.expected)
 	}
 }
+
+// Two processes of one agent can sign different bytes in the same millisecond.
+func TestRejectedBytesWithTheSameTimestampAreNoCopy(t *testing.T) {
+	f := newFixture(t)
+	first := f.signPayment(agent1, "a", "first", 1)
+	f.timestamp = first.Timestamp - 1
+	second := f.signPayment(agent1, "a", "second", 1)
+	expectEqual(t, "timestamp", second.Timestamp, first.Timestamp)
+	f.expect(f.submit(first), "signing")
+	f.expect(f.submit(second), "request_id_conflict")
+	f.advance(signingTimeout)
+	expectEqual(t, "latest timestamp", f.expect(f.submit(second), "approved").Payment.LatestTimestamp, first.Timestamp)
+	f.expect(f.finish(f.submit(first)), "signed")
+}

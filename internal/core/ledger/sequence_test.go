@@ -50,7 +50,9 @@ func followRecoveries(t *testing.T, prepareBackup func(*fixture)) (cursor uint64
 		var events []api.Event
 		events, cursor = f.readEventsAfter(cursor)
 		expectEqual(t, "events after the cursor", len(events), expectedCount)
-		expectEqual(t, "last sequence of the first page", must(f.openLister(admin1.key).ListEvents(0, 1)).LastSequence, cursor)
+		firstPage := must(f.openLister(admin1.key).ListEvents(0, 1))
+		expectEqual(t, "last sequence of the first page", firstPage.LastSequence, cursor)
+		expectEqual(t, "sequence offset", firstPage.SequenceOffset, firstPage.Items[0].Sequence-1)
 	}
 	return cursor
 }
