@@ -50,6 +50,8 @@ The simulation's first client hung in 2 of about 30 seeds. A hedged copy was rej
 
 The black-box checker first allowed a 400 only for late bytes. In a backlog, reused bytes can overtake their own payment, which is then rightly rejected as a duplicate.
 
+A copy was first recognized by its timestamp alone. If two processes of an agent sent different bytes in one millisecond, the second got 409, and its delayed copy then replaced the bytes after an interruption. This was found by reading: a run of 20,000 delayed and repeated `PUT`s on real processes missed it. A copy now needs the same signature.
+
 ## Inherent
 
 A seal that was appended before an outage may have been opened, so its bytes cannot be replaced.

@@ -67,15 +67,15 @@ func (l *Ledger) resolvePaymentRequest(request *logformat.Request, mayExpire boo
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed
 	case (p.Phase != record.PhaseApproved || request.Timestamp <= p.ConflictTimestamp) && !bytes.Equal(p.Transaction, request.Transaction):
 		hasConflictTimestamp := l.hasRule(rule.ConflictTimestamps)
-		if hasConflictTimestamp && p.Phase.IsReserved() && request.Timestamp > p.GetLatestTimestamp() {
+		if hasConflictTimestamp && p.Phase.IsReserved() && p.IsUnanswered(request) {
 			s.conflicting = p
 		}
 		return s, answer{isPermanent: hasConflictTimestamp || !p.Phase.IsReserved(), problem: api.NewProblem(api.ProblemRequestIDConflict,
 			"request ID %q has another transaction, and its status is %s; only an approved payment takes new bytes, with a later timestamp",
 			request.RequestID, p.Record.Status)}, true
 	//guard:reject I3 TestRetryReturnsWhatTheSealDescribed TestApprovals
-	case p.Phase != record.PhaseApproved || request.Timestamp <= p.GetLatestTimestamp():
-		if l.hasRule(rule.ConflictTimestamps) && p.Phase == record.PhasePendingApproval && request.Timestamp > p.GetLatestTimestamp() {
+	case p.Phase != record.PhaseApproved || !p.IsUnanswered(request):
+		if l.hasRule(rule.ConflictTimestamps) && p.Phase == record.PhasePendingApproval && p.IsUnanswered(request) {
 			//guard:effect I1 TestCopyOfARetryThatGot202CompletesNoPayment
 			s.conflicting = p
 		}

@@ -116,7 +116,7 @@ func (l *Ledger) resolveWithdrawal(request *logformat.Request) (resolvedRequest,
 		if a := l.resolveAfterRecovery(p); a != (answer{}) {
 			return s, a
 		}
-		if p.Record.Withdrawal != nil && p.Phase == record.PhaseApproved && request.Timestamp > p.GetLatestTimestamp() {
+		if p.Record.Withdrawal != nil && p.Phase == record.PhaseApproved && p.IsUnanswered(request) {
 			s.approved, s.withdrawal = p, p.Record.Withdrawal
 			return s, answer{}
 		}

@@ -115,16 +115,26 @@ func (p *Payment) Describe() *api.Payment {
 	return description
 }
 
-// GetLatestTimestamp returns the timestamp that a PUT must exceed to complete p, which must be open.
+// GetLatestTimestamp returns the timestamp that a new PUT must exceed to complete p, which must be open.
 func (p *Payment) GetLatestTimestamp() int64 {
-	timestamp := p.Evaluation.Request.Timestamp
-	if p.Phase.IsAwaiting() && p.GetInterruptionTime() != 0 {
-		timestamp-- // That request has had no answer, so its sender may still repeat it.
-	}
+	return max(p.Evaluation.Request.Timestamp, p.getConflictTimestamp())
+}
+
+func (p *Payment) getConflictTimestamp() int64 {
 	if p.Phase.IsAwaiting() && p.Record.Withdrawal != nil {
-		return timestamp // Only agents' requests set ConflictTimestamp, and they must not block an admin's.
+		return 0 // Only agents' requests set ConflictTimestamp, and they must not block an admin's.
 	}
-	return max(timestamp, p.ConflictTimestamp)
+	return p.ConflictTimestamp
+}
+
+// IsUnanswered reports whether no copy of request can have got a 202 or a 409 from p, which must be open.
+// Only such a request may complete p.
+func (p *Payment) IsUnanswered(request *logformat.Request) bool {
+	//guard:require I1 ledger.TestRejectedBytesWithTheSameTimestampAreNoCopy only=Signature
+	if p.Phase.IsAwaiting() && p.GetInterruptionTime() != 0 && request.Signature == p.Evaluation.Request.Signature {
+		return request.Timestamp > p.getConflictTimestamp()
+	}
+	return request.Timestamp > p.GetLatestTimestamp()
 }
 
 // GetInterruptionTime returns the value of record.TagInterruptedAt, or zero.
