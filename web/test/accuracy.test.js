@@ -153,6 +153,17 @@ test("a failed payment without signers is shown as possibly paid", async () => {
   assert.match(await page.locator("tbody tr").innerText(), /Failed: outcome unknown.*It may have been paid/s);
 });
 
+test("an interrupted withdrawal is not offered to approvers", async () => {
+  const payment = { ...JSON.parse(fixture.run("show tiers messages --json")), status: "approved" };
+  const items = [{ ...payment, request_id: "interrupted", withdrawal: { asset: "USDC", payee: PAYEE, units: "1" } }, payment];
+  await page.route("**/api/payments?status=approved*", (route) => route.fulfill({ json: { items } }));
+  await loadPage("#approvals");
+  await page.getByText("tiers / messages").waitFor();
+  const cardCount = await page.getByText("tiers / interrupted").count();
+  await page.unrouteAll();
+  assert.equal(cardCount, 0);
+});
+
 test("the queue returns to the first page when its second page becomes empty", async () => {
   fixture.run(`wallet create queue --agent agent --payee ${PAYEE} --per-payment-limit 9 --daily-cap 999 --approval-above 1`);
   for (let index = 0; index <= PAGE_SIZE; index++) sendPayment("queue", `item-${100 + index}`, "2", "Queued", EXIT_PENDING);

@@ -310,9 +310,16 @@ test("withdrawals, closed wallets and rotations are shown as such", async () => 
 
 test("each key is offered only what its role can do", async () => {
   fixture.run("console --key agent", EXIT_FORBIDDEN);
-  await openConsole("second-admin");
-  await page.getByText("queue / item-10").waitFor();
-  assert.equal(await page.getByRole("button", { name: /Approve|Reject|Retract/ }).count(), 0);
+  for (const key of ["second-admin", "reader"]) {
+    await openConsole(key);
+    await page.getByText("queue / item-10").waitFor();
+    assert.equal(await page.getByRole("button", { name: /Approve|Reject|Retract/ }).count(), 0);
+    await openView("Wallets");
+    await page.locator("tbody tr").first().waitFor();
+    await openView("Policy changes");
+    await page.locator("summary").first().waitFor();
+  }
+  assert.match(await page.locator("body").innerText(), /reader/i);
   await openConsole("approver");
   await page.getByRole("button", { name: "Approve" }).first().waitFor();
   assert.deepEqual(await page.locator("nav a").allTextContents(), ["Approvals", "Payments", "Cluster health"]);

@@ -28,9 +28,9 @@ export class Fixture {
     await this.#startProcess("dev --dir dev --shards 2", /^Ready/);
     const untilMidnightMs = 86_400_000 - (Date.now() % 86_400_000);
     if (untilMidnightMs < 120_000) await sleep(untilMidnightMs); // Daily budgets start again from zero then.
-    this.run("key generate admin second-admin approver agent");
+    this.run("key generate admin second-admin approver agent reader");
     this.run("profile set dev --dev dev/dev.json --key admin --business acme");
-    this.run("business create acme --admin admin --admin second-admin --approver admin --approver approver --daily-cap 12000");
+    this.run("business create acme --admin admin --admin second-admin --approver admin --approver approver --reader reader --daily-cap 12000");
   }
 
   /**

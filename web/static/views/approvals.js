@@ -14,7 +14,11 @@ export function renderApprovals({ session }) {
   /** @type {(status: string, emptyText: string) => PagedList<Payment>} */
   const createList = (status, emptyText) => new PagedList({
     name: status,
-    fetchPage: (cursor) => fetchResource("payments", { status, cursor }),
+    fetchPage: async (cursor) => {
+      const page = await fetchResource("payments", { status, cursor });
+      // An interrupted withdrawal is approved too, but it waits for an admin and takes no decision.
+      return { ...page, items: page.items.filter((payment) => !payment.withdrawal) };
+    },
     renderItems: (payments) => payments.map(createCard),
     emptyText,
   });
