@@ -132,7 +132,7 @@ func (r *archiveRun) hasSpaceForArchives(ctx context.Context, cutoff int64) (boo
 		totalSize += size
 		return err
 	})
-	free, reserved, err := r.retirements.readLocalSpace()
+	free, reserved, err := readFreeSpace(r.retirements.statfs, r.retirements.settings.DataDir)
 	return totalSize+reserved <= free, cmp.Or(measureErr, err)
 }
 

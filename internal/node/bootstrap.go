@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -41,6 +43,7 @@ func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, opti
 	}
 	options.DataDir, options.AnchorFile, options.MaxStateFiles = settings.DataDir, settings.AnchorFile, descriptors.StateFiles
 	options.ArchiveDirectories = ListArchiveDirectories(settings)
+	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, settings.DataDir) }
 	return OpenClusterStore(manifest, options)
 }
 

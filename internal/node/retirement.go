@@ -22,7 +22,7 @@ const (
 	// retirementStallTimeout is how long an archive waits for one operation on archive_dir.
 	retirementStallTimeout  = 30 * time.Second
 	retirementRetryInterval = 10 * time.Second
-	// reservedPercent is the part of data_dir's file system that archives leave free for the running replicas.
+	// reservedPercent is the part of data_dir's file system that archives and repairs leave free for the running replicas.
 	reservedPercent = 5
 )
 
@@ -149,7 +149,7 @@ func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchi
 
 func (r *retirements) checkLocalSpace(measureArchive func() (uint64, error)) error {
 	size, measureErr := measureArchive()
-	free, reserved, err := r.readLocalSpace()
+	free, reserved, err := readFreeSpace(r.statfs, r.settings.DataDir)
 	if err := errors.Join(measureErr, err); err != nil {
 		return err
 	}
@@ -161,9 +161,9 @@ func (r *retirements) checkLocalSpace(measureArchive func() (uint64, error)) err
 	return nil
 }
 
-// readLocalSpace returns the free bytes of data_dir's file system, and how many of them archives leave free.
-func (r *retirements) readLocalSpace() (free, reserved uint64, err error) {
+// readFreeSpace returns the free bytes of directory's file system, and how many of them archives and repairs leave free.
+func readFreeSpace(statfs func(string, *unix.Statfs_t) error, directory string) (free, reserved uint64, err error) {
 	var space unix.Statfs_t
-	err = r.statfs(r.settings.DataDir, &space)
+	err = statfs(directory, &space)
 	return space.Bavail * uint64(space.Bsize), space.Blocks * uint64(space.Bsize) / 100 * reservedPercent, err
 }

@@ -27,7 +27,7 @@ type Storage interface {
 	// RepairShard completes a stopped replica's appends, and removes a damaged entry from its log together with all
 	// earlier ones. If that entry may be uncommitted, it sets the shard aside instead.
 	RepairShard(cluster.Shard) error
-	// StageState starts to build a replacement of a replica's state.
+	// StageState starts to build a replacement of a replica's state. An error, such as a lack of space, may be temporary.
 	StageState(cluster.Shard) (disk.StagedState, error)
 	// ReadArchives passes the shard's archived entries from index 1 to use. It returns at once, and calls use from any goroutine.
 	ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error]))

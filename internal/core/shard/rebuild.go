@@ -51,7 +51,8 @@ func (s *Shard) startRebuild(now time.Duration) error {
 	}
 	state, err := s.set.config.Storage.StageState(s.id)
 	if err != nil {
-		return err
+		s.postponeRebuild(now, err)
+		return nil
 	}
 	s.rebuild = &stateRebuild{state: state, ownHead: s.ownHead}
 	running, log := s.getReplica()
@@ -124,9 +125,13 @@ func (s *Shard) finishRebuild(r *stateRebuild, rebuilt *ledger.Ledger, err error
 }
 
 func (s *Shard) abortRebuild(now time.Duration, reason error) {
-	s.set.config.Logger.Warn("could not replace a damaged state yet", "shard", s.id, "from_checkpoint", s.fetcher != nil, "reason", reason)
+	s.postponeRebuild(now, reason)
 	s.rebuild.state.Abort()
 	s.rebuild, s.fetcher = nil, nil
+}
+
+func (s *Shard) postponeRebuild(now time.Duration, reason error) {
+	s.set.config.Logger.Warn("could not replace a damaged state yet", "shard", s.id, "from_checkpoint", s.fetcher != nil, "reason", reason)
 	s.rebuildDelay = min(max(2*s.rebuildDelay, minRebuildDelay), maxRebuildDelay)
 	s.nextRebuildAt = now + s.rebuildDelay
 }

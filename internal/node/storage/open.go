@@ -77,6 +77,9 @@ type Options struct {
 	ShardCount int
 	// MaxStateFiles is statedb.Config.MaxOpenFiles. Zero means defaultMaxStateFiles.
 	MaxStateFiles int
+	// ReadFreeSpace, if set, keeps a new copy of a state from filling the file system of DataDir. It returns the free
+	// bytes, and how many of them a large copy must leave to the running replicas.
+	ReadFreeSpace func() (free, reserved uint64, err error)
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnFailure, if set, receives the error that fails the store. It must not block.

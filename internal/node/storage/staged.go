@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -14,6 +15,9 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
+// maxUnflushedSize bounds the committed bytes that staged states hold in memory and have yet to write.
+const maxUnflushedSize = 256 << 20
+
 // A stagedState is a state in the incoming directory, which the next Open removes. It implements disk.StagedState.
 type stagedState struct {
 	*statedb.State
@@ -21,12 +25,48 @@ type stagedState struct {
 	shard      cluster.Shard
 	generation wal.Generation
 	directory  string
+	// size counts the bytes of the batches until Abort.
+	size atomic.Uint64
 }
 
-// StageState returns an empty state that can replace the shard's.
+// A stagedBatch commits only while the disk has space, because a full disk would stop all shards.
+type stagedBatch struct {
+	disk.Batch
+	state *stagedState
+	size  uint64
+}
+
+func (t *stagedState) NewBatch() disk.Batch { return &stagedBatch{Batch: t.State.NewBatch(), state: t} }
+
+func (b *stagedBatch) Set(key, value []byte) {
+	b.size += uint64(len(key) + len(value))
+	b.Batch.Set(key, value)
+}
+
+func (b *stagedBatch) SetShared(key, value []byte) {
+	b.size += uint64(len(key) + len(value))
+	b.Batch.SetShared(key, value)
+}
+
+func (b *stagedBatch) Commit() error {
+	t := b.state
+	t.size.Add(b.size)
+	stagedSize := t.store.stagedSize.Add(b.size)
+	if err := t.store.checkFreeSpace(min(stagedSize, maxUnflushedSize), stagedSize); err != nil {
+		return err
+	}
+	return b.Batch.Commit()
+}
+
+// StageState returns an empty state that can replace the shard's. It and that state's batches return ENOSPC
+// before the disk is full.
 func (s *Store) StageState(shard cluster.Shard) (disk.StagedState, error) {
 	opened, err := s.getShard(shard)
 	if err != nil {
+		return nil, err
+	}
+	size := s.estimateStateSize(locateState(s.directory, shard, opened.log.Generation).Directory)
+	if err := s.checkFreeSpace(size, size); err != nil {
 		return nil, err
 	}
 	return s.stageGeneration(shard, opened.log.Generation)
@@ -86,6 +126,7 @@ func (t *stagedState) publish(baseIndex uint64) (*statedb.State, error) {
 }
 
 func (t *stagedState) Abort() {
+	t.store.stagedSize.Add(-t.size.Swap(0))
 	if t.Close() == nil {
 		_ = t.store.fileSystem.RemoveAll(t.directory)
 	}

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,8 @@ type Store struct {
 
 	// archiveWriters maps each directory of ArchiveLog to its *archiveWriter.
 	archiveWriters sync.Map
+	// stagedSize is the sum of stagedState.size.
+	stagedSize atomic.Uint64
 
 	// mutex guards the fields below and is held while the set of shards changes.
 	mutex          sync.Mutex

@@ -44,13 +44,27 @@ func (s *Store) migrateStates() error {
 	if err := errors.Join(s.fileSystem.RemoveAll(statesDirectory), storefs.CreateDirectory(s.fileSystem, statesDirectory)); err != nil {
 		return err
 	}
+	sharedDirectory := filepath.Join(s.directory, sharedStateDirectoryName)
+	err := s.checkFreeSpace(s.estimateStateSize(sharedDirectory), 0)
+	if err == nil {
+		err = s.copySharedStates(statesDirectory)
+	}
+	if err != nil {
+		// On a full disk the earlier release could not start either.
+		return fmt.Errorf("upgrade the store, which needs as much free space as %s takes: %w", sharedDirectory, errors.Join(err, s.fileSystem.RemoveAll(statesDirectory)))
+	}
+	catalog.Version = wal.FormatVersion
+	return nil
+}
+
+func (s *Store) copySharedStates(statesDirectory string) error {
 	keepSharedFiles := sync.OnceValue(s.keepSharedFiles)
 	var migrations errgroup.Group
 	migrations.SetLimit(runtime.GOMAXPROCS(0))
-	for generation, log := range catalog.Logs {
+	for generation, log := range s.logs.Catalog.Logs {
 		migrations.Go(func() error {
 			target := locateState(s.directory, log.Shard, generation)
-			err := s.engine.Migrate(s.locateStoredState(log.Shard, generation), filepath.Join(s.directory, sharedRunDirectoryName), target)
+			err := s.engine.Migrate(s.locateStoredState(log.Shard, generation), filepath.Join(s.directory, sharedRunDirectoryName), target, log.BaseIndex)
 			if !errors.Is(err, disk.ErrCorrupt) {
 				return err
 			}
@@ -58,11 +72,7 @@ func (s *Store) migrateStates() error {
 			return errors.Join(keepSharedFiles(), s.fileSystem.RemoveAll(target.Directory), storefs.SyncDirectory(s.fileSystem, statesDirectory))
 		})
 	}
-	if err := migrations.Wait(); err != nil {
-		return fmt.Errorf("upgrade the store, which needs as much free space as %s takes: %w", filepath.Join(s.directory, sharedStateDirectoryName), err)
-	}
-	catalog.Version = wal.FormatVersion
-	return nil
+	return migrations.Wait()
 }
 
 func (s *Store) keepSharedFiles() (err error) {

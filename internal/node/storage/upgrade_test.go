@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 const upgradedLastIndex = 20
@@ -67,6 +68,21 @@ func TestUpgradeOfADamagedStoreCostsOneState(t *testing.T) {
 	store := mustOpen(t, fileSystem, "boot")
 	expectDamage(t, store, PartState)
 	checkUpgraded(t, store, 1)
+	if copies := listMatches(t, fileSystem, testOptions.DataDir, "set-aside-state"); len(copies) != 1 {
+		t.Errorf("the copies are %v, expected one", copies)
+	}
+	mustSucceed(t, store.Close())
+}
+
+// Pebble takes a damaged manifest record for the end, and then presents an earlier state without an error.
+func TestUpgradeKeepsTheFilesOfAStateThatEndsBeforeItsLog(t *testing.T) {
+	fileSystem := createVersion1Store(t)
+	logs := wal.NewStore(fileSystem, testLogDirectory, testSizes.log, storefs.NewFailureLatch(func(error) {}))
+	mustSucceed(t, logs.Load())
+	logs.Catalog.Logs[1].BaseIndex, logs.Catalog.Logs[1].BaseTerm = 5, newEntry(5).Term
+	mustSucceed(t, logs.SaveCatalog())
+	store := mustOpen(t, fileSystem, "boot")
+	expectDamage(t, store, PartState)
 	if copies := listMatches(t, fileSystem, testOptions.DataDir, "set-aside-state"); len(copies) != 1 {
 		t.Errorf("the copies are %v, expected one", copies)
 	}

@@ -10,9 +10,12 @@ import (
 )
 
 // Migrate creates the state at target from source, a database of format version 1 to 3, which holds all shards.
-// runDirectory holds their runs. It changes neither.
-func (e *Engine) Migrate(source Location, runDirectory string, target Location) error {
+// runDirectory holds their runs. It changes neither. A state that is older than baseIndex is damaged, as in Open.
+func (e *Engine) Migrate(source Location, runDirectory string, target Location, baseIndex uint64) error {
 	return e.inspectState(source, func(shared *State) error {
+		if err := shared.checkBaseIndex(baseIndex); err != nil {
+			return err
+		}
 		s, err := e.Create(target)
 		if err != nil {
 			return err
