@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
 )
@@ -178,8 +179,12 @@ func (r *archiveRun) archiveShard(ctx context.Context, id cluster.Shard, log dis
 			return nil
 		}
 	}
-	baseIndex, err := r.retirements.writeToArchiveDirectory(log, throughIndex, func() (uint64, error) { return r.retirements.store.MeasureArchive(log, throughIndex) })
-	if err != nil {
+	var baseIndex uint64
+	store := r.retirements.store
+	if err := r.retirements.writeToArchiveDirectory(func(directory string) (err error) {
+		baseIndex, err = store.ArchiveLog(log, throughIndex, directory, inspect.ReadAppliedIndex)
+		return err
+	}, func() (uint64, error) { return store.MeasureArchive(log, throughIndex) }); err != nil {
 		return err
 	}
 	r.baseIndexes[id].Store(baseIndex)

@@ -76,8 +76,12 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 		}
 		return size, err
 	}
+	archiveLog := func(directory string) error {
+		_, err := r.store.ArchiveLog(log, math.MaxUint64, directory, inspect.ReadAppliedIndex)
+		return err
+	}
 	for ; ; time.Sleep(retirementRetryInterval) {
-		switch err := r.archiveLog(shard, log, measureArchive); {
+		switch err := r.writeToAnyDirectory(shard, archiveLog, measureArchive); {
 		case err == nil:
 			return r.store.DeleteShard(shard)
 		case errors.Is(err, disk.ErrCorrupt):
@@ -98,35 +102,32 @@ func (r *retirements) getFailure(context.Context) error {
 	return nil
 }
 
-// writeToArchiveDirectory is Store.ArchiveLog for archive_dir. It abandons a call that hangs.
-func (r *retirements) writeToArchiveDirectory(log disk.Log, throughIndex uint64, measureArchive func() (uint64, error)) (uint64, error) {
+// writeToArchiveDirectory calls write with archive_dir. It abandons a call that hangs.
+func (r *retirements) writeToArchiveDirectory(write func(directory string) error, measureArchive func() (uint64, error)) error {
 	if !r.isArchiveSeparate.Load() {
 		r.localMutex.Lock()
 		defer r.localMutex.Unlock()
 		if err := r.checkLocalSpace(measureArchive); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	directory, baseIndex, err := r.settings.ArchiveDir, uint64(0), errStalled
+	directory, err := r.settings.ArchiveDir, errStalled
 	if getStall := func() time.Duration { return r.store.GetArchiveStall(directory) }; getStall() < retirementStallTimeout {
-		err = awaitResult(startOperation(func() (err error) {
-			baseIndex, err = r.store.ArchiveLog(log, throughIndex, directory, inspect.ReadAppliedIndex)
-			return err
-		}), getStall, retirementStallTimeout)
+		err = awaitResult(startOperation(func() error { return write(directory) }), getStall, retirementStallTimeout)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("archive_dir = %q: %w", directory, err)
+		return fmt.Errorf("archive_dir = %q: %w", directory, err)
 	}
-	return baseIndex, nil
+	return nil
 }
 
-// archiveLog writes to archive_dir or, if that is not set or does not work, to data_dir.
-func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchive func() (uint64, error)) error {
+// writeToAnyDirectory writes to archive_dir or, if that is not set or does not work, to data_dir.
+func (r *retirements) writeToAnyDirectory(shard cluster.Shard, write func(directory string) error, measureArchive func() (uint64, error)) error {
 	r.backlogMutex.RLock()
 	defer r.backlogMutex.RUnlock()
 	var archiveErr error
 	if r.settings.ArchiveDir != "" {
-		if _, archiveErr = r.writeToArchiveDirectory(log, math.MaxUint64, measureArchive); archiveErr == nil {
+		if archiveErr = r.writeToArchiveDirectory(write, measureArchive); archiveErr == nil {
 			return nil
 		}
 	}
@@ -136,13 +137,13 @@ func (r *retirements) archiveLog(shard cluster.Shard, log disk.Log, measureArchi
 	localDirectory := locateLocalArchives(r.settings)
 	err := r.checkLocalSpace(measureArchive)
 	if err == nil {
-		_, err = r.store.ArchiveLog(log, math.MaxUint64, localDirectory, inspect.ReadAppliedIndex)
+		err = write(localDirectory)
 	}
 	if err != nil {
 		return errors.Join(archiveErr, err)
 	}
 	if archiveErr != nil {
-		r.logger.Warn("a leaving replica archived its log in data_dir", "shard", shard, "directory", localDirectory, "error", archiveErr)
+		r.logger.Warn("a replica archived its log in data_dir", "shard", shard, "directory", localDirectory, "error", archiveErr)
 	}
 	return nil
 }

@@ -106,7 +106,10 @@ func TestArchiveDirectoryOnTheSameFileSystemKeepsTheReserve(t *testing.T) {
 		store := &recordingStore{accessArchive: func() error { return nil }, startedAt: time.Now()}
 		r := newTestRetirements(store, "/archive", func() uint64 { return c.freeBytes })
 		r.isArchiveSeparate.Store(c.isSeparate)
-		_, err := r.writeToArchiveDirectory(nil, 1, func() (uint64, error) { return 100, nil })
+		err := r.writeToArchiveDirectory(func(directory string) error {
+			_, err := store.ArchiveLog(nil, 1, directory, nil)
+			return err
+		}, func() (uint64, error) { return 100, nil })
 		if len(store.operations) != c.expectedCount || (err != nil) != (c.expectedCount == 0) {
 			t.Errorf("%+v: operations = %v, error = %v", c, store.operations, err)
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"iter"
 	"path/filepath"
 
@@ -25,12 +26,37 @@ func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 	go func() { done(s.retirements.retireShard(shard)) }()
 }
 
+// RepairShard has a goroutine of its own for the same reason. The replica's vote matters more than its archive,
+// and the set-aside copy has the entries too, so a failed archive is not tried again.
+func (s coreStorage) RepairShard(shard cluster.Shard, done func(error)) {
+	go func() {
+		if err := s.archiveDroppedEntries(shard); err != nil {
+			s.retirements.logger.Error("could not archive the intact entries of a damaged log", "shard", shard, "error", err)
+		}
+		done(s.Store.RepairShard(shard))
+	}()
+}
+
+func (s coreStorage) archiveDroppedEntries(shard cluster.Shard) error {
+	log, logErr := s.GetLog(shard)
+	ranges, err := s.ListDroppedRanges(shard)
+	if err := cmp.Or(logErr, err); err != nil || len(ranges) == 0 {
+		return err
+	}
+	var size uint64
+	for _, dropped := range ranges {
+		size += dropped.Size
+	}
+	return s.retirements.writeToAnyDirectory(shard,
+		func(directory string) error { return s.ArchiveRanges(log, ranges, directory) }, func() (uint64, error) { return size, nil })
+}
+
 // ReadArchives has a goroutine of its own for the same reason.
 func (s coreStorage) ReadArchives(shard cluster.Shard, use func(iter.Seq2[disk.Entry, error])) {
 	go func() { use(s.Store.ReadArchives(shard)) }()
 }
 
-// locateLocalArchives returns the directory for the logs of leaving replicas that archive_dir does not take.
+// locateLocalArchives returns the directory for the logs of leaving and damaged replicas that archive_dir does not take.
 func locateLocalArchives(settings *config.Node) string {
 	return filepath.Join(settings.DataDir, "archive")
 }

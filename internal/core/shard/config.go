@@ -25,8 +25,8 @@ type Storage interface {
 	// SetAsideShard removes a suspect replica's disk from use and keeps it.
 	SetAsideShard(cluster.Shard) error
 	// RepairShard completes a stopped replica's appends, and removes a damaged entry from its log together with all
-	// earlier ones. If that entry may be uncommitted, it sets the shard aside instead.
-	RepairShard(cluster.Shard) error
+	// earlier ones. If that entry may be uncommitted, it sets the shard aside instead. It calls done from any goroutine.
+	RepairShard(shard cluster.Shard, done func(error))
 	// StageState starts to build a replacement of a replica's state. An error, such as a lack of space, may be temporary.
 	StageState(cluster.Shard) (disk.StagedState, error)
 	// ReadArchives passes the shard's archived entries from index 1 to use. It returns at once, and calls use from any goroutine.

@@ -139,14 +139,15 @@ func (s *Shard) restartReplica(change func() error) {
 	storage := s.set.config.Storage
 	var state disk.State
 	s.replaceDisk(func(done func(error)) {
-		err := storage.RepairShard(s.id)
-		if err == nil {
-			err = change()
-		}
-		if err == nil && slices.Contains(storage.ListShards(), s.id) {
-			_, state, err = storage.OpenShard(s.id)
-		}
-		done(err)
+		storage.RepairShard(s.id, func(err error) {
+			if err == nil {
+				err = change()
+			}
+			if err == nil && slices.Contains(storage.ListShards(), s.id) {
+				_, state, err = storage.OpenShard(s.id)
+			}
+			done(err)
+		})
 	}, func() {
 		switch {
 		case state == nil:

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/archive"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 // An archiveWriter lets one ArchiveLog at a time use a directory, so that one that hangs blocks no other.
@@ -88,6 +89,21 @@ func (s *Store) ArchiveLog(log disk.Log, throughIndex uint64, directory string, 
 		}
 		return opened.log.MoveBase(throughIndex, lastTerm)
 	})
+}
+
+// ArchiveRanges copies each result of ListDroppedRanges into a new file in directory.
+func (s *Store) ArchiveRanges(log disk.Log, ranges []wal.EntryRange, directory string) error {
+	writer := s.getArchiveWriter(directory)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	defer writer.progressAt.Store(nil)
+	shard, _, err := s.findLogOwner(log)
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		writer.recordProgress()
+		base := disk.LogState{BaseIndex: ranges[i].FirstIndex - 1, BaseTerm: ranges[i].PreviousTerm}
+		_, err = archive.Write(s.fileSystem, directory, shard, log, base, ranges[i].LastIndex, writer)
+	}
+	return err
 }
 
 // A byteCounter is a writer that only counts.

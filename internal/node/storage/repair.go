@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
@@ -15,22 +16,51 @@ const discardedStartMessage = "discarding the damaged start of a log; audit repl
 func (s *Store) RepairShard(shard cluster.Shard) error {
 	return s.runExclusive(func() error {
 		opened := s.shards[shard]
-		g := opened.log.Generation
-		commitErr := s.logs.Commit(wal.Record{Kind: wal.RecordAppend, Generation: g})
-		stored, loadErr := opened.log.Load()
-		appliedIndex, readErr := s.readAppliedIndex(opened.state)
-		switch baseIndex, baseTerm, isFound, err := opened.log.FindBaseAfterDamage(appliedIndex); {
-		case cmp.Or(commitErr, loadErr, readErr, err) != nil:
-			return cmp.Or(commitErr, loadErr, readErr, err)
-		case !isFound:
+		switch plan, err := s.planRepair(opened); {
+		case err != nil:
+			return err
+		case !plan.keepsReplica:
 			return s.setAsideShard(shard)
-		case baseIndex > stored.BaseIndex:
-			s.options.Logger.Warn(discardedStartMessage, "shard", shard, "first_index", stored.BaseIndex+1, "last_index", baseIndex)
-			return s.discardEntries(shard, baseIndex, baseTerm, appliedIndex)
+		case plan.baseIndex > plan.stored.BaseIndex:
+			s.options.Logger.Warn(discardedStartMessage, "shard", shard, "first_index", plan.stored.BaseIndex+1, "last_index", plan.baseIndex)
+			return s.discardEntries(shard, plan.baseIndex, plan.baseTerm, plan.appliedIndex)
 		}
-		s.registerShard(shard, g, opened.state)
+		s.registerShard(shard, opened.log.Generation, opened.state)
 		return nil
 	})
+}
+
+// A repairPlan holds the new base of a log, which is valid if keepsReplica is set.
+type repairPlan struct {
+	stored                            disk.LogState
+	appliedIndex, baseIndex, baseTerm uint64
+	keepsReplica                      bool
+}
+
+// planRepair completes the queued appends first.
+func (s *Store) planRepair(opened *openedShard) (plan repairPlan, err error) {
+	var loadErr, readErr error
+	commitErr := s.logs.Commit(wal.Record{Kind: wal.RecordAppend, Generation: opened.log.Generation})
+	plan.stored, loadErr = opened.log.Load()
+	plan.appliedIndex, readErr = s.readAppliedIndex(opened.state)
+	plan.baseIndex, plan.baseTerm, plan.keepsReplica, err = opened.log.FindBaseAfterDamage(plan.appliedIndex)
+	return plan, cmp.Or(commitErr, loadErr, readErr, err)
+}
+
+// ListDroppedRanges returns the intact, committed entries that RepairShard would drop from a stopped replica's log.
+func (s *Store) ListDroppedRanges(shard cluster.Shard) ([]wal.EntryRange, error) {
+	opened, err := s.getShard(shard)
+	if err != nil || opened.log.GetDamage() == nil {
+		return nil, err
+	}
+	plan, err := s.planRepair(opened)
+	if err != nil {
+		return nil, err
+	}
+	if !plan.keepsReplica {
+		return opened.log.ListIntactRanges(min(plan.stored.HardState.Commit, plan.stored.LastIndex))
+	}
+	return opened.log.ListIntactRanges(plan.baseIndex)
 }
 
 // discardEntries keeps a copy of the shard, and drops its entries up to baseIndex.

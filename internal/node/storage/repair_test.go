@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 func skipPacing(int) error { return nil }
@@ -190,6 +191,39 @@ func TestDamagedUncommittedEntryCostsOnlyItsReplica(t *testing.T) {
 		t.Errorf("the shards are %v, expected [1]", shards)
 	}
 	mustSucceed(t, f.store.Close())
+}
+
+func TestDroppedRangesAreTheIntactCommittedEntries(t *testing.T) {
+	for _, test := range []struct {
+		// The last of damagedIndexes is the one that a read meets. Entries 26 and 27 are uncommitted.
+		damagedIndexes []uint64
+		expected       [][2]uint64
+	}{
+		{[]uint64{1}, [][2]uint64{{2, 2}}},
+		{[]uint64{11, 10}, [][2]uint64{{1, 9}, {12, 12}}},
+		{[]uint64{3, 25}, [][2]uint64{{1, 2}, {4, 24}}},
+		{[]uint64{27}, [][2]uint64{{1, 25}}},
+	} {
+		f := newRepairFixture(t)
+		positions := f.writeLogs(5)
+		f.appendEntry(0, newEntry(26), 25)
+		positions[27] = f.appendEntry(0, newEntry(27), 25)
+		mustSucceed(t, f.store.Close())
+		for _, index := range test.damagedIndexes {
+			editFile(t, f.fileSystem, listMatches(t, f.fileSystem, testLogDirectory, segmentSuffix)[0], flipBitAt(positions[index]+recordHeaderSize))
+		}
+		mustSucceed(t, f.openStore(OpenOrReplace))
+		for _, index := range test.damagedIndexes {
+			_, _ = f.store.shards[0].log.Entries(index, index+1, 0)
+		}
+		ranges, err := f.store.ListDroppedRanges(0)
+		if err != nil || !slices.EqualFunc(ranges, test.expected, func(actual wal.EntryRange, expected [2]uint64) bool {
+			return [2]uint64{actual.FirstIndex, actual.LastIndex} == expected
+		}) {
+			t.Errorf("%v: the ranges are %+v, with error %v", test, ranges, err)
+		}
+		mustSucceed(t, f.store.Close())
+	}
 }
 
 func TestDamagedCatalogIsReplacedByItsCopy(t *testing.T) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,6 +47,8 @@ func TestStagedStateNeverFillsTheDisk(t *testing.T) {
 }
 
 func TestUpgradeWithoutSpaceLeavesNoPartialCopy(t *testing.T) {
+	// A database that is opened beside the failing one could create an empty directory after the removal.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, freeBytes := range map[string]uint64{"before the first write": 1000, "during a write": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem, statesDirectory := createVersion1Store(t), filepath.Dir(testStateDirectory)

@@ -100,6 +100,42 @@ func TestFiveOperatorsWithDamageLoseNothing(t *testing.T) {
 	f.checkWithOnly(1, 2, 5)
 }
 
+// Each operator loses another entry of the same log, and later that shard's state.
+func TestArchivesOfFiveDamagedLogsRestoreTheState(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(60)
+	f.waitUntilApplied()
+	for index := 1; index <= 5; index++ {
+		f.check(f.Stop(index))
+		f.damageLogEntry(index, fmt.Sprint("order-", (2*index+1)*shardCount))
+	}
+	f.startNodes(1, 2, 3, 4, 5)
+	f.waitUntilRepaired(1, 2, 3, 4, 5)
+
+	for index := 1; index <= 5; index++ {
+		f.check(f.Stop(index))
+		f.damageState(index, 0, "*.blob")
+	}
+	var archives [5][]string
+	for i, node := range f.nodes {
+		if archives[i] = must(filepath.Glob(filepath.Join(node.DataDir, "archive", "*.archive"))); len(archives[i]) != 2 {
+			t.Fatalf("node %d has the archives %v, expected one before and one after the damaged entry", i+1, archives[i])
+		}
+	}
+	for i, node := range f.nodes {
+		for _, path := range archives[(i+1)%len(archives)] {
+			f.check(os.Link(path, filepath.Join(node.DataDir, "archive", filepath.Base(path))))
+		}
+	}
+	f.startNodes(1, 2, 3, 4, 5)
+	for index := 1; index <= 5; index++ {
+		f.waitUntil(fmt.Sprintf("node %d has replaced its state", index), func() bool { return f.countSetAside(index) == 2 })
+	}
+	f.waitUntilRepaired(1, 2, 3, 4, 5)
+	f.checkVotersKeptTheirIDs(1, 2, 3, 4, 5)
+	f.checkWithOnly(1, 2, 5)
+}
+
 // Node 1 came from a checkpoint, so it cannot replay its history, and only two other operators are up.
 func TestScrubberReportsDamageUntilItIsRepaired(t *testing.T) {
 	f := startFixture(t, devcluster.Options{EditConfig: func(id cluster.NodeID, settings *config.Node) {

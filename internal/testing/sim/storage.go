@@ -148,7 +148,9 @@ func (s *storage) RetireShard(id cluster.Shard, done func(error)) {
 	done(nil)
 }
 
-func (s *storage) RepairShard(id cluster.Shard) error {
+func (s *storage) RepairShard(id cluster.Shard, done func(error)) { done(s.repairLog(id)) }
+
+func (s *storage) repairLog(id cluster.Shard) error {
 	stored := s.disks[id]
 	s.repairCount++
 	if stored.Sync(); s.isFull {

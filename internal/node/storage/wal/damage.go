@@ -90,6 +90,40 @@ func (l *Log) FindBaseAfterDamage(appliedIndex uint64) (index, term uint64, isFo
 	return log.LastIndex, log.LastTerm, isFound, nil
 }
 
+// An EntryRange describes consecutive entries of a log.
+type EntryRange struct {
+	FirstIndex, LastIndex uint64
+	// PreviousTerm is the term before FirstIndex, or zero if there is none or it is unknown.
+	PreviousTerm uint64
+	// Size is about the number of bytes that an archive of the entries takes.
+	Size uint64
+}
+
+// ListIntactRanges returns the readable entries up to lastIndex. It does not change the result of GetDamage.
+func (l *Log) ListIntactRanges(lastIndex uint64) (ranges []EntryRange, err error) {
+	state, err := l.Load()
+	for index := state.BaseIndex + 1; index <= lastIndex && (err == nil || errors.Is(err, disk.ErrCorrupt)); index++ {
+		intact := EntryRange{FirstIndex: index}
+		if index == state.BaseIndex+1 {
+			intact.PreviousTerm = state.BaseTerm
+		}
+		for err = nil; index <= lastIndex && err == nil; {
+			var entries []disk.Entry
+			entries, err = l.readRange(index, lastIndex+1, verificationReadSize)
+			for _, entry := range entries {
+				index, intact.LastIndex, intact.Size = entry.Index+1, entry.Index, intact.Size+recordHeaderSize+uint64(len(entry.Data))
+			}
+		}
+		if intact.LastIndex != 0 {
+			ranges = append(ranges, intact)
+		}
+	}
+	if errors.Is(err, disk.ErrCorrupt) {
+		return ranges, nil
+	}
+	return ranges, err
+}
+
 // VerifyCatalog returns the damage of either catalog file, now or at Load. The next save replaces both.
 func (l *Store) VerifyCatalog() error {
 	l.saveMutex.Lock()
