@@ -30,6 +30,10 @@ func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 // and the set-aside copy has the entries too, so a failed archive is not tried again.
 func (s coreStorage) RepairShard(shard cluster.Shard, done func(error)) {
 	go func() {
+		if err := s.RebuildLogIndex(shard); err != nil {
+			done(err)
+			return
+		}
 		if err := s.archiveDroppedEntries(shard); err != nil {
 			s.retirements.logger.Error("could not archive the intact entries of a damaged log", "shard", shard, "error", err)
 		}

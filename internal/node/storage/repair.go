@@ -40,11 +40,27 @@ type repairPlan struct {
 // planRepair completes the queued appends first.
 func (s *Store) planRepair(opened *openedShard) (plan repairPlan, err error) {
 	var loadErr, readErr error
-	commitErr := s.logs.Commit(wal.Record{Kind: wal.RecordAppend, Generation: opened.log.Generation})
+	commitErr := s.completeAppends(opened.log)
 	plan.stored, loadErr = opened.log.Load()
 	plan.appliedIndex, readErr = s.readAppliedIndex(opened.state)
 	plan.baseIndex, plan.baseTerm, plan.keepsReplica, err = opened.log.FindBaseAfterDamage(plan.appliedIndex)
 	return plan, cmp.Or(commitErr, loadErr, readErr, err)
+}
+
+func (s *Store) completeAppends(log *wal.Log) error {
+	return s.logs.Commit(wal.Record{Kind: wal.RecordAppend, Generation: log.Generation})
+}
+
+// RebuildLogIndex repairs the index file of a stopped replica's log, so that RepairShard drops no entry for that damage.
+func (s *Store) RebuildLogIndex(shard cluster.Shard) error {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return err
+	}
+	if err := s.completeAppends(opened.log); err != nil {
+		return err
+	}
+	return opened.log.RebuildIndex()
 }
 
 // ListDroppedRanges returns the intact, committed entries that RepairShard would drop from a stopped replica's log.

@@ -136,6 +136,27 @@ func TestArchivesOfFiveDamagedLogsRestoreTheState(t *testing.T) {
 	f.checkWithOnly(1, 2, 5)
 }
 
+// After the crash no state has applied the whole log, and the two other operators cannot sign a checkpoint.
+func TestThreeLostIndexFilesCostNoEntry(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.payMany(20)
+	f.waitUntilApplied()
+	for index := 1; index <= 3; index++ {
+		f.runVerify(index, 0, "No damage") // It saves the catalog, so that no start replays these entries' positions.
+	}
+	for index := 1; index <= 3; index++ {
+		f.check(f.Kill(index))
+		f.check(os.Remove(must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.index")))[0]))
+	}
+	f.startNodes(1, 2, 3)
+	f.checkWithOnly(1, 2, 3)
+	for index := 1; index <= 3; index++ {
+		if count := f.countSetAside(index); count != 0 {
+			t.Errorf("node %d has set aside %d directories, expected none", index, count)
+		}
+	}
+}
+
 // Node 1 came from a checkpoint, so it cannot replay its history, and only two other operators are up.
 func TestScrubberReportsDamageUntilItIsRepaired(t *testing.T) {
 	f := startFixture(t, devcluster.Options{EditConfig: func(id cluster.NodeID, settings *config.Node) {
