@@ -78,6 +78,26 @@ entry's term for that, is written twice, and is saved within 10 s, because only 
 - On real processes under load, 160 rounds each flipped, zeroed, truncated or deleted one to three random files of a running, stopped or killed node. No payment
   failed, no retry changed, and every node became clean by itself. That driver was not kept.
 
+## What real processes showed
+
+Five processes under load had each kind of file flipped, truncated, deleted and zeroed, at one to five operators. No retry changed its answer. These failed:
+
+| Finding | Options | Choice |
+| --- | --- | --- |
+| With 13% of the disk free, one flipped bit gave 28 starts in 25 s: the replacement did not fit, and `ENOSPC` fails the store. | A failure latch for each staged state leaves a disk that is full for the log too. A check at the start alone knows no size for a deleted state. | Check at the start and at each batch. The same run then had no exit, and healed 9 s after space was added. |
+| A zeroed log block at each of five operators was repaired, and each repair dropped all earlier entries. Later damage of the states kept the shard down. | The set-aside copy has the entries, but no reader takes it and operators delete it. Archiving beside the running replica does not cover the restart after a failed read. | Archive the intact ranges while the replica is stopped. That pause grows with the log, and was not measured on a long one. |
+| Three operators lost one `.index` file after a crash. Their entries were intact, yet they dropped them, and the shard stayed down. | A forward scan past a damaged record could revive an entry that this record replaced. | Scan the segments backwards, and stop at a damaged one. |
+| An upgrade without space left the disk full, so the earlier release did not start either. With a damaged manifest it copied an old state and deleted the original. | | Check the space first, remove a partial copy, and compare the pinned index before copying. |
+
+One run of each build, with 25,000 payments on a loaded machine, for one node:
+
+| | Shared, 32 shards | For each, 32 | Shared, 400 | For each, 400 |
+| --- | --- | --- | --- | --- |
+| Resident MiB under load | 360 | 353 | 740 | 1,011 |
+| Descriptors after a restart | 40 | 260 | 42 | 1,826 |
+| Stored MiB | 17 | 18 | 26 | 36 |
+| Start until ready, s | 0.6 to 0.9 | 0.5 to 1.0 | 0.4 to 1.1 | 1.6 to 2.0 |
+
 ## Two smaller losses
 
 - Only the record of a replica's creation named its shard until the catalog was saved, in the background. The creation now waits for that save.
@@ -92,3 +112,5 @@ entry's term for that, is written twice, and is saved within 10 s, because only 
   the three signatures, as an empty replica does.
 - A damaged leader answers 503 to lists and exports that need the bad block, until its repair.
 - A pass starts again after a restart, and reads through the page cache.
+- A restart forgets damage in a log or an archive until the next pass reaches it.
+- Deleting a running state's directory stops the node once. Its next start repairs that state.
