@@ -237,17 +237,15 @@ func TestConnectIgnoresDescribedURLWithPath(t *testing.T) {
 	expectConnection(t, f.config, f.nodes.GetFirstEpoch())
 }
 
+// It is not parallel, because the transfer must fit one attempt under the race detector too.
 func TestDescriptionSizeIsBounded(t *testing.T) {
-	f := newFixture(t)
-	// The fixture's proxies would scan the whole body before they send its first byte, which can outlast an attempt.
 	node := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "{}"+strings.Repeat(" ", 4<<20))
 	}))
 	defer node.Close()
-	f.config.URLs = []string{node.URL}
-	f.config.RootCAs = x509.NewCertPool()
-	f.config.RootCAs.AddCert(node.Certificate())
-	if _, err := client.Connect(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "too large") {
+	config := client.Config{URLs: []string{node.URL}, ClusterID: api.Hash{1}, Key: client.GenerateKey(), RootCAs: x509.NewCertPool()}
+	config.RootCAs.AddCert(node.Certificate())
+	if _, err := client.Connect(t.Context(), config); err == nil || !strings.Contains(err.Error(), "too large") {
 		t.Errorf("Connect = %v, expected an error for the response's size", err)
 	}
 }
