@@ -37,8 +37,7 @@ export interface Payment {
 
 export interface Budget { day: string; daily_cap?: string; signed: string; reserved: string; business_frozen?: boolean }
 
-/** A node of an earlier release omits these fields. */
-export interface WalletBudget extends Budget { remaining?: string; limited_by?: string; fees?: { daily_cap: number; remaining: number } }
+export interface WalletBudget extends Budget { remaining: string; limited_by: string; fees: { daily_cap: number; remaining: number } }
 
 export interface Wallet {
   id: string;

@@ -61,7 +61,6 @@ func formatSpending(budget *api.Budget) string {
 		field{"Signed", formatDollars(budget.Signed)}, field{"Reserved", formatDollars(budget.Reserved)})
 }
 
-// formatWalletBudget omits what a node of an earlier release does not report.
 func formatWalletBudget(wallet *api.Wallet) string {
 	budget := &wallet.Budget
 	frozen := formatFlag(wallet.Policy.Frozen)

@@ -85,11 +85,7 @@ func TestWalletHistoryHasWithdrawalsAndClosure(t *testing.T) {
 		}
 		expectEqual(t, "history", history, []string{"withdrawal:w", "wallet_policy:w", "close_wallet:w", "withdrawal:w", "create_wallets:"})
 	}
-	page, err := lister.ListHistory("w", "", "h2", 9)
-	if err != nil || len(page.Items) != 1 || page.Items[0].Kind != api.ChangeCreateWallets {
-		t.Errorf("an earlier release's cursor gives %v and error %v, expected the wallet's creation", page.Items, err)
-	}
-	for _, cursor := range []string{"h3", "h2.0", "h0.0.0", "h3.0.0", "h2.3.0", "h2.zz.0", "2.0.0"} {
+	for _, cursor := range []string{"h2", "h3", "h2.0", "h0.0.0", "h3.0.0", "h2.3.0", "h2.zz.0", "2.0.0"} {
 		expectEqual(t, "result for cursor "+cursor, summarizeError(getError(lister.ListHistory("w", "", cursor, 9))), "invalid_request")
 	}
 }

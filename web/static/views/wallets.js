@@ -110,8 +110,7 @@ function createWalletTable(wallets) {
  */
 function createRemaining({ frozen, closed, fee_cap_exhausted: isFeeCapExhausted, budget: { remaining, limited_by: capName, fees } }) {
   if (frozen) return [createElement("strong", {}, "$0.00"), createElement("p", "muted small", closed ? "since it was closed" : "while frozen")];
-  if (!remaining || !capName) return [createElement("span", "muted", "Unknown")];
-  const isFeeCapNear = !isFeeCapExhausted && fees && fees.daily_cap > 0 && fees.remaining <= (fees.daily_cap * (100 - CRITICAL_PERCENT)) / 100;
+  const isFeeCapNear = !isFeeCapExhausted && fees.daily_cap > 0 && fees.remaining <= (fees.daily_cap * (100 - CRITICAL_PERCENT)) / 100;
   return [
     createElement("strong", {}, formatDollars(remaining)),
     createElement("p", "muted small", `under the ${capName.replaceAll("_", " ")}`),

@@ -113,9 +113,6 @@ func formatHistoryCursor(lists []changeList) string {
 func seekHistory(lists []changeList, cursor string, maxSequence uint64) bool {
 	text, hasPrefix := strings.CutPrefix(cursor, "h")
 	positions := strings.Split(text, ".")
-	if len(positions) == 1 { // An earlier release's cursor continues only the first list.
-		positions = append(positions, slices.Repeat([]string{"0"}, len(lists)-1)...)
-	}
 	if !hasPrefix || len(positions) != len(lists) {
 		return false
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
-	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
 // The kinds of cursor in a list of payments.
@@ -47,7 +46,7 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	}
 	q := paymentQuery{Lister: r, business: b, wallet: w, filter: filter, limit: limit}
 	if filter.Status == api.StatusFailed {
-		q.lastUnverified = r.findLastUnverifiedEvent(b)
+		q.lastUnverified = r.store.FindLastUnverifiedEvent(b, r.meta.Version)
 	}
 	if start, isWalletCursor := strings.CutPrefix(cursor, string(cursorWallet)); isWalletCursor && filter.RequestID != "" && w == nil {
 		q.findFinalByRequestID(start)
@@ -75,15 +74,6 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 		q.scanFinal(min(q.lastUnverified, q.findLastEvent()))
 	}
 	return q.page, r.store.Err
-}
-
-// findLastUnverifiedEvent returns the sequence of the last event of b whose signature Apply may not have verified.
-func (r *Lister) findLastUnverifiedEvent(b *state.Business) (sequence uint64) {
-	if !r.meta.Version.Has(rule.VerifiedRecords) {
-		return b.EventCount
-	}
-	r.store.Decode(r.store.MakeBusinessKey(state.PrefixLastUnverified, b.Number), func(d *codec.Decoder) { sequence = d.ReadUvarint() })
-	return sequence
 }
 
 func (q *paymentQuery) selectsUnsigned() bool {
