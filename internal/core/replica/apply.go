@@ -102,6 +102,7 @@ func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) bool {
 	result := r.stagedChange.result
 	r.stagedChange = nil
 	r.notifyOutgoingVoter(result.membership.changedAt)
+	//guard:effect I8 TestVotersRetainTheirLogsForARemovedReplica
 	r.retainLogForBackfill(&result.membership)
 	r.reconfigureLibrary(&r.membership, &result.membership)
 	r.membership = result.membership

@@ -442,9 +442,10 @@ func (r *Replica) detectReplacement() {
 		return
 	}
 	r.logger.Info("replica was replaced", "id", r.id, "successor", successor)
-	//guard:require I8 sim.TestReplicaFromBeforeARecoveryIsNotRetired only=hasMissedRecovery
+	//guard:require I8 TestReplicaThatMissedARecoveryJoinsAgainInsteadOfLeaving sim.TestReplicaFromBeforeARecoveryIsNotRetired only=hasMissedRecovery
 	r.isRemoved = r.isOnOtherNode(successor) && !r.hasMissedRecovery()
 	if r.needsNewID = !r.isRemoved; r.isRemoved {
+		//guard:effect I8 TestRemovedReplicaAppliesTheEntriesUpToItsRemoval
 		r.startBackfill(successor)
 	}
 }
