@@ -50,7 +50,9 @@ The simulation's first client hung in 2 of about 30 seeds. A hedged copy was rej
 
 The black-box checker first allowed a 400 only for late bytes. In a backlog, reused bytes can overtake their own payment, which is then rightly rejected as a duplicate.
 
-A copy was first recognized by its timestamp alone. If two processes of an agent sent different bytes in one millisecond, the second got 409, and its delayed copy then replaced the bytes after an interruption. This was found by reading: a run of 20,000 delayed and repeated `PUT`s on real processes missed it. A copy now needs the same signature.
+A copy was first recognized by its timestamp alone. If two processes of an agent sent different bytes in one millisecond, the second got 409, and its delayed copy then replaced the bytes after an interruption. This was found by reading: 28,000 delayed and repeated `PUT`s on real processes missed it. A copy now needs the same signature.
+
+The copy of a remembered rejection first had no reason and no limits. After a lost answer the SDKs therefore built the same validity again, and could use up their three builds. Behind a proxy that lost and repeated calls while the limit changed, 4 of about 16,000 valid calls failed. Copies now get the whole rejection, and none of about 35,000 failed.
 
 ## Inherent
 

@@ -142,7 +142,7 @@ func (l *Ledger) applyPayment(request *logformat.Request, compactTransaction []b
 		return a
 	}
 	//guard:reject I1 TestRejectedRequestNeverTakesEffect
-	if problem := l.checkNotRejected(request); problem != nil {
+	if problem := l.explainEarlierRejection(request); problem != nil {
 		return answer{problem: problem}
 	}
 	if p := s.approved; p != nil {

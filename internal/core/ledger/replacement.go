@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -69,6 +70,29 @@ func (l *Ledger) checkReplaceableBytes(s *resolvedRequest, request *logformat.Re
 		MaxFeeLamports: limits.MaxFeeLamports, MaxFeeWei: limits.MaxFeeWei, MaxAuthorizationSeconds: uint32(limits.MaxValidity / time.Second),
 	}
 	return answer{problem: problem, isPermanent: isPermanent}
+}
+
+// explainEarlierRejection is checkNotRejected with the reason and the limits, if the bytes of request are still
+// invalid. The caller needs those to replace them, and may not have got the first answer.
+func (l *Ledger) explainEarlierRejection(request *logformat.Request) *api.Problem {
+	problem := l.checkNotRejected(request)
+	if problem == nil || problem.Code != api.ProblemTransactionRejected {
+		return problem
+	}
+	var s resolvedRequest
+	var a answer
+	switch request.Kind {
+	case logformat.PutPayment:
+		s, a, _ = l.resolvePaymentRequest(request, false)
+	case logformat.SignWithdrawal:
+		s, a = l.resolveWithdrawal(request)
+	default:
+		return problem
+	}
+	if a.problem != nil || a.payment != nil {
+		return problem
+	}
+	return cmp.Or(l.checkReplaceableBytes(&s, request, l.getRequestTime(request)).problem, problem)
 }
 
 // checkBlockhashAge returns a reason if request repeats Solana bytes that p has had for too long. p may be nil.

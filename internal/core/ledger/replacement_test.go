@@ -226,3 +226,24 @@ func TestRejectedBytesWithTheSameTimestampAreNoCopy(t *testing.T) {
 	expectEqual(t, "latest timestamp", f.expect(f.submit(second), "approved").Payment.LatestTimestamp, first.Timestamp)
 	f.expect(f.finish(f.submit(first)), "signed")
 }
+
+// The answer to the first copy can be lost, and the client needs the limits to build other bytes.
+func TestEachCopyOfRejectedBytesGetsTheLimits(t *testing.T) {
+	f := newFixture(t)
+	f.setMaxFee(1)
+	withdrawal := testWithdrawal
+	withdrawal.MaxFee = 1
+	f.expect(f.call(admin1, "PUT", withdrawalPath, withdrawal), "ok")
+	withdrawalBody := api.WithdrawalTransaction{Transaction: f.signWithdrawal(admin1, withdrawal, 1).Transaction}
+	for _, request := range []*logformat.Request{
+		f.signReplaceable(agent1, "/wallets/w/payments/a", f.newPayment("w", "a", 0, 1), time.Minute),
+		f.signReplaceable(admin1, withdrawalPath+"/transaction", withdrawalBody, time.Minute),
+	} {
+		for range 2 {
+			expectEqual(t, "limit", f.expectRejectedTransaction(f.submit(request), api.ReasonFeeLimitExceeded).MaxFeeLamports, 1)
+		}
+		outcome, _, err := f.Precheck(request, f.now)
+		f.check(err)
+		f.expectRejectedTransaction(outcome, api.ReasonFeeLimitExceeded)
+	}
+}

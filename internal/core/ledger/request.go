@@ -75,7 +75,7 @@ func (l *Ledger) Precheck(request *logformat.Request, clusterTime int64) (outcom
 		return outcome, done, err
 	}
 	if !done {
-		problem := l.checkNotRejected(request)
+		problem := l.explainEarlierRejection(request)
 		outcome, done = Outcome{Problem: problem, IsProvisional: problem != nil}, problem != nil
 	}
 	if outcome.IsProvisional {

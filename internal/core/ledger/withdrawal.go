@@ -178,7 +178,7 @@ func (l *Ledger) applyWithdrawalTransaction(request *logformat.Request) answer {
 	}
 	b, w, now := s.business, s.wallet, l.meta.Head.Time
 	//guard:reject I1 TestRejectedWithdrawalTransactionNeverTakesEffect
-	if problem := cmp.Or(l.checkNotRejected(request), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
+	if problem := cmp.Or(l.explainEarlierRejection(request), l.checkQuotas(b, w, &verdict{}, now)); problem != nil {
 		return answer{problem: problem}
 	}
 	if a := l.rejectReplaceableBytes(&s, request); a.problem != nil {
