@@ -32,6 +32,7 @@ func (r *Relay) authenticateWallet(ctx context.Context, wallet *api.RelayWallet,
 	}
 	root, chain := wallet.Proof.ComputeRoot(api.HashWalletLeaf(wallet.Business, wallet.ID, wallet.Address)), wallet.Address.Chain
 	switch signerCount := manifests.GetNewest().FindSigners(api.AppendWalletsStatement(nil, r.settings.ClusterID, root), wallet.Proof.Signatures).Len(); {
+	//guard:reject R1 TestServesOnlyPaymentsThatTheClusterSigned
 	case signerCount < cluster.Threshold:
 		return nil, api.NewProblem(api.ProblemForbidden, "%d operators of cluster %s signed address %s for wallet %q of business %q, expected %d",
 			signerCount, r.settings.ClusterID, wallet.Address, wallet.ID, wallet.Business, cluster.Threshold)

@@ -104,6 +104,7 @@ func (b *baseBroadcaster) planTransfer(ctx context.Context, request *api.Preflig
 
 func (b *baseBroadcaster) checkPayment(record *deliveryRecord) error {
 	payment := &record.Payment
+	//guard:reject R1 TestServesOnlyPaymentsThatTheClusterSigned
 	if !b.network.VerifySignature(record.Wallet, payment.Transaction, payment.Signature) {
 		return errInvalidSignature
 	}

@@ -56,6 +56,7 @@ func (q *queue) checkBudget(account *gasAccount, fee, heldFees uint64) error {
 	case budget == 0 || spent+fee > budget:
 		return newRejection(api.ProblemGasBudgetExceeded, "business %q has spent %d of its daily gas budget of %d on %s, and the payment may cost %d",
 			account.business, spent, budget, q.chain, fee)
+	//guard:reject R3 TestGasBudgetHoldsAcrossRacesAndPowerLoss
 	case spent+account.reserved+heldFees+fee > budget:
 		return api.NewProblem(api.ProblemOverloaded, "payments in progress hold the rest of the gas budget of business %q", account.business)
 	}

@@ -3,7 +3,11 @@
 //
 // The chains execute a signed payment at most once, so the relay sends each one until finalized blocks prove an
 // outcome. A [queue] keeps one chain's open deliveries and gas budgets, and a [broadcaster] does what differs
-// between chains. Nothing that a gas key has signed leaves the process before its fee is reserved on disk.
+// between chains. Comments refer to these rules:
+//
+//   - R1: A gas key pays only for a payment whose wallet the operators have confirmed, and that this wallet has signed.
+//   - R2: A gas key signs nothing that can cost it more than the fee.
+//   - R3: Nothing that a gas key has signed leaves the process before its fee is reserved on disk, within the budget.
 package relay
 
 import (
@@ -12,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +66,7 @@ type Relay struct {
 // Open loads or creates the state in settings.DataDir.
 func Open(ctx context.Context, settings *Config, fileSystem vfs.FS) (_ *Relay, err error) {
 	r := &Relay{settings: settings, queues: make(map[api.Chain]*queue), refreshLimit: rate.Sometimes{Interval: time.Second}}
-	if r.store, err = openStore(fileSystem, filepath.Join(settings.DataDir, "state")); err != nil {
+	if r.store, err = openStore(fileSystem, settings.DataDir); err != nil {
 		return nil, err
 	}
 	if err = r.loadManifests(ctx); err == nil {

@@ -48,6 +48,7 @@ func (b *solanaBroadcaster) checkNetwork(ctx context.Context) error {
 // checkPayment is the only use of the gas key.
 func (b *solanaBroadcaster) checkPayment(record *deliveryRecord) error {
 	payment := &record.Payment
+	//guard:reject R1 TestServesOnlyPaymentsThatTheClusterSigned
 	if !b.network.VerifySignature(record.Wallet, payment.Transaction, payment.Signature) {
 		return errInvalidSignature
 	}

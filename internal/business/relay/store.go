@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,8 +28,9 @@ func (storeLogger) Infof(format string, arguments ...any) {
 	slog.Debug(fmt.Sprintf(format, arguments...))
 }
 
-func openStore(fileSystem vfs.FS, directory string) (*store, error) {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+func openStore(fileSystem vfs.FS, dataDirectory string) (*store, error) {
+	directory := fileSystem.PathJoin(dataDirectory, "state")
+	if err := createDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: storeLogger{pebble.DefaultLogger}})
@@ -36,6 +38,21 @@ func openStore(fileSystem vfs.FS, directory string) (*store, error) {
 		return nil, fmt.Errorf("open %s, which only one relay can use at a time: %w", directory, err)
 	}
 	return &store{database}, nil
+}
+
+// createDirectory creates directory and its missing parents durably, for their owner only.
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || fileSystem.PathDir(directory) == directory {
+		return err
+	}
+	if err := createDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+		return err
+	}
+	parent, err := fileSystem.OpenDir(fileSystem.PathDir(directory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.MkdirAll(directory, 0o700), parent.Sync(), parent.Close())
 }
 
 // changeSet maps keys to their new values. A nil value deletes its key.

@@ -13,7 +13,7 @@ import (
 
 const markerPrefix = "//guard:"
 
-var invariantPattern = regexp.MustCompile(`^[IKS][1-9][0-9]*$`)
+var invariantPattern = regexp.MustCompile(`^[IKRS][1-9][0-9]*$`)
 
 // guardKind says how to disable one kind of guard.
 type guardKind struct {
