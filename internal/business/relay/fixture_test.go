@@ -144,11 +144,11 @@ func (f *fixture) advanceNow() {
 	must(0, errors.Join(f.broadcaster.advanceDeliveries(f.Context()), f.checkSettlements(f.Context())))
 }
 
-func (f *fixture) advanceUntilOpenCount(expected int) {
+func (f *fixture) advanceUntilIdle() {
 	f.Helper()
-	for stepCount := 0; len(f.deliveries) != expected; stepCount++ {
+	for stepCount := 0; len(f.deliveries) > 0; stepCount++ {
 		if f.advanceNow(); stepCount == 20 {
-			f.Fatalf("%d deliveries are open after %d steps, expected %d", len(f.deliveries), stepCount, expected)
+			f.Fatalf("%d deliveries are open after %d steps, expected none", len(f.deliveries), stepCount)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func TestServesOnlyPaymentsThatTheClusterSigned(t *testing.T) {
 				f.Errorf("%s: the response is %d %s, expected status %d", name, response.Code, response.Body, test.status)
 			}
 		}
-		f.advanceUntilOpenCount(0)
+		f.advanceUntilIdle()
 		f.expectPayeeBalance(api.Dollar)
 	})
 }
@@ -75,14 +75,14 @@ func TestGasBudgetHoldsAcrossRacesAndPowerLoss(t *testing.T) {
 				f.Errorf("round %d accepted %d deliveries, expected %d", round, count, expectedCount)
 			}
 		}
-		f.advanceUntilOpenCount(0)
+		f.advanceUntilIdle()
 		f.expectPayeeBalance(5 * api.Dollar)
 		if f.chain == api.ChainBase { // The verifier charges no gas, so the reservations are free again.
 			must(f.acceptDelivery(f.signPayment("next", api.Dollar)))
 			return
 		}
 		f.losePower()
-		f.advanceUntilOpenCount(0)
+		f.advanceUntilIdle()
 		f.expectCode(api.ProblemGasBudgetExceeded, getProblemCode(f.acceptDelivery(f.signPayment("next", api.Dollar))))
 		f.expectCode(api.ProblemGasBudgetExceeded, getProblemCode(f.requestPreflight("next", api.Dollar)))
 		f.accounts["acme"].day--
@@ -106,7 +106,7 @@ func TestEachPaymentSettlesOnceUnderRandomFaults(t *testing.T) {
 			}
 		}
 		f.isDropping.Store(false)
-		f.advanceUntilOpenCount(0)
+		f.advanceUntilIdle()
 		f.expectPayeeBalance(100 * api.Dollar)
 		for _, request := range requests {
 			if state := must(f.acceptDelivery(request)).describeState(); state.Outcome != api.OutcomeSettled || state.TransactionID == "" {
@@ -131,7 +131,7 @@ func TestUnfundedPaymentBlocksNoOtherAndSettlesLater(t *testing.T) {
 			f.Errorf("the large payment has %+v among %d open ones, expected only it to be open and rejected", state, len(f.deliveries))
 		}
 		must(f.verifier.Fund(f.wallet.Address, 101*api.Dollar))
-		f.advanceUntilOpenCount(0)
+		f.advanceUntilIdle()
 		f.expectPayeeBalance(201 * api.Dollar)
 	})
 }
@@ -157,7 +157,7 @@ func TestStuckBatchIsRepricedWithinMaxFee(t *testing.T) {
 		t.Errorf("the fee stopped at %d, expected nearly %d", cost, f.settings.MaxFee)
 	}
 	f.isDropping.Store(false)
-	f.advanceUntilOpenCount(0)
+	f.advanceUntilIdle()
 	f.expectPayeeBalance(api.Dollar)
 }
 
@@ -178,6 +178,6 @@ func TestReorganizationLeavesNoNonceGap(t *testing.T) {
 	f.isDropping.Store(false)
 	f.advanceNow()
 	f.expectPayeeBalance(api.Dollar)
-	f.advanceUntilOpenCount(0)
+	f.advanceUntilIdle()
 	f.expectPayeeBalance(2 * api.Dollar)
 }
