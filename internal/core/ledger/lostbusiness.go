@@ -29,15 +29,11 @@ func (l *Ledger) saveSealsOfLostBusinesses(seals []logformat.DroppedSeal) {
 	}
 }
 
-// consumeSealsOfLostBusiness takes a new business. It charges nothing, because no reconciliation follows in which its admins could
-// waive a false report's amounts.
+// consumeSealsOfLostBusiness takes a new business. Its first reconciliation charges or waives the seals.
 func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business) {
 	if l.store.Decode(l.makeLostBusinessKey(b.ID), func(d *codec.Decoder) {
 		for d.Len() > 0 {
-			seal := logformat.ReadDroppedSeal(d)
-			if r := l.loadLostRequest(b, seal.Wallet, seal.RequestID, seal.Payee); r.payment == nil {
-				l.consumeRequestID(r, seal.Amount, unchargedFields)
-			}
+			l.applyDroppedSeal(new(logformat.ReadDroppedSeal(d)))
 		}
 	}) {
 		l.store.Delete(l.makeLostBusinessKey(b.ID))

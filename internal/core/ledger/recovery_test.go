@@ -264,6 +264,12 @@ func TestDroppedSealOfALostBusinessIsConsumedAtItsCreation(t *testing.T) {
 	f.expectUnknownOutcome(f.reserve("both", 1))
 	expectEqual(t, "payments", len(must(f.openLister(admin1.key).ListPayments(api.PaymentFilter{}, "", 10)).Items), 2)
 	f.expect(f.reserve("new", 1), "signing")
+
+	expectEqual(t, "unreconciled", must(f.GetBusinessBudget(admin1.key, "acme", f.now)).Unreconciled, new(api.Amount(2)))
+	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+	f.reconcileAndUnfreeze(newLostPayment("first", 1))
+	f.expectBusinessTotal(2)
+	expectEqual(t, "unreconciled", must(f.GetBusinessBudget(admin1.key, "acme", f.now)).Unreconciled, nil)
 }
 
 func TestHeldSealOpensUnlessTheListNamesIt(t *testing.T) {

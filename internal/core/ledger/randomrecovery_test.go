@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/record"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// recoveryHistory draws payments, recoveries and lists from few names, so that they collide.
+type recoveryHistory struct {
+	*fixture
+	*rand.Rand
+}
+
+func (h recoveryHistory) drawLine() api.LostPayment {
+	return api.LostPayment{
+		Wallet: fmt.Sprint("w", h.IntN(2)), RequestID: fmt.Sprint("r", h.IntN(4)+len(h.entries)/8), Payee: newPayee(h.IntN(2)),
+		Amount: api.Amount(100 * h.IntN(4)), Fee: 5000 * h.Uint64N(3), TransactionID: newTransactionID(fmt.Sprint(h.IntN(3))),
+	}
+}
+
+func (h recoveryHistory) applyRandomRecovery() {
+	recovery := logformat.Recovery{HoldsSeals: h.IntN(2) == 0}
+	for _, p := range h.ListOpenPayments() {
+		if p.Seal != nil && h.IntN(2) == 0 {
+			recovery.CommittedSeals = append(recovery.CommittedSeals, getSealID(p))
+		}
+	}
+	for range h.IntN(4) {
+		line := h.drawLine()
+		recovery.DroppedSeals = append(recovery.DroppedSeals, logformat.DroppedSeal{
+			ID: api.Hash(line.TransactionID), Business: "acme", Wallet: line.Wallet, RequestID: line.RequestID, Payee: line.Payee, Amount: line.Amount, Fee: line.Fee,
+		})
+	}
+	h.recoverShard(recovery)
+}
+
+func (h recoveryHistory) sendRandomList() {
+	h.call(admin1, "POST", "/freeze", nil)
+	list := h.newReconciliation()
+	for range h.IntN(4) {
+		list.Payments = append(list.Payments, h.drawLine())
+	}
+	list.HasMore = h.IntN(5) == 0
+	list.CountsOnlyListed = !list.HasMore && h.IntN(4) == 0
+	h.expect(h.call(admin1, "POST", "/reconciliations", list), "ok")
+	h.unfreezeBusiness()
+}
+
+func (h recoveryHistory) sendRandomPayment() {
+	line := h.drawLine()
+	if h.store.LoadWallet(h.store.LoadBusiness("acme"), line.Wallet) == nil {
+		document := newWalletPolicy()
+		document.DailyCap = 1_000_000
+		h.createWallets(document, line.Wallet)
+	}
+	body := h.newPayment(line.Wallet, line.RequestID, h.IntN(2), line.Amount+1)
+	p := h.call(agent1, "PUT", "/wallets/"+line.Wallet+"/payments/"+line.RequestID, body).Open
+	if p == nil || p.Phase != record.PhaseSigning || h.IntN(4) == 0 {
+		return
+	}
+	seal := newSeal(p)
+	if h.apply(logformat.AppendSeal(nil, seal)); h.IntN(3) == 0 {
+		h.recordSeals(seal)
+	}
+}
+
+// A recovery imports a copy only if its totals follow from its events, so every honest state must pass that check.
+func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1))}
+			for range h.IntN(3) {
+				h.applyRandomRecovery()
+			}
+			h.expect(h.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+			for range 40 {
+				switch h.IntN(8) {
+				case 0:
+					h.applyRandomRecovery()
+				case 1, 2:
+					h.sendRandomList()
+				case 3:
+					h.advance([]time.Duration{time.Second, 6 * time.Minute, 23 * time.Hour}[h.IntN(3)])
+				default:
+					h.sendRandomPayment()
+				}
+				h.check(h.Flush())
+				h.check(checkDerivedState(h.Ledger))
+			}
+		})
+	}
+}
