@@ -28,6 +28,7 @@ var (
 
 const (
 	segmentSuffix, indexSuffix, blobSuffix = ".segment", ".index", ".blob"
+	outlineSuffix                          = ".outline"
 	recordHeaderSize                       = 8
 	testCatalogPath                        = testLogDirectory + "/catalog"
 )

@@ -76,6 +76,11 @@ func (s *Store) load(found *wal.Anchor) error {
 	default:
 		s.trust = disk.TrustUnproven
 	}
+	// Only an anchor of this boot shows where the log ended.
+	//guard:reject I8 TestDamagedEndOfUnknownLengthSetsTheStoreAside only=HasDamagedEnd
+	if s.logs.HasDamagedEnd() && s.trust != disk.TrustProven && !s.hasLostRecords {
+		return storefs.NewCorruptionError("%w: the log is damaged up to its last known position %d", wal.ErrLostRecords, loaded.EndPosition)
+	}
 	if err := s.loadStates(); err != nil {
 		return err
 	}
@@ -93,7 +98,7 @@ func (s *Store) loadStates() error {
 		err = s.openStates()
 	}
 	for _, opened := range s.shards {
-		err = cmp.Or(err, s.checkLogContinuesState(opened))
+		err = cmp.Or(err, s.checkLogContinuesState(opened), opened.log.RecheckDamage(s.logs.Catalog.Logs[opened.log.Generation].DamagedIndex))
 	}
 	return err
 }

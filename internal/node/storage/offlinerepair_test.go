@@ -78,13 +78,26 @@ func (f *repairFixture) writeLogs(appliedIndex uint64) map[uint64]uint64 {
 	return positions
 }
 
-// damageAndRepair stops the store, edits its segment and repairs it twice.
-func (f *repairFixture) damageAndRepair(hasCrashed bool, damage func([]byte) []byte) {
+// stopAndDamage stops the store and edits its segment.
+func (f *repairFixture) stopAndDamage(hasCrashed bool, damage func([]byte) []byte) {
 	mustSucceed(f, f.store.Close())
 	editFile(f.T, f.fileSystem, listMatches(f.T, f.fileSystem, testLogDirectory, segmentSuffix)[0], damage)
 	if hasCrashed {
 		editFile(f.T, f.fileSystem, testCatalogPath, func([]byte) []byte { return f.initialCatalog })
 	}
+}
+
+// removeOutlines does what a power loss may do.
+func (f *repairFixture) removeOutlines() {
+	for _, path := range listMatches(f.T, f.fileSystem, testLogDirectory, outlineSuffix) {
+		mustSucceed(f, f.fileSystem.Remove(path))
+	}
+}
+
+// damageAndRepair calls stopAndDamage, and repairs the store twice without its outlines.
+func (f *repairFixture) damageAndRepair(hasCrashed bool, damage func([]byte) []byte) {
+	f.stopAndDamage(hasCrashed, damage)
+	f.removeOutlines()
 	mustSucceed(f, f.openStore(OpenAndRepair))
 	mustSucceed(f, errors.Join(f.store.Close(), f.openStore(OpenAndRepair)))
 }
@@ -234,6 +247,7 @@ func TestZeroedEndRevivesNoReplacedEntry(t *testing.T) {
 				}
 				return data
 			})
+			f.removeOutlines()
 			mustSucceed(t, f.openStore(mode))
 			if state := f.readLog(0); (state.LastIndex-state.BaseIndex == 26) == isZeroed || mode == OpenAndRepair && state.LastIndex != 26 {
 				t.Errorf("mode = %d, isZeroed = %t: the log is %+v", mode, isZeroed, state)

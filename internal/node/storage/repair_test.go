@@ -261,7 +261,7 @@ func TestVerificationIsPacedAndCanBeStopped(t *testing.T) {
 	mustSucceed(t, store.Close())
 }
 
-// A record that the catalog does not cover could be any shard's, so its damage would cost all logs.
+// After a power loss, a record that the catalog does not cover could be any shard's, so its damage would cost all logs.
 func TestCatalogCoversARecordSoonAfterItsAppend(t *testing.T) {
 	for pause, entryCount := range map[time.Duration]uint64{3 * time.Second: 1, 500 * time.Millisecond: 23} {
 		synctest.Test(t, func(t *testing.T) {

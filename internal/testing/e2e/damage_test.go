@@ -18,9 +18,13 @@ import (
 	"github.com/cuvane/cuvane/internal/node/config"
 )
 
+func findLargestFile(pattern string) string {
+	return slices.MaxFunc(must(filepath.Glob(pattern)), func(a, b string) int { return cmp.Compare(must(os.Stat(a)).Size(), must(os.Stat(b)).Size()) })
+}
+
 // flipMiddleBit damages, in place, the largest file that matches pattern.
 func (f *fixture) flipMiddleBit(pattern string) string {
-	path := slices.MaxFunc(must(filepath.Glob(pattern)), func(a, b string) int { return cmp.Compare(must(os.Stat(a)).Size(), must(os.Stat(b)).Size()) })
+	path := findLargestFile(pattern)
 	data, file := bytes.TrimRight(must(os.ReadFile(path)), "\x00"), must(os.OpenFile(path, os.O_WRONLY, 0))
 	must(file.WriteAt([]byte{data[len(data)/2] ^ 1}, int64(len(data)/2)))
 	f.check(file.Close())

@@ -58,6 +58,31 @@ func TestRecoveryFromADamagedLogAfterACrash(t *testing.T) {
 	f.checkPayments()
 }
 
+// Each node restarts with a catalog that covers none of the payments. The third also loses the end of its newest segment.
+func TestThreeCrashedNodesWithDamagedTailsLoseNothing(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	locateLogFile := func(index int, name string) string {
+		return filepath.Join(f.nodes[index-1].DataDir, "store", "log", name)
+	}
+	var catalogs [3][]byte
+	for i := range catalogs {
+		catalogs[i] = must(os.ReadFile(locateLogFile(i+1, "catalog")))
+	}
+	f.payMany(8 * shardCount)
+	f.waitUntilApplied()
+	for index := 1; index <= 3; index++ {
+		f.check(f.Kill(index))
+		f.check(os.WriteFile(locateLogFile(index, "catalog"), catalogs[index-1], 0o600))
+		f.damageLogEntry(index, fmt.Sprint("order-", 20+index))
+	}
+	newest := slices.Max(must(filepath.Glob(locateLogFile(3, "*.segment"))))
+	f.check(os.Truncate(newest, int64(len(bytes.TrimRight(must(os.ReadFile(newest)), "\x00"))-100)))
+	f.startNodes(1, 2, 3)
+	f.waitUntilRepaired(1, 2, 3)
+	f.checkVotersKeptTheirIDs(1, 2)
+	f.checkWithOnly(1, 2, 3)
+}
+
 func TestDamagedLogIsNoVoterAndIsRebuilt(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.payMany(2 * shardCount)
@@ -73,7 +98,7 @@ func TestDamagedLogIsNoVoterAndIsRebuilt(t *testing.T) {
 	approvals := f.approveRecovery("continue from the log of node", 3, 4, 5)
 	f.runRecoveryStep(0, "0 were set aside", "apply", 3, approvals...)
 	f.runRecoveryStep(0, "0 were set aside", "apply", 4, approvals...)
-	f.runRecoveryStep(0, "4 were set aside", "apply", 5, approvals...)
+	f.runRecoveryStep(0, "3 are unchanged, 1 were set aside", "apply", 5, approvals...)
 	f.startNodes(2, 3, 4, 5)
 	f.checkPayments()
 }

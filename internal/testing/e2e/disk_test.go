@@ -4,14 +4,37 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 func (f *fixture) countSetAside(index int) int {
 	return len(must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "set-aside-*"))))
+}
+
+// overwriteMiddleOfSegment damages the first record with entries in the second half of a stopped node's largest segment.
+func (f *fixture) overwriteMiddleOfSegment(index int) {
+	path := findLargestFile(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))
+	data, start := must(os.ReadFile(path)), must(strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".segment"), 10, 64))
+	middle := start + uint64(len(bytes.TrimRight(data, "\x00"))/2)
+	reader := must(wal.OpenRecordReader(vfs.Default, path, start))
+	defer reader.File.Close()
+	for position := start; ; {
+		record, next, err := reader.ReadRecord(position)
+		if f.check(err); position >= middle && len(record.Write.Entries) > 0 {
+			copy(data[position-start:next-start], "these bytes were damaged")
+			f.check(os.WriteFile(path, data, 0o600))
+			return
+		}
+		position = next
+	}
 }
 
 func TestBadDataDirectoriesHeal(t *testing.T) {
@@ -33,16 +56,13 @@ func TestBadDataDirectoriesHeal(t *testing.T) {
 	f.startNodes(restored)
 
 	f.check(f.Kill(corrupted))
-	for _, path := range must(filepath.Glob(filepath.Join(f.nodes[corrupted-1].DataDir, "store", "log", "*.segment"))) {
-		data := must(os.ReadFile(path))
-		copy(data[len(bytes.TrimRight(data, "\x00"))/2:], "these bytes were damaged")
-		f.check(os.WriteFile(path, data, 0o600))
-	}
+	f.overwriteMiddleOfSegment(corrupted)
 	f.startNodes(corrupted)
 	f.waitUntilRepaired(corrupted)
+	f.runVerify(corrupted, 0, "No damage")
 
-	if f.countSetAside(restored) != 1 || f.countSetAside(corrupted) == 0 {
-		t.Errorf("the nodes set aside %d and %d directories, expected 1 and at least 1", f.countSetAside(restored), f.countSetAside(corrupted))
+	if f.countSetAside(restored) != 1 || f.countSetAside(corrupted) != 1 {
+		t.Errorf("the nodes set aside %d and %d directories, expected 1 each", f.countSetAside(restored), f.countSetAside(corrupted))
 	}
 	stopLoad()
 	f.checkWithOnly(wiped, restored, corrupted)

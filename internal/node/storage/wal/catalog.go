@@ -33,6 +33,8 @@ type CatalogLog struct {
 	disk.LogState
 	// LastTerm is the term at LastIndex, for the repair of a log whose last entry is damaged. Zero means unknown.
 	LastTerm uint64 `json:",omitzero"`
+	// DamagedIndex is the entry that was last found damaged, or zero. It may have been dropped or replaced since.
+	DamagedIndex uint64 `json:",omitzero"`
 	// IndexOrigin is the BaseIndex at creation. The index file starts with the entry after it.
 	IndexOrigin uint64
 	// IsPrepared says that the log is not the shard's yet (see RecordPrepare).
@@ -121,7 +123,7 @@ func (c *Catalog) clone() *Catalog {
 	for generation, log := range c.Logs {
 		cloned.Logs[generation] = &CatalogLog{
 			Shard: log.Shard, LogState: log.LogState, LastTerm: log.LastTerm, IndexOrigin: log.IndexOrigin, IsPrepared: log.IsPrepared,
-			recentPositions: slices.Clone(log.recentPositions),
+			DamagedIndex: log.DamagedIndex, recentPositions: slices.Clone(log.recentPositions),
 		}
 	}
 	return &cloned

@@ -26,6 +26,25 @@ func (l *Log) GetDamage() error {
 	return nil
 }
 
+// recordDamage sets the result of GetDamage, and has index saved with the catalog.
+func (l *Log) recordDamage(index uint64, cause error) {
+	l.damage.Store(&entryDamage{index, cause})
+	l.logs.mutex.Lock()
+	defer l.logs.mutex.Unlock()
+	if log := l.logs.Catalog.Logs[l.Generation]; log != nil && log.DamagedIndex != index {
+		log.DamagedIndex = index
+		l.logs.isCatalogChanged.Store(true)
+	}
+}
+
+// RecheckDamage reads the entry that an earlier run or the replay has found damaged, so that GetDamage reports it at once.
+func (l *Log) RecheckDamage(index uint64) error {
+	if _, err := l.TryEntries(index, index+1, 0); !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrOutOfRange) {
+		return err
+	}
+	return nil
+}
+
 // VerifyLogs reads the entries that logs hold now, each log up to its first damage, which Log.GetDamage then returns.
 // It proceeds by segments, so that each is read from the disk once and not once for each log.
 func (l *Store) VerifyLogs(logs []*Log, pace storefs.ReadPacer) error {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/latency"
 )
@@ -43,14 +45,14 @@ type committer struct {
 	isClosing   bool
 	hasStopped  bool
 
-	segment    *segmentWriter
-	buffer     []byte
-	saveSignal chan struct{}
+	segment     *segmentWriter
+	outlineFile vfs.File
+	// buffer holds the records of a group, and outlines their outlines.
+	buffer, outlines []byte
+	saveSignal       chan struct{}
 	// needsSegment makes the next group start a segment.
 	needsSegment atomic.Bool
-	// hasWritten says that a group was written since runCatalogSaver last read it.
-	hasWritten atomic.Bool
-	goroutines sync.WaitGroup
+	goroutines   sync.WaitGroup
 }
 
 // Start durably stores initial at anchorPath, unless isWithheld postpones that until SetProvenBoot, and starts the group commit.
@@ -70,8 +72,8 @@ func (l *Store) Start(anchorPath string, initial Anchor, isWithheld bool) error 
 	return nil
 }
 
-// runCatalogSaver saves the catalog on request, when appends pause, and after maxUnsavedTicks. After a crash, a damaged
-// record that the catalog covers costs one log an entry, whereas a later one may have been any log's.
+// runCatalogSaver saves the catalog on request, when appends pause, and after maxUnsavedTicks. After a power loss, a damaged
+// record that the catalog covers costs one log an entry, whereas a later one may lack its outline.
 func (c *committer) runCatalogSaver() {
 	const tickInterval, maxUnsavedTicks = time.Second, 10
 	for ticks, unsavedTicks := time.Tick(tickInterval), 0; ; {
@@ -81,11 +83,11 @@ func (c *committer) runCatalogSaver() {
 				return
 			}
 		case <-ticks:
-			hasWritten := c.hasWritten.Swap(false)
-			if hasWritten {
+			isChanged := c.logs.isCatalogChanged.Swap(false)
+			if isChanged {
 				unsavedTicks++
 			}
-			if unsavedTicks == 0 || hasWritten && unsavedTicks < maxUnsavedTicks {
+			if unsavedTicks == 0 || isChanged && unsavedTicks < maxUnsavedTicks {
 				continue
 			}
 		}
@@ -160,7 +162,7 @@ func (c *committer) Close() error {
 	c.mutex.Unlock()
 	c.hasWork.Signal()
 	c.goroutines.Wait()
-	return errors.Join(c.segment.file.Close(), c.anchor.file.Close())
+	return errors.Join(c.segment.file.Close(), c.outlineFile.Close(), c.anchor.file.Close())
 }
 
 func (c *committer) commitQueue() {
@@ -202,8 +204,8 @@ func (c *committer) swapQueue(spare []request) []request {
 // encodeGroup fills the buffer from a prefix of requests and returns the length of that prefix.
 // It reads the catalog without the mutex, because only this goroutine applies records.
 func (c *committer) encodeGroup(requests []request) int {
-	if c.buffer = c.buffer[:0]; cap(c.buffer) > 2*maxGroupSize {
-		c.buffer = nil
+	if c.buffer, c.outlines = c.buffer[:0], c.outlines[:0]; cap(c.buffer) > 2*maxGroupSize {
+		c.buffer, c.outlines = nil, nil
 	}
 	for i := range requests {
 		request := &requests[i]
@@ -216,6 +218,7 @@ func (c *committer) encodeGroup(requests []request) int {
 		} else if request.err = c.logs.Catalog.stage(&request.record); request.err == nil {
 			request.position = c.logs.Catalog.EndPosition + uint64(len(c.buffer))
 			c.buffer = AppendRecord(c.buffer, &request.record, request.position)
+			c.outlines = appendOutline(c.outlines, &request.record, request.position, c.logs.Catalog.EndPosition+uint64(len(c.buffer)))
 		}
 		if isExclusive {
 			return 1
@@ -234,6 +237,9 @@ func (c *committer) writeGroup(group []request) error {
 	if err := c.segment.appendRecords(c.buffer); err != nil {
 		return err
 	}
+	if _, err := c.outlineFile.Write(c.outlines); err != nil {
+		return fmt.Errorf("write the log's outlines: %w", err)
+	}
 	if err := c.anchor.setSequence(endPosition); err != nil {
 		return fmt.Errorf("write the anchor: %w", err)
 	}
@@ -245,20 +251,20 @@ func (c *committer) writeGroup(group []request) error {
 		}
 	}
 	c.logs.Catalog.EndPosition = endPosition
-	c.hasWritten.Store(true)
+	c.logs.isCatalogChanged.Store(true)
 	return nil
 }
 
 // startSegment continues in a new segment, and has the catalog saved in the background.
 func (c *committer) startSegment() error {
-	segment, err := c.logs.createSegment()
+	segment, outlineFile, err := c.logs.createSegment()
 	if err != nil {
 		return fmt.Errorf("create a log segment: %w", err)
 	}
 	if c.segment != nil {
-		err = c.segment.file.Close()
+		err = errors.Join(c.segment.file.Close(), c.outlineFile.Close())
 	}
-	c.segment = newSegmentWriter(segment, c.logs.sizes.Padding)
+	c.segment, c.outlineFile = newSegmentWriter(segment, c.logs.sizes.Padding), outlineFile
 	c.requestCatalogSave()
 	return err
 }

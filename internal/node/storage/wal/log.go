@@ -75,7 +75,7 @@ func (l *Log) TryEntries(low, high uint64, maxBytes int) ([]disk.Entry, error) {
 		return nil, rangeErr
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
-		l.damage.Store(&entryDamage{index: low + uint64(len(entries)), cause: err})
+		l.recordDamage(low+uint64(len(entries)), err)
 	}
 	return nil, err
 }

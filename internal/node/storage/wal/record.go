@@ -49,6 +49,11 @@ func computeRecordChecksum(payload []byte, position uint64) uint32 {
 
 // AppendRecord appends the encoding of r, which will be stored at position, to buffer.
 func AppendRecord(buffer []byte, r *Record, position uint64) []byte {
+	return appendEncoding(buffer, r, position, true)
+}
+
+// appendEncoding encodes the data of each entry as empty unless includesData is set.
+func appendEncoding(buffer []byte, r *Record, position uint64, includesData bool) []byte {
 	start := len(buffer)
 	var firstIndex, metadataTag uint64
 	if len(r.Write.Entries) > 0 {
@@ -69,7 +74,11 @@ func AppendRecord(buffer []byte, r *Record, position uint64) []byte {
 		entry := &r.Write.Entries[i]
 		buffer = binary.AppendUvarint(buffer, entry.Term)
 		buffer = binary.AppendUvarint(buffer, uint64(entry.Type))
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(entry.Data))), entry.Data...)
+		var data []byte
+		if includesData {
+			data = entry.Data
+		}
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 	}
 	payload := buffer[start+recordHeaderSize:]
 	binary.BigEndian.PutUint32(buffer[start:], uint32(len(payload)))

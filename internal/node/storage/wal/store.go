@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,11 +59,15 @@ type Store struct {
 	mutex         sync.Mutex
 	Catalog       *Catalog
 	segmentStarts []uint64
+	// isCatalogChanged says that Catalog has changed since runCatalogSaver last read this field.
+	isCatalogChanged atomic.Bool
 
 	// saveMutex is held while the catalog and the index files are written and files are removed.
 	saveMutex sync.Mutex
 	// catalogDamage is what Load has found in one of the two catalog files. After Start, saveMutex guards it.
 	catalogDamage error
+	// hasDamagedEnd is set by Load.
+	hasDamagedEnd bool
 }
 
 // Sizes holds the sizes, in bytes, that tests shrink.
@@ -164,44 +169,51 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 	return &loaded, nil
 }
 
-// replaySegment applies the segment's records from the catalog's end to the first invalid one.
+// replaySegment applies the segment's records from the catalog's end to the first invalid one without an outline.
 // Whether that is an interrupted write or damage shows in the next segment's start, or in the anchor.
 func (l *Store) replaySegment(start uint64) error {
 	c, path := l.Catalog, l.formatPath(start, segmentSuffix)
-	data, err := l.readSegmentTail(path, int64(c.EndPosition-start))
-	if err != nil {
+	data, isTruncated, readErr := l.readSegmentTail(path, int64(c.EndPosition-start))
+	outlines, err := l.readOutlines(start)
+	if err := errors.Join(readErr, err); err != nil {
 		return err
 	}
-	for {
+	for l.hasDamagedEnd = isTruncated; ; {
 		replayed, size := decodeRecord(data, c.EndPosition)
-		if size == 0 {
-			return nil
+		isDamaged := size == 0
+		if isDamaged {
+			if replayed, size = outlines.findRecord(c.EndPosition); size == 0 {
+				return nil
+			}
 		}
 		if err := c.stage(&replayed); err != nil {
 			return storefs.NewCorruptionError("record at position %d of %s: %w", c.EndPosition, path, err)
 		}
 		c.apply(&replayed, c.EndPosition)
-		c.EndPosition, data = c.EndPosition+uint64(size), data[size:]
+		if entries := replayed.Write.Entries; isDamaged && len(entries) > 0 {
+			c.Logs[replayed.Generation].DamagedIndex = entries[0].Index
+		}
+		c.EndPosition, data, l.hasDamagedEnd = c.EndPosition+uint64(size), data[min(size, len(data)):], isDamaged
 	}
 }
 
+// HasDamagedEnd reports whether the last record that Load knows of is damaged. The damage may then hide further ones.
+func (l *Store) HasDamagedEnd() bool { return l.hasDamagedEnd }
+
 // readSegmentTail reads nothing before offset, so that an unreadable sector there costs only the logs that it touches.
-func (l *Store) readSegmentTail(path string, offset int64) ([]byte, error) {
+func (l *Store) readSegmentTail(path string, offset int64) (data []byte, isTruncated bool, err error) {
 	file, err := l.fileSystem.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if info.Size() < offset {
-		return nil, storefs.NewCorruptionError("%w: %s has %d bytes, expected at least %d", ErrLostRecords, path, info.Size(), offset)
-	}
-	data := make([]byte, info.Size()-offset)
+	data = make([]byte, max(info.Size()-offset, 0))
 	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(data))), data)
-	return data, err
+	return data, info.Size() < offset, err
 }
 
 // SyncTail makes the replayed records after syncedPosition durable. It writes them again, because
@@ -227,22 +239,24 @@ func (l *Store) SyncTail(syncedPosition uint64) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// createSegment starts a segment at the catalog's end. It replaces one that holds no valid record.
-func (l *Store) createSegment() (vfs.File, error) {
+// createSegment starts a segment and its outline file at the catalog's end. It replaces those that hold no valid record.
+func (l *Store) createSegment() (segment, outlines vfs.File, err error) {
 	start := l.Catalog.EndPosition
-	file, err := l.fileSystem.Create(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+	if segment, err = l.fileSystem.Create(l.formatPath(start, segmentSuffix), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, nil, err
+	}
+	if outlines, err = l.fileSystem.Create(l.formatPath(start, outlineSuffix), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, nil, errors.Join(err, segment.Close())
 	}
 	if err := storefs.SyncDirectory(l.fileSystem, l.directory); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, nil, errors.Join(err, segment.Close(), outlines.Close())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !slices.Contains(l.segmentStarts, start) {
 		l.segmentStarts = append(l.segmentStarts, start)
 	}
-	return file, nil
+	return segment, outlines, nil
 }
 
 // CloneCatalog returns the catalog of the durable records.
