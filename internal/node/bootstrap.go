@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/node/config"
@@ -43,7 +41,6 @@ func openConfiguredStore(settings *config.Node, manifest *cluster.Manifest, opti
 	}
 	options.DataDir, options.AnchorFile, options.MaxStateFiles = settings.DataDir, settings.AnchorFile, descriptors.StateFiles
 	options.ArchiveDirectories = ListArchiveDirectories(settings)
-	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, settings.DataDir) }
 	return OpenClusterStore(manifest, options)
 }
 
@@ -81,6 +78,9 @@ func Bootstrap(settings *config.Node) (err error) {
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 
+	if err := store.CreateShards(manifest.ShardCount); err != nil {
+		return err
+	}
 	results := make(chan error, manifest.ShardCount)
 	for id := range cluster.Shard(manifest.ShardCount) {
 		log, _, err := store.OpenShard(id)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger"
@@ -21,6 +23,7 @@ func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*sto
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
 	}
+	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, options.DataDir) }
 	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
 		replayed, err := ledger.Open(ledger.Config{
 			Manifest: manifest, Shard: id, State: staged, Chains: NewChains(manifest),

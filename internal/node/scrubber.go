@@ -2,7 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,25 +35,45 @@ type scrubber struct {
 	pauses    chan struct{}
 	byteCount atomic.Uint64
 	// completedAt is the Unix time of the end of the latest complete pass over the store, or zero.
-	completedAt         atomic.Int64
+	completedAt atomic.Int64
+	// archiveMutex is held to change damagedArchiveCount and its file.
+	archiveMutex        sync.Mutex
 	damagedArchiveCount atomic.Int64
 }
 
 func newScrubber(store *storage.Store, settings *config.Node, logger *slog.Logger) *scrubber {
-	return &scrubber{store: store, settings: settings, logger: logger, pauses: make(chan struct{}, 1)}
+	s := &scrubber{store: store, settings: settings, logger: logger, pauses: make(chan struct{}, 1)}
+	s.loadArchiveDamage()
+	return s
+}
+
+// locateArchiveDamage returns the path of the file that holds damagedArchiveCount.
+func (s *scrubber) locateArchiveDamage() string {
+	return filepath.Join(s.settings.DataDir, "damaged-archives")
+}
+
+// loadArchiveDamage restores what the previous run has found. The next pass replaces a missing or invalid count.
+func (s *scrubber) loadArchiveDamage() {
+	text, _ := os.ReadFile(s.locateArchiveDamage())
+	count, _ := strconv.ParseInt(string(text), 10, 64)
+	s.damagedArchiveCount.Store(count)
 }
 
 // A verification checks one part of the node's data.
-type verification func(storefs.ReadPacer) ([]storage.Damage, error)
+type verification func(storefs.Pass) ([]storage.Damage, error)
 
-// newTask returns a task that runs verify at the start and then at intervals.
+// newTask returns a task that runs verify at the start and then at intervals. It continues a pass that a restart has interrupted.
 func (s *scrubber) newTask(name string, verify verification) *task {
 	var dueAt time.Time
 	return &task{name: name, interval: scrubPollInterval, getStall: reportNoStall, run: func(ctx context.Context) error {
 		if time.Now().Before(dueAt) {
 			return nil
 		}
-		found, err := verify(func(byteCount int) error { return s.waitForBytes(ctx, byteCount) })
+		var found []storage.Damage
+		err := s.store.ResumePass(name, func(byteCount int) error { return s.waitForBytes(ctx, byteCount) }, func(pass storefs.Pass) (err error) {
+			found, err = verify(pass)
+			return err
+		})
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
@@ -75,21 +100,24 @@ func (s *scrubber) waitForBytes(ctx context.Context, byteCount int) error {
 }
 
 // verifyShards leaves the report and the repair of what it finds to each shard's event loop.
-func (s *scrubber) verifyShards(pace storefs.ReadPacer) ([]storage.Damage, error) {
-	found, err := s.store.VerifyShards(pace)
+func (s *scrubber) verifyShards(pass storefs.Pass) ([]storage.Damage, error) {
+	found, err := s.store.VerifyShards(pass)
 	if err == nil {
 		s.completedAt.Store(time.Now().Unix())
 	}
 	return found, err
 }
 
-func (s *scrubber) verifyArchives(pace storefs.ReadPacer) ([]storage.Damage, error) {
-	found, err := s.store.VerifyArchives(pace)
+func (s *scrubber) verifyArchives(pass storefs.Pass) ([]storage.Damage, error) {
+	found, err := s.store.VerifyArchives(pass)
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
 	count := int64(len(found))
 	if (err == nil || count > s.damagedArchiveCount.Load()) && s.damagedArchiveCount.Swap(count) != count {
 		for _, damage := range found {
 			s.logger.Error("an archive is damaged; replace it with a backup or with another node's archives", "shard", damage.Shard, "error", damage.Cause)
 		}
+		err = errors.Join(err, writeFileDurably(s.locateArchiveDamage(), strconv.AppendInt(nil, count, 10)))
 	}
 	return found, err
 }

@@ -1,12 +1,21 @@
 package node
 
 import (
+	"errors"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 func TestSimultaneousPassesShareTheRate(t *testing.T) {
@@ -26,4 +35,26 @@ func TestSimultaneousPassesShareTheRate(t *testing.T) {
 			t.Errorf("20 MiB took %v at 2 MiB/s", time.Since(startedAt))
 		}
 	})
+}
+
+func TestRestartKeepsTheCountOfDamagedArchives(t *testing.T) {
+	settings := &config.Node{DataDir: t.TempDir(), ArchiveDir: t.TempDir()}
+	store, err := storage.Open(storage.Options{
+		DataDir: settings.DataDir, AnchorFile: filepath.Join(t.TempDir(), "anchor"), ArchiveDirectories: ListArchiveDirectories(settings),
+	})
+	storagetest.MustSucceed(t, err)
+	defer store.Close()
+	log, _, err := store.OpenShard(0)
+	storagetest.MustSucceed(t, err)
+	appended := make(chan error, 1)
+	log.Append(disk.LogWrite{Entries: []disk.Entry{{Index: 1, Term: 1, Data: make([]byte, 100)}}}, func(err error) { appended <- err })
+	storagetest.MustSucceed(t, errors.Join(<-appended, store.ArchiveRanges(log, []wal.EntryRange{{FirstIndex: 1, LastIndex: 1}}, settings.ArchiveDir)))
+	path := storagetest.ListMatches(t, vfs.Default, settings.ArchiveDir, ".archive")[0]
+	for _, expected := range []int64{1, 0} {
+		storagetest.EditFile(t, vfs.Default, path, storagetest.FlipMiddleBit)
+		report := newScrubber(store, settings, slog.New(slog.DiscardHandler)).buildReport(t.Context())
+		if count := newScrubber(store, settings, nil).damagedArchiveCount.Load(); count != expected {
+			t.Errorf("after the report %+v, a new scrubber counts %d damaged archives, expected %d", report, count, expected)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
 // A running node holds the lock of its data, so VerifyData asks it to do the work. The command creates a request file beside
@@ -40,6 +41,10 @@ func VerifyData(ctx context.Context, settings *config.Node, logger *slog.Logger)
 	manifest, _, err := settings.LoadCredentials()
 	if err != nil {
 		return nil, err
+	}
+	// Such a node would never answer the request, and opening its store would upgrade that for good.
+	if storage.NeedsUpgrade(settings.DataDir) {
+		return nil, fmt.Errorf("data_dir = %q has the format of an earlier release: upgrade the node and start it, then run verify again", settings.DataDir)
 	}
 	id := rand.Text()
 	requestPath, reportPath := settings.AnchorFile+verifyRequestInfix+id, settings.AnchorFile+verifyReportInfix+id
@@ -92,7 +97,7 @@ func readVerifyReport(path string) (report *verifyReport, err error) {
 func (s *scrubber) buildReport(ctx context.Context) *verifyReport {
 	report := new(verifyReport)
 	for _, verify := range []verification{s.verifyShards, s.verifyArchives} {
-		found, err := verify(func(int) error { return ctx.Err() })
+		found, err := verify(storefs.Pass{Pace: func(int) error { return ctx.Err() }})
 		for _, damage := range found {
 			report.Findings = append(report.Findings, damage.String())
 		}

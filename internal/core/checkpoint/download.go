@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -141,6 +142,8 @@ func (f *Fetcher) writeChunk(now time.Duration, from cluster.NodeID, chunk *peer
 			switch {
 			case errors.Is(err, errBadStream):
 				f.fail(fmt.Errorf("after a chunk from node %v: %w", from, err))
+			case errors.Is(err, disk.ErrNoSpace):
+				f.fail(err)
 			case err != nil:
 				f.err = err
 				f.fail(err)

@@ -9,6 +9,9 @@ import (
 // ErrOutOfRange reports a read or a write at an index that the log does not hold.
 var ErrOutOfRange = errors.New("log index out of range")
 
+// ErrNoSpace reports that a copy of a state or a log would fill the disk. The disk stays usable.
+var ErrNoSpace = errors.New("too little free space")
+
 // CheckRange returns ErrOutOfRange unless [low, high) is not empty and the log holds all of it.
 func (s *LogState) CheckRange(low, high uint64) error {
 	if low <= s.BaseIndex || low >= high || high > s.LastIndex+1 {

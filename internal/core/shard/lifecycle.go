@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -31,7 +32,7 @@ const (
 	// signerTimeout bounds that whole wait. It counts from the join or from the end of the node's downloads,
 	// which delay the statuses on a slow link.
 	signerTimeout = 5 * time.Second
-	// refetchDelay keeps a replica on another fork from streaming the shard's state without pause.
+	// refetchDelay keeps a replica on another fork, or without free space, from streaming the shard's state without pause.
 	refetchDelay = time.Minute
 	// fetchWarningInterval is the least time between two log lines about a shard's failed fetches.
 	fetchWarningInterval = 10 * time.Second
@@ -264,6 +265,9 @@ func (s *Shard) advanceFetch(now time.Duration) error {
 	if state == checkpoint.Failed && now >= s.nextFetchWarning {
 		s.nextFetchWarning = now + fetchWarningInterval
 		s.set.config.Logger.Warn("could not fetch a checkpoint", "shard", s.id, "reason", fetcher.GetFailure())
+	}
+	if errors.Is(fetcher.GetFailure(), disk.ErrNoSpace) {
+		s.refetchAt = now + refetchDelay
 	}
 	// A replica never rewinds (I8), so one that has caught up by itself meanwhile keeps its disk.
 	//guard:reject I1 sim.TestForgedCheckpointIsNotInstalled only=Failed

@@ -157,7 +157,14 @@ func (s *Shard) installRebuild(now time.Duration) {
 		s.abortRebuild(now, errors.New("the replica has received entries that the checkpoint was not compared with"))
 	default:
 		predecessor := running.ExportPredecessor()
-		s.commitRebuild(func() error { return fetcher.Install(predecessor) })
+		s.commitRebuild(func() error {
+			err := fetcher.Install(predecessor)
+			if !errors.Is(err, disk.ErrNoSpace) {
+				return err
+			}
+			s.post(func() { s.postponeRebuild(s.set.config.Clock.GetMonotonicTime(), err) })
+			return nil
+		})
 	}
 }
 

@@ -23,6 +23,20 @@ type Installation struct {
 	state   *stagedState
 	loader  *statedb.Loader
 	outcome error // disk.ErrClosed after Commit or Abort
+	// size counts the bytes of all records, and entrySize those of the entries. The free space suffices for checkedSize.
+	size, entrySize, checkedSize uint64
+}
+
+// spaceCheckSize is the number of bytes that an Installation takes between two checks of the free space.
+const spaceCheckSize = 256 << 10
+
+// reserveSpace fails the installation with disk.ErrNoSpace before size more bytes fill the disk, which would stop all shards.
+func (i *Installation) reserveSpace(size int) {
+	if i.size += uint64(size); i.outcome == nil && i.size > i.checkedSize {
+		added := i.size - i.checkedSize + spaceCheckSize
+		i.checkedSize += added
+		i.outcome = i.store.addStagedSize(added, i.entrySize) // PrepareLog writes the entries again.
+	}
 }
 
 // InstallShard starts an Installation. The caller must end it with Commit or Abort.
@@ -41,6 +55,7 @@ func (s *Store) InstallShard(shard cluster.Shard) (*Installation, error) {
 // Set adds a key, which must be greater than the previous one. It copies its arguments. After an
 // error, Commit fails too.
 func (i *Installation) Set(key, value []byte) error {
+	i.reserveSpace(len(key) + len(value))
 	if i.createState(); i.outcome == nil {
 		i.outcome = i.loader.Set(key, value)
 	}
@@ -58,7 +73,8 @@ func (i *Installation) createState() {
 
 // AppendEntry adds the next entry of the log. It copies entry.Data. After an error, Commit fails too.
 func (i *Installation) AppendEntry(entry disk.Entry) error {
-	if i.outcome == nil {
+	i.entrySize += uint64(len(entry.Data))
+	if i.reserveSpace(len(entry.Data)); i.outcome == nil {
 		i.outcome = i.spool.AppendEntry(entry)
 	}
 	return i.outcome
@@ -107,5 +123,6 @@ func (i *Installation) Abort() {
 		i.loader.Abort()
 		i.state.Abort()
 	}
-	i.loader, i.outcome = nil, disk.ErrClosed
+	i.store.stagedSize.Add(-i.checkedSize)
+	i.loader, i.outcome, i.checkedSize = nil, disk.ErrClosed, 0
 }

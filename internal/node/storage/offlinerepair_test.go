@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -46,8 +47,23 @@ func newRepairFixture(t *testing.T) *repairFixture {
 func (f *repairFixture) openStore(mode OpenMode) (err error) {
 	options, sizes := testOptions, testSizes
 	options.Mode, options.IsStateOfLog, options.Logger, sizes.log.Segment = mode, isStateOfLog, f.logger, 1<<20
+	options.ArchiveDirectories, options.ReplayArchives = []string{repairArchiveDirectory}, replayArchives
 	f.store, err = openStore(options, environment{f.fileSystem, "boot", sizes})
 	return err
+}
+
+const repairArchiveDirectory = "/node/data/archive"
+
+func replayArchives(_ cluster.Shard, state disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
+	for entry, err := range entries {
+		if err == nil {
+			err = testReplica{state: state}.applyEntry(entry.Index)
+		}
+		if err != nil || entry.Index == stored.BaseIndex && entry.Term == stored.BaseTerm {
+			return err
+		}
+	}
+	return disk.ErrOutOfRange
 }
 
 func isStateOfLog(state disk.Reader, log disk.Log) (bool, error) {
@@ -157,6 +173,33 @@ func TestRepairKeepsTheIntactPartOfALog(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Another node has damage in a later entry of the same log, so its inspection archives the missing one.
+func TestRepairKeepsTheCommittedEntriesAfterADamagedOne(t *testing.T) {
+	other := newRepairFixture(t)
+	other.damageAndRepair(false, flipBitAt(other.writeLogs(20)[24]))
+	mustSucceed(t, other.store.Close())
+	for _, test := range []struct {
+		hasLostRecords, hasContinued bool
+		lastIndex                    uint64
+	}{{false, false, 25}, {true, false, 25}, {false, true, 22}} {
+		f := newRepairFixture(t)
+		f.damageAndRepair(test.hasLostRecords, flipBitAt(f.writeLogs(20)[22]))
+		if state := f.readLog(0); state.LastIndex != 21 || !state.IsIncomplete {
+			t.Errorf("%+v: without entry 22 the log is %+v, expected an incomplete one with last index 21", test, state)
+		}
+		if test.hasContinued {
+			f.appendEntry(0, newEntry(22), 22)
+		}
+		_, err := vfs.Clone(other.fileSystem, f.fileSystem, repairArchiveDirectory, repairArchiveDirectory)
+		mustSucceed(t, errors.Join(err, f.store.Close(), f.openStore(OpenAndRepair)))
+		mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenExisting)))
+		if state := openReplica(t, f.store, 0).checkConsistent(t); state.LastIndex != test.lastIndex || state.HardState.Commit != test.lastIndex || state.IsIncomplete != test.hasLostRecords {
+			t.Errorf("%+v: with the other node's archive the log is %+v", test, state)
+		}
+		mustSucceed(t, f.store.Close())
 	}
 }
 

@@ -43,7 +43,7 @@ const (
 	// OpenExisting never does.
 	OpenExisting
 	// OpenAndRepair is OpenExisting for a recovery. It reads all logs, and reduces each damaged one to the intact entries
-	// that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex.
+	// that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex and Options.ReplayArchives.
 	OpenAndRepair
 )
 

@@ -126,8 +126,8 @@ func TestBadDataIsSetAsideAtOpen(t *testing.T) {
 			writeEntries(t, fileSystem, 1, 1)
 			restore()
 		},
-		"truncated segment without its outlines": func(t *testing.T, fileSystem vfs.FS) {
-			mustSucceed(t, fileSystem.Remove(findLast(t, fileSystem, testLogDirectory, outlineSuffix)))
+		"truncated segment, without an anchor": func(t *testing.T, fileSystem vfs.FS) {
+			mustSucceed(t, fileSystem.Remove(testOptions.AnchorFile))
 			editFile(t, fileSystem, findLast(t, fileSystem, testLogDirectory, segmentSuffix), func(data []byte) []byte {
 				return data[:len(bytes.TrimRight(data, "\x00"))-1]
 			})

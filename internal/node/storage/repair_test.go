@@ -16,12 +16,12 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-func skipPacing(int) error { return nil }
+var unpacedPass = storefs.Pass{Pace: func(int) error { return nil }}
 
 // expectDamage requires that VerifyShards finds damage in exactly these parts, all of shard 0.
 func expectDamage(t *testing.T, store *Store, parts ...string) {
 	t.Helper()
-	found, err := store.VerifyShards(skipPacing)
+	found, err := store.VerifyShards(unpacedPass)
 	if err != nil || !slices.EqualFunc(found, parts, func(damage Damage, part string) bool {
 		return damage.Shard == 0 && damage.Part == part && errors.Is(damage.Cause, disk.ErrCorrupt)
 	}) {
@@ -248,12 +248,12 @@ func TestVerificationIsPacedAndCanBeStopped(t *testing.T) {
 	for limit, err := 0, errStopped; err != nil; limit += 500 {
 		var found []Damage
 		byteCount := 0
-		found, err = store.VerifyShards(func(count int) error {
+		found, err = store.VerifyShards(storefs.Pass{Pace: func(count int) error {
 			if byteCount += count; byteCount > limit {
 				return errStopped
 			}
 			return nil
-		})
+		}})
 		if len(found) > 0 || err == nil && byteCount < 60*len(newEntry(1).Data) || byteCount > limit != errors.Is(err, errStopped) {
 			t.Fatalf("with a limit of %d bytes, VerifyShards read %d and returned %v and error %v", limit, byteCount, found, err)
 		}
@@ -287,7 +287,7 @@ func TestAppendsLeaveASegmentThatWasLost(t *testing.T) {
 	f := newRepairFixture(t)
 	f.writeLogs(25)
 	mustSucceed(t, f.fileSystem.Remove(findLast(t, f.fileSystem, testLogDirectory, segmentSuffix)))
-	_, err := f.store.VerifyShards(skipPacing)
+	_, err := f.store.VerifyShards(unpacedPass)
 	mustSucceed(t, errors.Join(err, f.store.RepairShard(0), f.store.RepairShard(1)))
 	f.appendEntry(0, newEntry(26), 26)
 	mustSucceed(t, errors.Join(f.store.Close(), f.openStore(OpenOrReplace)))

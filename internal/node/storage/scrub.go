@@ -37,15 +37,20 @@ func (d Damage) String() string {
 	return fmt.Sprintf("shard %d, %s: %v", d.Shard, d.Part, d.Cause)
 }
 
+// ResumePass is storefs.ResumePass with a progress file of the given name in the store.
+func (s *Store) ResumePass(name string, pace storefs.ReadPacer, run func(storefs.Pass) error) error {
+	return storefs.ResumePass(s.fileSystem, filepath.Join(s.directory, name+".progress"), pace, run)
+}
+
 // VerifyShards checks every checksum of the logs and states, and rewrites the catalog. It returns their damage, which
 // their GetDamage methods then report too. An error means that the check did not finish.
-func (s *Store) VerifyShards(pace storefs.ReadPacer) (found []Damage, err error) {
+func (s *Store) VerifyShards(pass storefs.Pass) (found []Damage, err error) {
 	var logs []*wal.Log
 	var shards []cluster.Shard
 	for _, shard := range s.ListShards() {
 		opened, err := s.getShard(shard)
 		if err == nil {
-			err = opened.state.Verify(pace)
+			err = pass.VerifyOnce(locateState(s.directory, shard, opened.log.Generation).Directory, func() error { return opened.state.Verify(pass) })
 		}
 		if errors.Is(err, disk.ErrClosed) { // The shard has left, or has new files.
 			continue
@@ -57,7 +62,7 @@ func (s *Store) VerifyShards(pace storefs.ReadPacer) (found []Damage, err error)
 		}
 		logs, shards = append(logs, opened.log), append(shards, shard)
 	}
-	err = s.logs.VerifyLogs(logs, pace)
+	err = s.logs.VerifyLogs(logs, pass)
 	for i, log := range logs {
 		if cause := log.GetDamage(); cause != nil {
 			found = append(found, Damage{shards[i], PartLog, cause})
@@ -71,18 +76,23 @@ func (s *Store) VerifyShards(pace storefs.ReadPacer) (found []Damage, err error)
 }
 
 // VerifyArchives is VerifyShards for the archives in Options.ArchiveDirectories.
-func (s *Store) VerifyArchives(pace storefs.ReadPacer) (found []Damage, err error) {
+func (s *Store) VerifyArchives(pass storefs.Pass) (found []Damage, err error) {
 	for _, directory := range s.options.ArchiveDirectories {
-		damaged, directoryErr := s.verifyArchiveDirectory(directory, pace)
+		damaged, directoryErr := s.verifyArchiveDirectory(directory, pass)
 		found, err = append(found, damaged...), errors.Join(err, directoryErr)
 	}
 	return found, err
 }
 
-func (s *Store) verifyArchiveDirectory(directory string, pace storefs.ReadPacer) (found []Damage, err error) {
+func (s *Store) verifyArchiveDirectory(directory string, pass storefs.Pass) (found []Damage, err error) {
 	names, err := storefs.ListDirectory(s.fileSystem, directory)
 	for _, name := range names {
-		switch shard, err := archive.VerifyFile(storefs.PaceReads(s.fileSystem, pace), filepath.Join(directory, name)); {
+		var shard cluster.Shard
+		path := filepath.Join(directory, name)
+		switch err := pass.VerifyOnce(path, func() (err error) {
+			shard, err = archive.VerifyFile(storefs.PaceReads(s.fileSystem, pass.Pace), path)
+			return err
+		}); {
 		case errors.Is(err, fs.ErrNotExist): // The operator may move archives elsewhere at any time.
 		case errors.Is(err, disk.ErrCorrupt):
 			found = append(found, Damage{shard, PartArchive, err})

@@ -3,10 +3,11 @@ package storage
 import (
 	"fmt"
 	"path/filepath"
-	"syscall"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// checkFreeSpace returns ENOSPC unless pendingSize more bytes of a copy of copySize bytes fit. It fails no store.
+// checkFreeSpace returns disk.ErrNoSpace unless pendingSize more bytes of a copy of copySize bytes fit. It fails no store.
 // A copy leaves the reserve free or, if it is smaller than that, its own size.
 func (s *Store) checkFreeSpace(pendingSize, copySize uint64) error {
 	if s.options.ReadFreeSpace == nil {
@@ -14,9 +15,16 @@ func (s *Store) checkFreeSpace(pendingSize, copySize uint64) error {
 	}
 	free, reserved, err := s.options.ReadFreeSpace()
 	if required := pendingSize + min(copySize, reserved); err == nil && free < required {
-		return fmt.Errorf("%w: %s has %d bytes free, expected at least %d", syscall.ENOSPC, s.options.DataDir, free, required)
+		return fmt.Errorf("%w: %s has %d bytes free, expected at least %d", disk.ErrNoSpace, s.options.DataDir, free, required)
 	}
 	return err
+}
+
+// addStagedSize counts size more bytes of the copies in the incoming directory, and checks that they fit. owedSize is
+// what the caller will write besides. The caller subtracts size from Store.stagedSize in the end, also after an error.
+func (s *Store) addStagedSize(size, owedSize uint64) error {
+	stagedSize := s.stagedSize.Add(size)
+	return s.checkFreeSpace(min(stagedSize, maxUnflushedSize)+owedSize, stagedSize)
 }
 
 // estimateStateSize returns the size of those files in directory that damage or a compaction has not removed.

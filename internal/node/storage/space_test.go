@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
@@ -25,16 +26,16 @@ func TestStagedStateNeverFillsTheDisk(t *testing.T) {
 	writeEntries(t, fileSystem, 1, 60)
 	store, err := openWithFreeSpace(fileSystem, &freeBytes)
 	mustSucceed(t, err)
-	if _, err := store.StageState(0); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("with less free space than the state takes, StageState returned %v, expected ENOSPC", err)
+	if _, err := store.StageState(0); !errors.Is(err, disk.ErrNoSpace) {
+		t.Fatalf("with less free space than the state takes, StageState returned %v, expected disk.ErrNoSpace", err)
 	}
 
 	freeBytes = 100_000
 	staged, err := stageState(store, 59)
 	mustSucceed(t, err)
 	freeBytes = 1000
-	if err := (testReplica{state: staged}).applyEntry(60); !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("a commit to the staged state returned %v, expected ENOSPC", err)
+	if err := (testReplica{state: staged}).applyEntry(60); !errors.Is(err, disk.ErrNoSpace) {
+		t.Errorf("a commit to the staged state returned %v, expected disk.ErrNoSpace", err)
 	}
 	staged.Abort()
 	openReplica(t, store, 0).mustExtend(t, 61, 61)
@@ -44,6 +45,34 @@ func TestStagedStateNeverFillsTheDisk(t *testing.T) {
 	mustSucceed(t, replaceState(store, 60))
 	openReplica(t, store, 0).checkConsistent(t)
 	mustSucceed(t, store.Close())
+}
+
+func TestInstallationNeverFillsTheDisk(t *testing.T) {
+	for name, addRecord := range map[string]func(*Installation, uint64, []byte) error{
+		"keys": func(i *Installation, index uint64, data []byte) error { return i.Set(formatKey(index), data) },
+		"entries": func(i *Installation, index uint64, data []byte) error {
+			return i.AppendEntry(disk.Entry{Index: index, Term: 1, Data: data})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var freeBytes uint64
+			store, err := openWithFreeSpace(vfs.NewMem(), &freeBytes)
+			mustSucceed(t, err)
+			for _, freeBytes = range []uint64{2 << 20, 20 << 20} {
+				installation, err := store.InstallShard(0)
+				for index := uint64(1); index <= 30 && err == nil; index++ {
+					err = addRecord(installation, index, make([]byte, 100<<10))
+				}
+				if commitErr := installation.Commit(disk.LogState{}); errors.Is(err, disk.ErrNoSpace) != (freeBytes == 2<<20) || !errors.Is(commitErr, err) {
+					t.Errorf("with %d bytes free, 3 MiB of records returned %v, and Commit %v", freeBytes, err, commitErr)
+				}
+				if size := store.stagedSize.Load(); size != 0 {
+					t.Errorf("%d bytes still count as staged", size)
+				}
+			}
+			mustSucceed(t, store.Close())
+		})
+	}
 }
 
 func TestUpgradeWithoutSpaceLeavesNoPartialCopy(t *testing.T) {
@@ -58,8 +87,8 @@ func TestUpgradeWithoutSpaceLeavesNoPartialCopy(t *testing.T) {
 				}
 				return nil
 			})), &freeBytes)
-			if !errors.Is(err, syscall.ENOSPC) {
-				t.Fatalf("the upgrade returned %v, expected ENOSPC", err)
+			if expected := map[string]error{"before the first write": disk.ErrNoSpace, "during a write": syscall.ENOSPC}[name]; !errors.Is(err, expected) {
+				t.Fatalf("the upgrade returned %v, expected %v", err, expected)
 			}
 			if names, err := storefs.ListDirectory(fileSystem, statesDirectory); len(names) > 0 || err != nil {
 				t.Errorf("%s holds %v, with error %v, expected nothing", statesDirectory, names, err)

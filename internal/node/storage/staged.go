@@ -51,14 +51,13 @@ func (b *stagedBatch) SetShared(key, value []byte) {
 func (b *stagedBatch) Commit() error {
 	t := b.state
 	t.size.Add(b.size)
-	stagedSize := t.store.stagedSize.Add(b.size)
-	if err := t.store.checkFreeSpace(min(stagedSize, maxUnflushedSize), stagedSize); err != nil {
+	if err := t.store.addStagedSize(b.size, 0); err != nil {
 		return err
 	}
 	return b.Batch.Commit()
 }
 
-// StageState returns an empty state that can replace the shard's. It and that state's batches return ENOSPC
+// StageState returns an empty state that can replace the shard's. It and that state's batches return disk.ErrNoSpace
 // before the disk is full.
 func (s *Store) StageState(shard cluster.Shard) (disk.StagedState, error) {
 	opened, err := s.getShard(shard)

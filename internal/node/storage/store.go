@@ -45,7 +45,7 @@ type Store struct {
 
 	// archiveWriters maps each directory of ArchiveLog to its *archiveWriter.
 	archiveWriters sync.Map
-	// stagedSize is the sum of stagedState.size.
+	// stagedSize is the sum of stagedState.size and Installation.checkedSize.
 	stagedSize atomic.Uint64
 
 	// mutex guards the fields below and is held while the set of shards changes.
@@ -103,7 +103,7 @@ func (s *Store) ListShards() []cluster.Shard {
 func (s *Store) OpenShard(shard cluster.Shard) (log disk.Log, state disk.State, err error) {
 	err = s.runExclusive(func() error {
 		if s.shards[shard] == nil {
-			if err := s.createShard(shard); err != nil {
+			if err := s.createShards(shard); err != nil {
 				return fmt.Errorf("create shard %d: %w", shard, err)
 			}
 		}
@@ -156,13 +156,52 @@ func (s *Store) deleteShard(shard cluster.Shard) error {
 	return s.replaceGeneration(shard, wal.Record{Kind: wal.RecordDelete, Generation: s.shards[shard].log.Generation}, nil)
 }
 
-func (s *Store) createShard(shard cluster.Shard) error {
-	g := s.allocateGeneration()
-	state, err := s.engine.Create(locateState(s.directory, shard, g))
-	if err != nil {
-		return err
+// CreateShards creates the absent ones of the first shardCount shards. It is far faster than one OpenShard for each.
+func (s *Store) CreateShards(shardCount int) error {
+	return s.runExclusive(func() error {
+		var absent []cluster.Shard
+		for shard := range cluster.Shard(shardCount) {
+			if s.shards[shard] == nil {
+				absent = append(absent, shard)
+			}
+		}
+		return s.createShards(absent...)
+	})
+}
+
+// createShards saves the catalog once, because each save takes time for every log.
+func (s *Store) createShards(shards ...cluster.Shard) error {
+	records, states := make([]wal.Record, len(shards)), make([]*statedb.State, len(shards))
+	var creations errgroup.Group
+	creations.SetLimit(maxConcurrentStates)
+	for i, shard := range shards {
+		records[i] = wal.Record{Kind: wal.RecordCreate, Generation: s.allocateGeneration(), Shard: shard}
+		creations.Go(func() (err error) {
+			states[i], err = s.engine.Create(locateState(s.directory, shard, records[i].Generation))
+			return err
+		})
 	}
-	return s.replaceGeneration(shard, wal.Record{Kind: wal.RecordCreate, Generation: g, Shard: shard}, state)
+	err := creations.Wait()
+	if err == nil {
+		err = s.commitGenerations(records...)
+	}
+	for i, state := range states {
+		if err == nil {
+			s.registerShard(shards[i], records[i].Generation, state)
+		} else if state != nil {
+			_ = state.Close() // The next Open removes it.
+		}
+	}
+	return err
+}
+
+// commitGenerations commits records that create or delete shards.
+func (s *Store) commitGenerations(changes ...wal.Record) error {
+	err := s.logs.Commit(changes...)
+	// Until the catalog is saved, only that record names the generation's shard, so its damage would lose the shard.
+	//guard:effect I8 TestShardSurvivesDamageInTheRecordOfItsCreation
+	err = cmp.Or(err, s.logs.SaveCatalog())
+	return err
 }
 
 func (s *Store) allocateGeneration() wal.Generation {
@@ -179,11 +218,7 @@ func locateState(directory string, shard cluster.Shard, g wal.Generation) stated
 // the shard's previous generation. If a crash prevents that, the next Open does it. state is that of the
 // new generation, or nil for a deletion.
 func (s *Store) replaceGeneration(shard cluster.Shard, change wal.Record, state *statedb.State) error {
-	err := s.logs.Commit(change)
-	// Until the catalog is saved, only that record names the generation's shard, so its damage would lose the shard.
-	//guard:effect I8 TestShardSurvivesDamageInTheRecordOfItsCreation
-	err = cmp.Or(err, s.logs.SaveCatalog())
-	if err != nil {
+	if err := s.commitGenerations(change); err != nil {
 		return err
 	}
 	previous := s.shards[shard]

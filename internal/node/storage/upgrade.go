@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -22,6 +23,12 @@ const (
 	sharedStateDirectoryName = "state"
 	sharedRunDirectoryName   = "keys"
 )
+
+// NeedsUpgrade reports whether dataDir has a readable catalog of an earlier format version. It takes no lock and changes no file.
+func NeedsUpgrade(dataDir string) bool {
+	version, err := wal.ReadFormatVersion(vfs.Default, filepath.Join(dataDir, storeDirectoryName, logDirectoryName))
+	return err == nil && version < wal.FormatVersion
+}
 
 // locateStoredState is locateState for the format version that the catalog has.
 func (s *Store) locateStoredState(shard cluster.Shard, g wal.Generation) statedb.Location {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,6 +56,40 @@ func TestRecoveryFromADamagedLogAfterACrash(t *testing.T) {
 	}) {
 		t.Fatalf("the events are %v with error %v, expected a lost_since of at most %s", events, err, damaged.CreatedAt)
 	}
+	f.checkPayments()
+}
+
+// The states come from before the payments, as after a crash. Node 5 lacks an earlier entry than node 4.
+func TestRecoveryCombinesTwoDamagedLogs(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	locateStates := func(index int) (current, backup string) {
+		return filepath.Join(f.nodes[index-1].DataDir, "store", "states"), f.getPath(fmt.Sprint("states-", index))
+	}
+	for index := 4; index <= 5; index++ {
+		current, backup := locateStates(index)
+		f.check(errors.Join(f.Stop(index), os.CopyFS(backup, os.DirFS(current))))
+		f.startNodes(index)
+	}
+	f.payMany(8 * shardCount)
+	f.waitUntilApplied()
+	for index := 4; index <= 5; index++ {
+		current, backup := locateStates(index)
+		f.check(errors.Join(f.Stop(index), os.RemoveAll(current), os.Rename(backup, current)))
+		f.damageLogEntry(index, fmt.Sprint("order-", (13-2*index)*shardCount))
+		f.runRecoveryStep(0, "add another node's archives", "inspect", index, "--output", f.getPath(fmt.Sprintf("first-report-%d.json", index)))
+	}
+	for index := 1; index <= 3; index++ {
+		f.wipeNode(index)
+		f.check(os.Remove(f.nodes[index-1].AnchorFile))
+	}
+	f.check(os.CopyFS(filepath.Join(f.nodes[4].DataDir, "archive"), os.DirFS(filepath.Join(f.nodes[3].DataDir, "archive"))))
+	approvals := f.approveRecovery("continue from the log of node 5.1", 4, 5)
+	for index := 1; index <= 4; index++ {
+		f.runRecoveryStep(0, "", "apply", index, append([]string{"--copy-from", f.nodes[4].DataDir}, approvals...)...)
+	}
+	f.runRecoveryStep(0, "", "apply", 5, approvals...)
+	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
 	f.checkPayments()
 }
 

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,12 +17,20 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-func (f *fixture) countSetAside(index int) int {
-	return len(must(filepath.Glob(filepath.Join(f.nodes[index-1].DataDir, "set-aside-*"))))
+// listSetAside returns the subject in the name of each of a node's set-aside directories, in ascending order.
+func (f *fixture) listSetAside(index int) (subjects []string) {
+	prefix := filepath.Join(f.nodes[index-1].DataDir, "set-aside-")
+	for _, path := range must(filepath.Glob(prefix + "*")) {
+		subjects = append(subjects, path[len(prefix):strings.LastIndex(path, "-")])
+	}
+	return subjects
 }
 
+func (f *fixture) countSetAside(index int) int { return len(f.listSetAside(index)) }
+
 // overwriteMiddleOfSegment damages the first record with entries in the second half of a stopped node's largest segment.
-func (f *fixture) overwriteMiddleOfSegment(index int) {
+// It returns that record's shard.
+func (f *fixture) overwriteMiddleOfSegment(index int) int {
 	path := findLargestFile(filepath.Join(f.nodes[index-1].DataDir, "store", "log", "*.segment"))
 	data, start := must(os.ReadFile(path)), must(strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".segment"), 10, 64))
 	middle := start + uint64(len(bytes.TrimRight(data, "\x00"))/2)
@@ -31,7 +41,7 @@ func (f *fixture) overwriteMiddleOfSegment(index int) {
 		if f.check(err); position >= middle && len(record.Write.Entries) > 0 {
 			copy(data[position-start:next-start], "these bytes were damaged")
 			f.check(os.WriteFile(path, data, 0o600))
-			return
+			return int(record.Generation) - 1 // A new cluster numbers its generations by shard.
 		}
 		position = next
 	}
@@ -56,13 +66,15 @@ func TestBadDataDirectoriesHeal(t *testing.T) {
 	f.startNodes(restored)
 
 	f.check(f.Kill(corrupted))
-	f.overwriteMiddleOfSegment(corrupted)
+	damagedShard := f.overwriteMiddleOfSegment(corrupted)
 	f.startNodes(corrupted)
 	f.waitUntilRepaired(corrupted)
 	f.runVerify(corrupted, 0, "No damage")
 
-	if f.countSetAside(restored) != 1 || f.countSetAside(corrupted) != 1 {
-		t.Errorf("the nodes set aside %d and %d directories, expected 1 each", f.countSetAside(restored), f.countSetAside(corrupted))
+	// The shard's state is set aside too, unless a flush before the kill covered the damaged entry.
+	expected := regexp.MustCompile(fmt.Sprintf(`^\[store\] \[shard-%d( state-%[1]d)?\]$`, damagedShard))
+	if actual := fmt.Sprint(f.listSetAside(restored), f.listSetAside(corrupted)); !expected.MatchString(actual) {
+		t.Errorf("the nodes set aside %s, expected %s", actual, expected)
 	}
 	stopLoad()
 	f.checkWithOnly(wiped, restored, corrupted)

@@ -204,6 +204,33 @@ func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 	})
 }
 
+func TestReplacementOfAReplicaWaitsForFreeSpace(t *testing.T) {
+	for name, isDamaged := range map[string]bool{"intact": false, "damaged": true} {
+		t.Run(name, func(t *testing.T) { checkReplacementWaitsForFreeSpace(t, isDamaged) })
+	}
+}
+
+func checkReplacementWaitsForFreeSpace(t *testing.T, isDamaged bool) {
+	runScript(t, func(s *scenario) {
+		lagging := s.nodes[4]
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.rebuildFromCheckpoint(lagging)
+		s.archivePastNode(lagging)
+		if s.archiveAllLogs(); isDamaged {
+			lagging.damageState(allKeys)
+		}
+		process, earlierCount := lagging.process, s.coverage["checkpoint fetch"]
+		lagging.storage.lacksSpaceForCopies = true
+		s.network.heal()
+		s.runFor(30 * time.Second)
+		attemptCount := s.coverage["checkpoint fetch"] - earlierCount
+		s.require(lagging.process == process && attemptCount >= 1 && attemptCount <= 5, "expected a running node that has tried 1 to 5 installations")
+		lagging.storage.lacksSpaceForCopies = false
+		s.waitUntil(2*time.Minute, "all replicas have converged", s.hasConverged)
+		s.monitor.checkStates()
+	})
+}
+
 func TestDamagedLogsKeepTheirVoters(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		first := s.newValidPayment()

@@ -32,6 +32,8 @@ func (image diskImage) clone() diskImage {
 type storage struct {
 	// tryEntriesErr, if set, is the result of each Log.TryEntries.
 	tryEntriesErr error
+	// lacksSpaceForCopies makes new installations return disk.ErrNoSpace.
+	lacksSpaceForCopies bool
 
 	node  *node
 	disks diskImage
@@ -128,8 +130,15 @@ func (s *storage) ListShards() (ids []cluster.Shard) {
 	return ids
 }
 
+type oversizedInstallation struct{ disk.Installation }
+
+func (oversizedInstallation) Set(_, _ []byte) error { return disk.ErrNoSpace }
+
 func (s *storage) InstallShard(id cluster.Shard) (disk.Installation, error) {
 	s.node.world.coverage["checkpoint fetch"]++
+	if s.lacksSpaceForCopies {
+		return oversizedInstallation{memorydisk.NewInstallation(nil)}, nil
+	}
 	return memorydisk.NewInstallation(func(installed *memorydisk.Disk) {
 		s.node.world.coverage["checkpoint installed"]++
 		s.disks[id] = installed

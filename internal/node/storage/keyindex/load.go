@@ -64,19 +64,24 @@ func (x *Index) RemoveOrphans() error {
 }
 
 // Verify reads every page and filter of the index through fileSystem.
-func (x *Index) Verify(fileSystem vfs.FS) error {
+func (x *Index) Verify(fileSystem vfs.FS, pass storefs.Pass) error {
 	view, directory := x.AcquireView(), &runDirectory{fileSystem: fileSystem, path: x.directory.path}
 	defer view.Release()
 	for _, stored := range view.runs {
 		r := &run{runMetadata: stored.runMetadata, directory: directory}
-		if err := mergeRecords(nil, []filteredRun{{run: r}}, nil, false, func(Record) bool { return true }); err != nil {
-			return err
-		}
-		if _, err := r.readFilter(); err != nil {
+		if err := pass.VerifyOnce(r.getPath(), r.verify); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) verify() error {
+	if err := mergeRecords(nil, []filteredRun{{run: r}}, nil, false, func(Record) bool { return true }); err != nil {
+		return err
+	}
+	_, err := r.readFilter()
+	return err
 }
 
 // A Builder fills an empty Index from ascending keys. The caller must end it with Finish or Abort.

@@ -70,7 +70,7 @@ func (s *State) loadDamageMarker() error {
 
 // Verify checks every checksum in the state's files, past Pebble's cache. GetDamage then returns what it has found.
 // An error means that the check did not finish.
-func (s *State) Verify(pace storefs.ReadPacer) error {
+func (s *State) Verify(pass storefs.Pass) error {
 	if s.GetDamage() != nil {
 		return nil
 	}
@@ -79,8 +79,8 @@ func (s *State) Verify(pace storefs.ReadPacer) error {
 	}
 	defer s.guard.leave()
 	var paceErr error
-	err := s.verifyFiles(storefs.PaceReads(s.engine.config.FileSystem, func(byteCount int) error {
-		if paceErr = pace(byteCount); s.lifetime.Err() != nil {
+	err := s.verifyFiles(pass, storefs.PaceReads(s.engine.config.FileSystem, func(byteCount int) error {
+		if paceErr = pass.Pace(byteCount); s.lifetime.Err() != nil {
 			paceErr = disk.ErrClosed
 		}
 		return paceErr
@@ -92,10 +92,11 @@ func (s *State) Verify(pace storefs.ReadPacer) error {
 	return nil
 }
 
-func (s *State) verifyFiles(fileSystem vfs.FS) error {
+func (s *State) verifyFiles(pass storefs.Pass, fileSystem vfs.FS) error {
 	// A compaction verifies the blocks that it reads, and then deletes their files.
 	for _, path := range s.listDataFiles() {
-		if err := verifyDataFile(fileSystem, path); err != nil && slices.Contains(s.listDataFiles(), path) {
+		err := pass.VerifyOnce(path, func() error { return verifyDataFile(fileSystem, path) })
+		if err != nil && slices.Contains(s.listDataFiles(), path) {
 			return s.classifyReadError(fmt.Errorf("%s: %w", filepath.Base(path), err))
 		}
 	}
@@ -105,7 +106,7 @@ func (s *State) verifyFiles(fileSystem vfs.FS) error {
 			return s.classifyReadError(fmt.Errorf("manifest: %w", err))
 		}
 	}
-	return s.index.Verify(fileSystem)
+	return s.index.Verify(fileSystem, pass)
 }
 
 // listDataFiles returns the paths of the database's current tables and blob files, or none if the store has failed.

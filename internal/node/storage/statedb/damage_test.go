@@ -58,7 +58,7 @@ func TestRandomDamageChangesNoResult(t *testing.T) {
 		}
 		state, err := newEngine(fileSystem).Open(testLocation, 1)
 		mustSucceed(t, err)
-		mustSucceed(t, state.Verify(skipPacing))
+		mustSucceed(t, state.Verify(unpacedPass))
 		isFound := state.GetDamage() != nil
 		if isFound {
 			foundCount++
@@ -90,13 +90,13 @@ func TestVerifyFindsDamageOfAnOpenStateAndARestartRemembersIt(t *testing.T) {
 		fileSystem, _ := createFiles(t)
 		state := mustOpen(t, fileSystem)
 		disktest.ReadState(t, state)
-		mustSucceed(t, errors.Join(state.Verify(skipPacing), state.GetDamage()))
+		mustSucceed(t, errors.Join(state.Verify(unpacedPass), state.GetDamage()))
 		for _, path := range listMatches(t, fileSystem, testDirectory, "") {
 			if strings.Contains(path, kind) {
 				editFile(t, fileSystem, path, flipBitAt(20))
 			}
 		}
-		mustSucceed(t, errors.Join(state.Verify(skipPacing), state.Close()))
+		mustSucceed(t, errors.Join(state.Verify(unpacedPass), state.Close()))
 		restarted := mustOpen(t, fileSystem)
 		if !errors.Is(state.GetDamage(), disk.ErrCorrupt) || !errors.Is(restarted.GetDamage(), disk.ErrCorrupt) {
 			t.Errorf("%s: damage = %v, and after a restart %v, expected disk.ErrCorrupt", kind, state.GetDamage(), restarted.GetDamage())

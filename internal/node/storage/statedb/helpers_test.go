@@ -58,7 +58,7 @@ func mustOpen(t *testing.T, fileSystem vfs.FS) *State {
 	return state
 }
 
-func skipPacing(int) error { return nil }
+var unpacedPass = storefs.Pass{Pace: func(int) error { return nil }}
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()

@@ -13,6 +13,8 @@ import (
 const (
 	// compactionCategory is what Pebble v2.1.7 passes to Create for a compaction's output.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// walCategory is that of the write-ahead log, which Pebble creates and keeps open although it is disabled.
+	walCategory vfs.DiskWriteCategory = "pebble-wal"
 )
 
 const optionsPrefix = "OPTIONS-"
@@ -36,6 +38,9 @@ func (f pebbleFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File
 }
 
 func (f pebbleFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == walCategory {
+		return vfs.NewMem().Create(filepath.Base(name), category)
+	}
 	if category == blobRewriteCategory {
 		if err := f.blobs.checkRewriteInput(); err != nil {
 			return nil, err

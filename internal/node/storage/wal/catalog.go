@@ -35,6 +35,8 @@ type CatalogLog struct {
 	LastTerm uint64 `json:",omitzero"`
 	// DamagedIndex is the entry that was last found damaged, or zero. It may have been dropped or replaced since.
 	DamagedIndex uint64 `json:",omitzero"`
+	// Untruncated is the end that the log had before RepairLog truncated it, until the log's next record.
+	Untruncated *LogEnd `json:",omitzero"`
 	// IndexOrigin is the BaseIndex at creation. The index file starts with the entry after it.
 	IndexOrigin uint64
 	// IsPrepared says that the log is not the shard's yet (see RecordPrepare).
@@ -81,6 +83,10 @@ func (c *Catalog) stage(r *Record) error {
 // apply applies a staged record that is stored at position.
 func (c *Catalog) apply(r *Record, position uint64) {
 	log := c.Logs[r.Generation]
+	if log != nil {
+		//guard:effect I8 storage.TestRepairKeepsTheCommittedEntriesAfterADamagedOne
+		log.Untruncated = nil
+	}
 	switch r.Kind {
 	case RecordAppend:
 		if entries := r.Write.Entries; len(entries) > 0 {
@@ -123,7 +129,7 @@ func (c *Catalog) clone() *Catalog {
 	for generation, log := range c.Logs {
 		cloned.Logs[generation] = &CatalogLog{
 			Shard: log.Shard, LogState: log.LogState, LastTerm: log.LastTerm, IndexOrigin: log.IndexOrigin, IsPrepared: log.IsPrepared,
-			DamagedIndex: log.DamagedIndex, recentPositions: slices.Clone(log.recentPositions),
+			DamagedIndex: log.DamagedIndex, Untruncated: log.Untruncated, recentPositions: slices.Clone(log.recentPositions),
 		}
 	}
 	return &cloned

@@ -3,7 +3,9 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
@@ -47,29 +49,57 @@ func (l *Log) RecheckDamage(index uint64) error {
 
 // VerifyLogs reads the entries that logs hold now, each log up to its first damage, which Log.GetDamage then returns.
 // It proceeds by segments, so that each is read from the disk once and not once for each log.
-func (l *Store) VerifyLogs(logs []*Log, pace storefs.ReadPacer) error {
-	nextIndexes := make([]uint64, len(logs))
-	for _, endPosition := range slices.Concat(l.getSegmentStarts(), []uint64{l.CloneCatalog().EndPosition}) {
-		for i, log := range logs {
-			for isDone := false; !isDone && log.GetDamage() == nil; {
-				entries, err := log.readBefore(nextIndexes[i], endPosition)
-				if errors.Is(err, disk.ErrOutOfRange) { // The log's range has just changed.
-					continue
+func (l *Store) VerifyLogs(logs []*Log, pass storefs.Pass) error {
+	bounds := slices.Concat([]uint64{0}, l.getSegmentStarts(), []uint64{l.CloneCatalog().EndPosition})
+	// nextIndexes holds each log's first entry at or after nextPosition.
+	nextIndexes, nextPosition := make([]uint64, len(logs)), uint64(0)
+	for segment, end := range bounds[1:] {
+		start := bounds[segment]
+		if err := pass.VerifyOnce(fmt.Sprintf("log positions %d to %d", start, end), func() (err error) {
+			for i := 0; i < len(logs) && err == nil; i++ {
+				if nextPosition != start {
+					nextIndexes[i] = logs[i].findIndexAt(start)
 				}
-				byteCount := 0
-				for _, entry := range entries {
-					nextIndexes[i], byteCount = entry.Index+1, byteCount+recordHeaderSize+positionSize+len(entry.Data)
-				}
-				if isDone = len(entries) == 0; !isDone {
-					err = pace(byteCount)
-				}
-				if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrClosed) {
-					return err
-				}
+				nextIndexes[i], err = logs[i].verifyBefore(nextIndexes[i], end, pass.Pace)
 			}
+			nextPosition = end
+			return err
+		}); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// findIndexAt returns the index of the first entry at or after position. An error only lowers the result.
+func (l *Log) findIndexAt(position uint64) uint64 {
+	state, _ := l.Load()
+	return state.BaseIndex + 1 + uint64(sort.Search(int(state.LastIndex-state.BaseIndex), func(offset int) bool {
+		index := state.BaseIndex + 1 + uint64(offset)
+		positions, err := l.logs.findPositions(l.Generation, index, index+1)
+		return err != nil || positions[0] >= position
+	}))
+}
+
+// verifyBefore reads the entries from index on that are before endPosition, and returns the index after them.
+func (l *Log) verifyBefore(index, endPosition uint64, pace storefs.ReadPacer) (uint64, error) {
+	for isDone := false; !isDone && l.GetDamage() == nil; {
+		entries, err := l.readBefore(index, endPosition)
+		if errors.Is(err, disk.ErrOutOfRange) { // The log's range has just changed.
+			continue
+		}
+		byteCount := 0
+		for _, entry := range entries {
+			index, byteCount = entry.Index+1, byteCount+recordHeaderSize+positionSize+len(entry.Data)
+		}
+		if isDone = len(entries) == 0; !isDone {
+			err = pace(byteCount)
+		}
+		if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrClosed) {
+			return 0, err
+		}
+	}
+	return index, nil
 }
 
 // readBefore returns some entries from low on, or none if the log has no such entry before endPosition.

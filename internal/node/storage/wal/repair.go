@@ -142,6 +142,33 @@ func (l *Log) findDamage(appliedIndex uint64) (lastApplied, firstUnapplied uint6
 	return lastApplied, 0, err
 }
 
+// A LogEnd holds what a truncation changes. The segments and the index file keep the truncated entries.
+type LogEnd struct {
+	LastIndex, LastTerm, CommitIndex uint64
+	IsIncomplete                     bool
+}
+
+// UndoTruncation restores the entries that an earlier RepairLog has truncated. RepairLog must follow.
+func (l *CatalogLog) UndoTruncation() {
+	if end := l.Untruncated; end != nil {
+		l.LastIndex, l.LastTerm, l.HardState.Commit, l.IsIncomplete = end.LastIndex, end.LastTerm, end.CommitIndex, end.IsIncomplete
+		l.Untruncated, l.staged = nil, l.LogState
+	}
+}
+
+// FindBaseAfterUnappliedDamage is FindBaseAfterDamage for the first damaged entry after appliedIndex. If there is no
+// such entry or base, the result is at most appliedIndex.
+func (l *Log) FindBaseAfterUnappliedDamage(appliedIndex uint64) (index, term uint64, err error) {
+	if _, firstUnapplied, err := l.findDamage(appliedIndex); err != nil || firstUnapplied == 0 {
+		return 0, 0, err
+	}
+	index, term, isFound, err := l.FindBaseAfterDamage(appliedIndex)
+	if !isFound {
+		return 0, 0, err
+	}
+	return index, term, err
+}
+
 // RepairLog reduces a log in the catalog to the readable entries around appliedIndex. If hasLostRecords is set,
 // the log's last records may be missing.
 func (l *Store) RepairLog(g Generation, appliedIndex uint64, hasLostRecords bool) error {
@@ -155,6 +182,11 @@ func (l *Store) RepairLog(g Generation, appliedIndex uint64, hasLostRecords bool
 		return err
 	}
 	if firstUnapplied != 0 {
+		if err := l.writeIndexFile(g, log); err != nil {
+			return err
+		}
+		mayLoseBaseTerm := lastApplied != 0 && lastApplied == appliedIndex
+		log.Untruncated = &LogEnd{log.LastIndex, log.LastTerm, log.HardState.Commit, log.IsIncomplete || hasLostRecords || mayLoseBaseTerm}
 		log.setLastIndex(firstUnapplied - 1)
 	}
 	isIncomplete := hasLostRecords || firstUnapplied != 0

@@ -148,6 +148,15 @@ func findSegment(starts []uint64, position uint64) int {
 	return index - 1
 }
 
+// ReadFormatVersion returns the version of the catalog in directory.
+func ReadFormatVersion(fileSystem vfs.FS, directory string) (int, error) {
+	catalog, err := (&Store{fileSystem: fileSystem, directory: directory}).readCatalogFile(catalogFileName)
+	if err != nil {
+		return 0, err
+	}
+	return catalog.Version, nil
+}
+
 func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 	path := filepath.Join(l.directory, name)
 	data, err := storefs.ReadFile(l.fileSystem, path)
