@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
@@ -78,6 +80,14 @@ func TestDamagedEndOfUnknownLengthSetsTheStoreAside(t *testing.T) {
 			t.Errorf("hasRebooted = %t: the copies are %v and the trust is %v, expected one copy and an empty store", hasRebooted, copies, store.Trust())
 		}
 		mustSucceed(t, store.Close())
+	}
+}
+
+func TestOnlyUnsavedSegmentsKeepTheirOutlines(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	writeEntries(t, fileSystem, 1, 60)
+	if paths := listMatches(t, fileSystem, testLogDirectory, outlineSuffix); len(paths) != 1 {
+		t.Errorf("the outline files are %v, expected only the newest segment's", paths)
 	}
 }
 

@@ -31,8 +31,9 @@ func (l *Log) rebuildIndex() error {
 	if err != nil {
 		return err
 	}
-	starts := l.logs.getSegmentStarts()
-	bounds := slices.Concat(starts, []uint64{l.logs.CloneCatalog().EndPosition})
+	// In the other order, a segment that starts in between would make the last one in starts look truncated.
+	endPosition, starts := l.logs.CloneCatalog().EndPosition, l.logs.getSegmentStarts()
+	bounds := slices.Concat(starts, []uint64{endPosition})
 	// Damage is far more often in a segment, and reading that one saves reading all later ones.
 	if positions, _ := l.logs.findPositions(l.Generation, damage.index, damage.index+1); len(positions) > 0 {
 		segment := max(findSegment(starts, positions[0]), 0)

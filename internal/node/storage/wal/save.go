@@ -48,7 +48,7 @@ func (l *Store) saveCatalogLocked() error {
 		log.recentPositions = slices.Delete(log.recentPositions, 0, savedCount)
 	}
 	l.mutex.Unlock()
-	return l.removeUnusedFiles(saved)
+	return errors.Join(l.removeUnusedFiles(saved), l.removeOutlines(saved.EndPosition))
 }
 
 func (l *Store) writeIndexFile(g Generation, log *CatalogLog) error {
