@@ -99,6 +99,14 @@ export function findExpiryTime(transaction: Uint8Array): number {
   }
 }
 
+/** Describes the expiry of a signed authorization that has expired. */
+export function findAuthorizationExpiry(payment: SignedPayment): string | undefined {
+  const expiresAt = Number(getSignedAuthorization(payment).authorization.validBefore) * 1000;
+  return expiresAt > Date.now()
+    ? undefined
+    : `its authorization expired at ${new Date(expiresAt).toISOString()} (validBefore)`;
+}
+
 export function isEip1559Transaction(transaction: Uint8Array): boolean {
   return transaction[0] === 2;
 }

@@ -99,7 +99,7 @@ export class InvalidTransactionError extends Error {
 }
 
 /**
- * The wallet can pay none of an x402 seller's offers. `reasons` is in the order of the offers.
+ * The wallet can pay none of a seller's offers. `reasons` is in the order of the offers.
  * `payment` is set if the call had submitted one for an earlier offer. Its amount stays reserved.
  */
 export class NoPayableOfferError extends Error {

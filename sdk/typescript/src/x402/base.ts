@@ -3,15 +3,16 @@ import type { PaymentRequirements } from "@x402/core/types";
 import {
   createAuthorizationBuilder,
   DEFAULT_VALIDITY_SECONDS,
+  findAuthorizationExpiry,
   getSignedAuthorization,
   type TokenDomain,
 } from "../authorization.js";
 import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
-import type { SignedPayment } from "../types.js";
+import type { Terms } from "../seller.js";
 import { checkInteger } from "../validation.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
-import type { Terms, X402Purchase } from "./offer.js";
+import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
 const V1_NETWORKS = new Map([
@@ -35,7 +36,7 @@ export function createBaseScheme(wallet: Wallet, purchase: X402Purchase): Purcha
     isUsdc: (asset) => asset.toLowerCase() === verifyingContract.toLowerCase(),
     parseTerms: (requirements) => parseTerms(wallet.baseToken, requirements),
     encodePayload: getSignedAuthorization,
-    findExpiry: (payment) => Promise.resolve(findExpiry(payment)),
+    findExpiry: (payment) => Promise.resolve(findAuthorizationExpiry(payment)),
   });
 }
 
@@ -65,11 +66,4 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
   const build: TransactionBuilder = (request) =>
     createAuthorizationBuilder(Math.min(seconds, request.maxValiditySeconds ?? seconds))(request);
   return { build };
-}
-
-function findExpiry(payment: SignedPayment): string | undefined {
-  const expiresAt = Number(getSignedAuthorization(payment).authorization.validBefore) * 1000;
-  return expiresAt > Date.now()
-    ? undefined
-    : `its authorization expired at ${new Date(expiresAt).toISOString()} (validBefore)`;
 }

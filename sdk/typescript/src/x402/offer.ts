@@ -3,14 +3,12 @@
 import type { Network, PaymentRequired, PaymentRequirements } from "@x402/core/types";
 
 import { formatAmount, parseAmount } from "../amount.js";
-import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
+import { formatValue, NoPayableOfferError } from "../errors.js";
 import type { Purchase } from "../purchase.js";
+import { collectOffers, type Terms } from "../seller.js";
 import type { Amount, Chain, Intent, SignedPayment } from "../types.js";
 import { checkPayeeChain, normalizeIntent } from "../validation.js";
-import type { TransactionBuilder } from "../wallet.js";
 
-/** Bounds the dry runs, and the reasons in an error, that one seller can cause. */
-export const MAX_OFFER_COUNT = 100;
 /** The values of `extra.paymentFlow` that the stock client accepts, with the default first. */
 const PAYMENT_FLOWS: unknown[] = ["authorization", "upfront", "escrow"];
 
@@ -36,13 +34,6 @@ export interface ChainAdapter {
   findExpiry: (payment: SignedPayment, signal: AbortSignal) => Promise<string | undefined>;
 }
 
-/** What an offer requires of a transaction, besides the payee and the amount. */
-export interface Terms {
-  build: TransactionBuilder;
-  /** Describes a term that a stored transaction, in base64, does not meet. */
-  findMismatch?: (transaction: string) => string | undefined;
-}
-
 /** An offer that the wallet can pay if its policy allows `intent`. */
 export interface Offer extends Terms {
   /** The offer as the seller sent it. */
@@ -62,25 +53,8 @@ export function parseOffers(
   if (!Array.isArray(accepts) || accepts.length === 0) {
     throw new NoPayableOfferError(["the seller's accepts must be an array of at least one offer"]);
   }
-  const offers: Offer[] = [];
-  const reasons: string[] = [];
-  for (const requirements of accepts) {
-    try {
-      offers.push(parseOffer(adapter, purchase, x402Version, requirements));
-    } catch (error) {
-      reasons.push(getErrorMessage(error));
-    }
-  }
-  const [cheapest, ...others] = offers.sort(compareOffers);
-  if (cheapest === undefined) {
-    throw new NoPayableOfferError(reasons.slice(0, MAX_OFFER_COUNT));
-  }
-  return [cheapest, ...others];
-}
-
-function compareOffers(a: Offer, b: Offer): number {
-  const priceDifference = Number(parseAmount(a.intent.amount) - parseAmount(b.intent.amount));
-  return priceDifference || getFlowIndex(a.requirements) - getFlowIndex(b.requirements);
+  const parse = (requirements: PaymentRequirements): Offer => parseOffer(adapter, purchase, x402Version, requirements);
+  return collectOffers(accepts, parse, ({ requirements }) => getFlowIndex(requirements));
 }
 
 function getFlowIndex({ extra }: Partial<PaymentRequirements>): number {

@@ -4,10 +4,9 @@ import type { PaymentRequired } from "@x402/core/types";
 import type { x402HTTPClient } from "@x402/fetch";
 
 import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
+import { readJsonBody } from "../seller.js";
 
 const OFFER_HEADER = "Payment-Required";
-/** The stock client's limit on the body of a response with offers. */
-const MAX_BODY_SIZE = 1 << 20;
 
 /** Version 2 puts the offers in a header, and its body need not be JSON. Version 1 puts them in the body. */
 export async function readPaymentRequired(
@@ -33,20 +32,6 @@ export async function readPaymentRequired(
       : `neither the header ${OFFER_HEADER} of x402 version 2 nor a body of version 1`;
     throw new NoPayableOfferError([`the response with HTTP status 402 has ${defect}: ${getErrorMessage(error)}`]);
   }
-}
-
-async function readJsonBody({ body }: Response): Promise<unknown> {
-  let size = 0;
-  const limiter = new TransformStream<Uint8Array, Uint8Array>({
-    transform: (chunk, output) => {
-      size += chunk.length;
-      if (size > MAX_BODY_SIZE) {
-        throw new RangeError(`the body has more than ${MAX_BODY_SIZE} bytes`);
-      }
-      output.enqueue(chunk);
-    },
-  });
-  return new Response(body?.pipeThrough(limiter)).json();
 }
 
 /** Includes the reason that the seller gives in its settlement header or with its new offers, if any. */

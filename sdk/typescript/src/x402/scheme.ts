@@ -10,15 +10,12 @@ import type {
 import { runWithSignals } from "../abort.js";
 import { parseAmount, USDC_DECIMALS } from "../amount.js";
 import type { CallOptions } from "../connection.js";
-import { ignoreProblem, PendingApprovalError, UnusablePaymentError, withUnknownOutcome } from "../errors.js";
+import { PendingApprovalError, UnusablePaymentError, withUnknownOutcome } from "../errors.js";
+import { DEFAULT_MAX_AMOUNT, findPayableOffer } from "../seller.js";
 import type { SignedPayment } from "../types.js";
-import { isSameIntent } from "../validation.js";
 import type { Wallet } from "../wallet.js";
 import { buildExtensions } from "./extensions.js";
-import { MAX_OFFER_COUNT, parseOffers, type ChainAdapter, type Offer, type X402Purchase } from "./offer.js";
-
-/** The stock x402 client's limit on one payment. */
-const DEFAULT_MAX_AMOUNT = "1";
+import { parseOffers, type ChainAdapter, type Offer, type X402Purchase } from "./offer.js";
 
 export interface PayloadOptions extends PaymentPayloadContext, CallOptions {
   /** If false, a payment that needs approval throws PendingApprovalError. The default is true. */
@@ -88,29 +85,6 @@ export function createScheme(wallet: Wallet, settings: X402Purchase, adapter: Ch
         return expiry === undefined ? undefined : { payment, expiry };
       }),
   };
-}
-
-/** Returns the first offer that the stored payment satisfies or, if there is no such payment, that the policy allows. */
-async function findPayableOffer(
-  wallet: Wallet,
-  purchaseId: string,
-  offers: Offer[],
-  signal: AbortSignal,
-): Promise<Offer | undefined> {
-  const stored = await ignoreProblem(wallet.getPayment(purchaseId, { signal }));
-  if (stored !== undefined) {
-    const { transaction } = stored;
-    const matching = offers.filter(({ intent }) => isSameIntent(intent, stored.intent));
-    const isSatisfied = ({ findMismatch }: Offer): boolean =>
-      stored.status === "signed" && transaction !== undefined && findMismatch?.(transaction) === undefined;
-    return matching.find(isSatisfied) ?? matching[0];
-  }
-  for (const offer of offers.slice(0, MAX_OFFER_COUNT)) {
-    if ((await ignoreProblem(wallet.checkPayment({ intent: offer.intent }, { signal })))?.allowed) {
-      return offer;
-    }
-  }
-  return undefined;
 }
 
 /**

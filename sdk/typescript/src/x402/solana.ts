@@ -29,10 +29,11 @@ import { ExactSvmScheme } from "@x402/svm/exact/client";
 
 import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
+import type { Terms } from "../seller.js";
 import { getSignedTransaction, USDC_MINTS } from "../solana.js";
 import type { SignedPayment } from "../types.js";
 import type { BuildRequest, Wallet } from "../wallet.js";
-import type { Terms, X402Purchase } from "./offer.js";
+import type { X402Purchase } from "./offer.js";
 import { createScheme, type PurchaseScheme } from "./scheme.js";
 
 const NETWORKS = {
