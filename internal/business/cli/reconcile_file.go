@@ -41,6 +41,9 @@ func readLostPayments(business string, paths []string) (payments []api.LostPayme
 		if err != nil {
 			return nil, 0, err
 		}
+		if len(bytes.TrimSpace(text)) == 0 { // A failed export must not read as a list without payments.
+			return nil, 0, fmt.Errorf("%s is empty: leave it out if it stands for no payments", path)
+		}
 		parsed, skippedCount, err := parseLostPayments(business, text)
 		if err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", path, err)

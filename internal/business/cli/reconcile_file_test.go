@@ -3,6 +3,8 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -19,6 +21,16 @@ func TestLostPaymentsAreReadInEachLayout(t *testing.T) {
 		if err != nil || len(payments) != expectedCount {
 			t.Errorf("layout %q gives %d payments and error %v, expected %d", layout, len(payments), err, expectedCount)
 		}
+	}
+}
+
+func TestEmptyFileIsNoListOfLostPayments(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lost.jsonl")
+	if err := os.WriteFile(path, []byte("\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := readLostPayments("acme", []string{path}); !strings.Contains(fmt.Sprint(err), "is empty") {
+		t.Errorf("readLostPayments = %v, expected an error about the empty file", err)
 	}
 }
 
