@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -61,6 +62,8 @@ func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay
 			return nil, &UnsettledError{last, payment}
 		case state.Outcome == api.OutcomeSettled:
 			return &SettledPayment{payment, state.TransactionID}, nil
+		case state.Outcome.IsFinal():
+			return nil, &UnsettledError{w.confirmUnpaid(ctx, payment, state), payment}
 		case state.Outcome != api.OutcomeOpen:
 			return nil, &UnsettledError{state, payment}
 		}
@@ -68,6 +71,20 @@ func (w *Wallet) Deliver(ctx context.Context, payment *api.Payment, relay *Relay
 			relay.ReportProgress(payment, state)
 		}
 	}
+}
+
+// confirmUnpaid returns state if payment has the only signature of its request ID, and otherwise the outcome unknown.
+// The relay checks one transaction, and only the cluster's lists say whether a recovery may have dropped another.
+func (w *Wallet) confirmUnpaid(ctx context.Context, payment *api.Payment, state api.Settlement) api.Settlement {
+	cause := "a log that a recovery dropped may have signed another; run `cuvane settlement`"
+	for listed, err := range w.client.ListPayments(w.business, api.PaymentFilter{Wallet: w.id, RequestID: payment.RequestID}).All(ctx) {
+		if err != nil {
+			cause = "the check for another signature failed: " + err.Error()
+		} else if !listed.MayHaveOtherSignature && bytes.Equal(listed.Signature, payment.Signature) {
+			return state
+		}
+	}
+	return api.Settlement{Outcome: api.OutcomeUnknown, Detail: fmt.Sprintf("this transaction is %s, but %s", state.Outcome, cause)}
 }
 
 // NewRelayBuilder returns the builder of USDC transfers whose fee relay pays. It fails with a [*RelayError] if the

@@ -45,6 +45,7 @@ const POLICY_SCHEMA_VERSION = "2";
 export interface PaymentFilter {
   /** An agent must set this to its wallet. */
   wallet?: string;
+  requestId?: string;
   status?: PaymentStatus;
   payee?: string;
   since?: Date;
@@ -260,8 +261,11 @@ export class Client {
   }
 
   /** Lists payments, newest first. The status `pending_approval` selects the approvers' inbox. */
-  listPayments(business: string, { wallet, status, payee, since, until }: PaymentFilter = {}): List<Payment> {
-    const query = { status, payee, since: since?.toISOString(), until: until?.toISOString() };
+  listPayments(
+    business: string,
+    { wallet, requestId, status, payee, since, until }: PaymentFilter = {},
+  ): List<Payment> {
+    const query = { request_id: requestId, status, payee, since: since?.toISOString(), until: until?.toISOString() };
     return this.#createList(wallet === undefined ? [business] : [business, wallet], { suffix: "/payments", query });
   }
 

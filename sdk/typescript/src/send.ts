@@ -86,10 +86,11 @@ export class PaymentSender {
       payment: { ...payment, intent: { ...payment.intent, description: undefined }, withdrawal: undefined },
     };
     const context = `payment "${payment.request_id}" is signed, and its settlement is unknown: `;
+    const throwUnknown = (error: unknown): never => {
+      throw new OutcomeUnknownError(error, context + getErrorMessage(error));
+    };
     for (;;) {
-      const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch((error: unknown) => {
-        throw new OutcomeUnknownError(error, context + getErrorMessage(error));
-      });
+      const state = await this.#callRelay<Settlement>(relay, "/v1/deliveries", body, signal).catch(throwUnknown);
       switch (state.outcome) {
         case "open":
           break;
@@ -98,10 +99,20 @@ export class PaymentSender {
         case "expired":
         case "reverted":
         case "replaced":
+          await this.#checkSingleSignature(payment, signal).catch(throwUnknown);
           throw new UnsettledError(payment, state.outcome, state.transaction_id, state.detail);
         default:
           throw new OutcomeUnknownError(state, `${context}${state.detail}`);
       }
+    }
+  }
+
+  /** The relay checks one transaction, and only the cluster's lists say whether a recovery may have dropped another. */
+  async #checkSingleSignature(payment: SignedPayment, signal?: AbortSignal): Promise<void> {
+    const filter = { wallet: this.wallet.id, requestId: payment.request_id, status: "signed" } as const;
+    const { items } = await this.client.listPayments(this.wallet.business, filter).getPage({ signal });
+    if (!items.some((listed) => listed.signature === payment.signature && listed.may_have_other_signature !== true)) {
+      throw new Error("this transaction paid nothing, but a log that a recovery dropped may have signed another");
     }
   }
 

@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { test } from "node:test";
+
+import { connect, createAuthorizationBuilder, Relay } from "cuvane";
+
+import { createFixture, PAYEES, startCluster } from "./support/cluster.js";
+import { startProxies, type Reply } from "./support/proxy.js";
+import { startServer } from "./support/server.js";
+
+const cluster = await startCluster();
+
+test("deliver reports expired only for a payment without another signature", async (context) => {
+  const { business, agentConfig } = await createFixture(cluster, "base");
+  const proxies = await startProxies(context, cluster);
+  const wallet = await (await connect({ ...agentConfig, urls: proxies.urls })).openWallet(business, "buyer");
+  const host = await startServer(context, createServer(), (_request, response) => {
+    response.end(JSON.stringify({ outcome: "expired" }));
+    return Promise.resolve();
+  });
+  const intent = { asset: "USDC", payee: PAYEES.base, amount: "1" } as const;
+  const payment = await wallet.pay("order", intent, createAuthorizationBuilder());
+  await wallet.pay("later", intent, createAuthorizationBuilder());
+  const cases: [string, (list: Reply) => Reply][] = [
+    ["UnsettledError", (list) => list],
+    [
+      "OutcomeUnknownError",
+      (list) => ({ ...list, body: list.body.replace('"status":', '"may_have_other_signature":true,"status":') }),
+    ],
+    ["OutcomeUnknownError", () => ({ status: 200, body: '{"items":[]}' })],
+    ["OutcomeUnknownError", () => ({ status: 403, body: '{"status":403,"code":"forbidden","detail":"injected"}' })],
+  ];
+  for (const [name, alterList] of cases) {
+    proxies.intercept = ({ path, forward }) => (path?.includes("/payments?") ? forward().then(alterList) : forward());
+    await assert.rejects(wallet.deliver(payment, new Relay(`http://${host}`)), { name });
+  }
+});
