@@ -162,6 +162,8 @@ func (b *baseBroadcaster) selectExecutable(ctx context.Context, deliveries []*de
 		if d.recordAttempt(failures[i]); failures[i] == nil {
 			b.setReservedFee(d, b.settings.MaxFee)
 			d.isInBatch, executable = true, append(executable, d)
+		} else {
+			b.setReservedFee(d, 0) // Otherwise unfunded authorizations would hold the gas balance against all businesses.
 		}
 	})
 	return executable, nil

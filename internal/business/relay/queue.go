@@ -136,10 +136,11 @@ func (q *queue) findOrAddDelivery(record deliveryRecord) (*delivery, error) {
 	if d := q.deliveries[record.ID]; d != nil {
 		return d, nil
 	}
-	finished, today := new(delivery), getCurrentDay()
+	stored, today := resultRecord{}, getCurrentDay()
 	for day := today; day >= today-retentionDays; day-- {
-		if isFound, err := q.store.readValue(q.formatDayKey(day, "result/"+record.ID.String()), &finished.result); isFound || err != nil {
-			return finished, err
+		if isFound, err := q.store.readValue(q.formatDayKey(day, "result/"+record.ID.String()), &stored); isFound || err != nil {
+			record.Payment.CreatedAt = stored.CreatedAt
+			return &delivery{deliveryRecord: record, result: stored.Result}, err
 		}
 	}
 	account, err := q.loadAccount(record.Business)

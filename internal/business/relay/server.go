@@ -79,7 +79,12 @@ func (r *Relay) handleDelivery(ctx context.Context, request *api.DeliveryRequest
 	}
 	ctx, cancel := context.WithTimeout(ctx, deliveryWait)
 	defer cancel()
-	return q.waitForChange(ctx, d), nil
+	state := q.waitForChange(ctx, d)
+	// The search of Solana's history starts at the first sender's created_at, which no signature covers.
+	if q.chain == api.ChainSolana && state.Outcome == api.OutcomeExpired && request.Payment.CreatedAt.Before(d.Payment.CreatedAt) {
+		state = api.Settlement{Outcome: api.OutcomeUnknown, Detail: "an earlier request gave a later created_at: check the payment with `cuvane settlement`"}
+	}
+	return state, nil
 }
 
 type chainStatus struct {

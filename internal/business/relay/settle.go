@@ -19,6 +19,13 @@ const (
 	minUnknownCount = 4
 )
 
+// resultRecord is what remains of a delivery with a final outcome.
+type resultRecord struct {
+	Result api.Settlement `json:"result"`
+	// CreatedAt is the payment's time according to its first sender.
+	CreatedAt time.Time `json:"created_at"`
+}
+
 func (d *delivery) needsCheck(now time.Time) bool {
 	isStalled := d.TransactionID == "" && (d.rejectionCount >= minRejectionCount || now.After(d.ExpiresAt))
 	return (isStalled || d.isBlockFinalized) && !d.nextCheckAt.After(now)
@@ -97,9 +104,12 @@ func (q *queue) recordResult(d *delivery, result api.Settlement, changes changeS
 		d.notifyWaiters()
 	}
 	if result.Outcome.IsFinal() {
-		changes[q.formatDayKey(getCurrentDay(), "result/"+d.ID.String())] = result
+		changes[q.formatDayKey(getCurrentDay(), "result/"+d.ID.String())] = resultRecord{result, d.Payment.CreatedAt}
 	} else if d.unknownCount < minUnknownCount || time.Since(d.ExpiresAt) < dayLength {
 		return
+	}
+	if result.Outcome == api.OutcomeExpired && !d.isInBatch { // No block can include what the gas key has signed.
+		d.SignedFee = 0
 	}
 	q.chargeFee(d, d.SignedFee, changes)
 	d.releaseAmount()

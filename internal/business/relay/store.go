@@ -16,7 +16,7 @@ import (
 //	cluster                    api.Cluster
 //	keys                       gasKeys
 //	CHAIN/delivery/ID          deliveryRecord
-//	CHAIN/day/DAY/result/ID    api.Settlement
+//	CHAIN/day/DAY/result/ID    resultRecord
 //	CHAIN/day/DAY/fee/BUSINESS the fees that the business has spent
 //	base/batch/NONCE           batchRecord
 type store struct{ database *pebble.DB }
