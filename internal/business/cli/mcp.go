@@ -48,11 +48,11 @@ and get_budget for one wallet.`,
 
 // selectSubmitter sets wallet.Relay. Without a relay, a Solana payment goes to the server from which selectBuilder takes its blockhash.
 func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (err error) {
-	chain := wallet.Handle.Address().Chain
-	if wallet.Relay, err = s.selectRelay(relayURL, chain); err != nil || wallet.Relay != nil {
+	hasRPCServer := wallet.Handle.Address().Chain == api.ChainSolana && s.profile.SolanaRPCURL != ""
+	if wallet.Relay, err = s.selectRelay(relayURL, hasRPCServer); err != nil || wallet.Relay != nil {
 		return err
 	}
-	if chain != api.ChainSolana || s.profile.SolanaRPCURL == "" {
+	if !hasRPCServer {
 		return errNoRelay
 	}
 	wallet.Submit = chainrpc.New(s.profile.SolanaRPCURL).SendPayment

@@ -115,7 +115,7 @@ func (s *session) selectPaymentRelay(options *payOptions) (*client.Relay, error)
 		}
 		return nil, nil
 	}
-	relay, err := s.selectRelay(options.relay.url, options.intent.Payee.Chain)
+	relay, err := s.selectRelay(options.relay.url, options.intent.Payee.Chain == api.ChainSolana && s.profile.SolanaRPCURL != "")
 	solana := &options.solana
 	choosesBytes := options.transaction.path != "" || solana.FeePayer != api.Address{} || solana.ComputeUnitLimit != 0 || solana.ComputeUnitPrice != 0
 	switch {

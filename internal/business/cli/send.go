@@ -40,10 +40,10 @@ func (s *session) getRelayURL(flagValue string) string {
 }
 
 // selectRelay returns nil if no relay is configured. A development cluster's relay reaches only the verifier, so it
-// does not count if an RPC server is selected for chain.
-func (s *session) selectRelay(flagValue string, chain api.Chain) (*client.Relay, error) {
+// does not count if the command has an RPC server.
+func (s *session) selectRelay(flagValue string, hasRPCServer bool) (*client.Relay, error) {
 	url := s.getRelayURL(flagValue)
-	if url == "" && s.profile.VerifierURL != "" && s.getRPCURL(chain) == "" {
+	if url == "" && s.profile.VerifierURL != "" && !hasRPCServer {
 		url = s.profile.VerifierURL + devcluster.RelayPath
 	}
 	if url == "" {

@@ -27,7 +27,7 @@ func (s *session) selectWithdrawalRelay(options *withdrawOptions) (*client.Relay
 	case !isUSDC || options.signsOnly || options.rpcURL != "" && !isRequested:
 		return nil, nil
 	}
-	relay, err := s.selectRelay(options.relay.url, options.withdrawal.Payee.Chain)
+	relay, err := s.selectRelay(options.relay.url, s.getRPCURL(options.withdrawal.Payee.Chain) != "")
 	if relay != nil {
 		relay.CreatePayeeAccount = options.solana.CreatePayeeAccount
 	}
