@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -25,6 +27,9 @@ type SolanaTransfer struct {
 	// ComputeUnitLimit and ComputeUnitPrice, in micro-lamports, are set unless they are zero.
 	ComputeUnitLimit uint32
 	ComputeUnitPrice uint64
+	// Memo, unless it is empty, replaces the request ID as the memo. The transfer then lists one more read-only
+	// account, which derives from the request ID and keeps the bytes of two payments distinct.
+	Memo string
 }
 
 // solanaNetworkKey is the context key of the cluster's Solana network. The context carries it so that
@@ -42,10 +47,15 @@ func (t SolanaTransfer) BuildTransaction(ctx context.Context, wallet api.Address
 		return nil, fmt.Errorf("get a blockhash: %w", err)
 	}
 	network, _ := ctx.Value(solanaNetworkKey{}).(cluster.SolanaNetwork)
+	var reference [sha256.Size]byte
+	if t.Memo != "" {
+		reference = sha256.Sum256(fmt.Appendf(nil, "cuvane-reference-v1\n%s\n%s", wallet, requestID))
+	}
 	return solana.BuildTransfer(newTransfer(ctx, wallet, intent), solana.BuildOptions{
 		Blockhash:          blockhash,
 		Network:            network,
-		Memo:               requestID,
+		Memo:               cmp.Or(t.Memo, requestID),
+		Reference:          reference,
 		FeePayer:           t.FeePayer,
 		CreatePayeeAccount: t.CreatePayeeAccount,
 		WalletPaysRent:     t.WalletPaysRent,

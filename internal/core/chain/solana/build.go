@@ -19,6 +19,8 @@ type BuildOptions struct {
 	// Memo is added unless it is empty. With the request ID as the memo, two payments of one amount
 	// under one blockhash have different bytes, and the log stores the message in 33 bytes.
 	Memo string
+	// Reference, unless it is zero, is one more read-only account of the transfer, which the Token program ignores.
+	Reference [keySize]byte
 	// FeePayer pays the fee and any rent, and must also sign. The zero value means the wallet.
 	FeePayer api.Address
 	// CreatePayeeAccount creates the payee's USDC account unless it exists.
@@ -56,7 +58,11 @@ func BuildTransfer(transfer chain.Transfer, options BuildOptions) ([]byte, error
 		}
 		calls = append(calls, call{associatedTokenProgram, accounts, []byte{tagCreateIdempotent}})
 	}
-	calls = append(calls, s.newTransferCall(transfer))
+	transferCall := s.newTransferCall(transfer)
+	if options.Reference != [keySize]byte{} {
+		transferCall.accounts = append(transferCall.accounts, account{key: options.Reference})
+	}
+	calls = append(calls, transferCall)
 	if options.Memo != "" {
 		calls = append(calls, call{memoProgram, nil, []byte(options.Memo)})
 	}

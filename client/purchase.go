@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
+
+// Network describes where a wallet pays, according to the cluster's manifest.
+type Network struct {
+	// USDC is the token's contract or mint.
+	USDC api.Address
+	// ChainID, TokenName and TokenVersion belong to the token's EIP-712 domain on Base.
+	ChainID                 uint64
+	TokenName, TokenVersion string
+	IsSolanaDevnet          bool
+}
+
+// GetNetwork returns the network of the wallet's chain.
+func (w *Wallet) GetNetwork() Network {
+	base, network := w.client.manifest.Base, w.client.manifest.Solana
+	if w.address.Chain == api.ChainBase {
+		return Network{USDC: evm.New(base).GetUSDCAddress(), ChainID: base.ChainID, TokenName: base.TokenName, TokenVersion: base.TokenVersion}
+	}
+	return Network{USDC: solana.NewForNetwork(network).GetUSDCAddress(), IsSolanaDevnet: network == cluster.SolanaDevnet}
+}
+
+// CheckPayment is [Client.CheckPayment] for this wallet.
+func (w *Wallet) CheckPayment(ctx context.Context, payment api.CheckRequest) (*api.CheckResult, error) {
+	return w.client.CheckPayment(ctx, w.business, w.id, payment)
+}
+
+// WaitForDecision returns an existing payment once it is approved or signed. A rejection is a [*RefusedError].
+func (w *Wallet) WaitForDecision(ctx context.Context, requestID string) (*api.Payment, error) {
+	for {
+		payment, err := w.GetPayment(ctx, requestID, pollWait)
+		if err != nil || payment.Status == api.StatusApproved || payment.Status.IsFinal() {
+			return reportVerdict(payment, wrapErrorAfterEffect(err))
+		}
+	}
+}
+
+// NewBoundedAuthorizationBuilder is like [Client.NewBaseAuthorizationBuilder] with the default validity, which it
+// shortens to maxValidity if that is less.
+func (w *Wallet) NewBoundedAuthorizationBuilder(maxValidity time.Duration) TransactionBuilder {
+	return boundedAuthorizationBuilder{w.client, maxValidity}
+}
+
+type boundedAuthorizationBuilder struct {
+	client      *Client
+	maxValidity time.Duration
+}
+
+func (b boundedAuthorizationBuilder) BuildTransaction(ctx context.Context, wallet api.Address, requestID string, intent api.Intent) ([]byte, error) {
+	validity := min(b.maxValidity, authorizationBuilder{}.getValidity(ctx))
+	return b.client.NewBaseAuthorizationBuilder(validity).BuildTransaction(ctx, wallet, requestID, intent)
+}

@@ -1,0 +1,91 @@
+package x402
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+)
+
+// NoPayableOfferError reports that the wallet can pay none of a seller's offers.
+type NoPayableOfferError struct {
+	// Reasons is in the order of the offers.
+	Reasons []string
+	// Payment is set if the call had submitted one for an earlier offer. Its amount stays reserved.
+	Payment *api.Payment
+}
+
+func (e *NoPayableOfferError) Error() string {
+	effect := "so this call submitted nothing"
+	if e.Payment != nil {
+		effect = fmt.Sprintf("and payment %q for an earlier offer has status %s; retry with the same ID, or cancel it", e.Payment.RequestID, e.Payment.Status)
+	}
+	return fmt.Sprintf("no offer is payable, %s: %s", effect, strings.Join(e.Reasons, "; "))
+}
+
+// UnusablePaymentError reports a signed payment that does not meet the seller's current offer, or that has expired and
+// was rejected. It stays counted, and the seller may have settled it after an earlier call.
+type UnusablePaymentError struct {
+	Payment *api.Payment
+	Detail  string
+}
+
+func (e *UnusablePaymentError) Error() string {
+	return fmt.Sprintf("payment %q is signed, but %s; pay under a new ID only after the chain shows that it did not settle and no longer can", e.Payment.RequestID, e.Detail)
+}
+
+// PendingApprovalError reports a payment that is not signed yet. Repeat the purchase after the approvers' decision.
+type PendingApprovalError struct {
+	Payment *api.Payment
+}
+
+func (e *PendingApprovalError) Error() string {
+	return fmt.Sprintf("payment %q has status %s", e.Payment.RequestID, e.Payment.Status)
+}
+
+// StatusError is a seller's unsuccessful answer for a purchase that has a payment.
+type StatusError struct {
+	StatusCode int
+	Header     http.Header
+	// Reason comes from the seller's settlement header or its new offers, and may be empty.
+	Reason string
+}
+
+func (e *StatusError) Error() string {
+	message := fmt.Sprintf("the seller answered with HTTP status %d", e.StatusCode)
+	if e.Reason != "" {
+		message += fmt.Sprintf(" and reason %.200q", e.Reason)
+	}
+	return message
+}
+
+// describeFailure replaces an error that would deny the payment that this call has submitted.
+func (e *exchange) describeFailure(err error) error {
+	if noOffer, isNoOffer := errors.AsType[*NoPayableOfferError](err); isNoOffer {
+		noOffer.Payment = e.payment
+		return noOffer
+	}
+	if e.payment == nil || errors.Is(err, client.ErrOutcomeUnknown) || hasType[*client.RefusedError](err) || hasType[*client.FailedError](err) ||
+		hasType[*client.InvalidTransactionError](err) || hasType[*UnusablePaymentError](err) || hasType[*PendingApprovalError](err) {
+		return err
+	}
+	outcome := client.ErrOutcomeUnknown
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+		switch problem.Code {
+		case api.ProblemRequestIDConflict, api.ProblemReconciliationRequired:
+			return err
+		case api.ProblemForbidden:
+			outcome = client.ErrAccessRevoked
+		}
+		err = errors.New(err.Error()) // A problem would say that the call changed nothing.
+	}
+	return fmt.Errorf("%w: payment %q is %s: %w", outcome, e.payment.RequestID, e.payment.Status, err)
+}
+
+func hasType[E error](err error) bool {
+	_, isMatch := errors.AsType[E](err)
+	return isMatch
+}

@@ -1,0 +1,141 @@
+package x402
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/cuvane/cuvane/api"
+)
+
+const (
+	offerHeader = "Payment-Required"
+	// maxBodySize is the stock client's limit on the body of a response with offers.
+	maxBodySize       = 1 << 20
+	paymentIdentifier = "payment-identifier"
+)
+
+// paymentHeaders has the header that carries a payment in each version of x402.
+var paymentHeaders = map[int]string{1: "X-Payment", 2: "Payment-Signature"}
+
+// paymentRequired is the content of a response with status 402.
+type paymentRequired struct {
+	Version    int              `json:"x402Version"`
+	Error      any              `json:"error"`
+	Resource   jsontext.Value   `json:"resource"`
+	Accepts    []jsontext.Value `json:"accepts"`
+	Extensions map[string]any   `json:"extensions"`
+}
+
+// paymentPayload is the content of a payment's header. Version 1 has Scheme and Network, and version 2 the later fields.
+type paymentPayload struct {
+	Version    int            `json:"x402Version"`
+	Payload    map[string]any `json:"payload"`
+	Scheme     string         `json:"scheme,omitzero"`
+	Network    string         `json:"network,omitzero"`
+	Resource   jsontext.Value `json:"resource,omitzero"`
+	Accepted   jsontext.Value `json:"accepted,omitzero"`
+	Extensions map[string]any `json:"extensions,omitzero"`
+}
+
+func decodeHeader(value string, target any) error {
+	encoding, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoding, target)
+}
+
+// readPaymentRequired consumes response. Version 2 puts the offers in a header, and version 1 in the body.
+func readPaymentRequired(response *http.Response) (*paymentRequired, error) {
+	defer response.Body.Close()
+	var required paymentRequired
+	if value := response.Header.Get(offerHeader); value != "" {
+		if err := decodeHeader(value, &required); err != nil {
+			return nil, fmt.Errorf("the response with HTTP status 402 has an invalid header %s: %.*s", offerHeader, maxReasonLength, err.Error())
+		}
+		return &required, nil
+	}
+	err := json.UnmarshalRead(http.MaxBytesReader(nil, response.Body, maxBodySize), &required)
+	if err == nil && required.Version != 1 {
+		err = fmt.Errorf("x402Version is %d", required.Version)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the response with HTTP status 402 has neither the header %s of x402 version 2 nor a body of version 1 with at most %d bytes: %.*s",
+			offerHeader, maxBodySize, maxReasonLength, err.Error())
+	}
+	return &required, nil
+}
+
+// readStatusError consumes response.
+func readStatusError(response *http.Response) *StatusError {
+	defer response.Body.Close()
+	var settlement struct {
+		ErrorReason string `json:"errorReason"`
+	}
+	err := decodeHeader(cmp.Or(response.Header.Get("Payment-Response"), response.Header.Get("X-Payment-Response")), &settlement)
+	if err != nil && response.StatusCode == http.StatusPaymentRequired {
+		if required, err := readPaymentRequired(response); err == nil {
+			settlement.ErrorReason, _ = required.Error.(string)
+		}
+	}
+	return &StatusError{StatusCode: response.StatusCode, Header: response.Header, Reason: settlement.ErrorReason}
+}
+
+// getObject returns the JSON object parent[name], or a new one if that is absent or no object.
+func getObject(parent map[string]any, name string) map[string]any {
+	if object, isObject := parent[name].(map[string]any); isObject {
+		return object
+	}
+	return map[string]any{}
+}
+
+// validate returns an error if the seller would reject every payment of this package.
+func (r *paymentRequired) validate() error {
+	if paymentHeaders[r.Version] == "" {
+		return fmt.Errorf("x402Version is %d, expected 1 or 2", r.Version)
+	}
+	if len(r.Accepts) == 0 {
+		return errors.New("the seller's accepts must be an array of at least one offer")
+	}
+	for name := range r.Extensions {
+		if name != paymentIdentifier && getObject(getObject(r.Extensions, name), "info")["required"] == true {
+			return fmt.Errorf("the seller requires the extension %.80q, and only %q is supported", name, paymentIdentifier)
+		}
+	}
+	return nil
+}
+
+// setPaymentIdentifier completes that extension if the seller declares it. The identifier derives from the signature,
+// so every retry has the same one, and nobody can predict it and use it first.
+func setPaymentIdentifier(extensions map[string]any, payment *api.Payment) {
+	if extensions[paymentIdentifier] == nil {
+		return
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "cuvane-payment-identifier-v1\n%s\n%s", payment.RequestID, base64.StdEncoding.EncodeToString(payment.Signature)))
+	extension := getObject(extensions, paymentIdentifier)
+	info := getObject(extension, "info")
+	info["id"], extension["info"], extensions[paymentIdentifier] = fmt.Sprintf("pay_%x", hash[:16]), info, extension
+}
+
+func encodePaymentHeader(required *paymentRequired, offer *offer, payment *api.Payment, payload map[string]any) (http.Header, error) {
+	content := paymentPayload{Version: required.Version, Payload: payload}
+	if required.Version == 1 {
+		content.Scheme, content.Network = schemeExact, offer.network
+	} else {
+		content.Resource, content.Accepted, content.Extensions = required.Resource, offer.encoding, required.Extensions
+		setPaymentIdentifier(content.Extensions, payment)
+	}
+	encoding, err := json.Marshal(content, json.Deterministic(true))
+	if err != nil {
+		return nil, err
+	}
+	return http.Header{paymentHeaders[required.Version]: {base64.StdEncoding.EncodeToString(encoding)}}, nil
+}

@@ -1,0 +1,184 @@
+// Package x402 buys HTTP resources with a Cuvane wallet. It implements the scheme "exact" of x402 versions 1 and 2,
+// for USDC on Solana and Base. The cluster stores each purchase's payment, so a retry needs no local state.
+package x402
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/client"
+)
+
+// resubmitDelay paces the attempts of a payment that stays approved.
+const resubmitDelay = time.Second
+
+// Client pays sellers from one wallet. It is safe for concurrent use.
+type Client struct {
+	Wallet *client.Wallet
+	// HTTPClient sends the requests to sellers. Nil means [http.DefaultClient].
+	HTTPClient *http.Client
+	// GetBlockhash returns a recent blockhash. A Solana wallet requires it.
+	GetBlockhash func(ctx context.Context) ([32]byte, error)
+}
+
+// Purchase describes one purchase. Every retry must repeat its ID and Description.
+type Purchase struct {
+	// ID is the payment's request ID. Derive it from the order.
+	ID string
+	// Description is shown to approvers.
+	Description string
+	// MaxAmount is the highest price to accept. Zero means $1, as in the stock x402 client.
+	MaxAmount api.Amount
+	// SkipsApprovalWait makes a payment that needs approval end the call with a [*PendingApprovalError].
+	SkipsApprovalWait bool
+}
+
+// Fetch sends request, and pays the cheapest payable offer if the seller answers 402. The payment is the one that
+// was sent, or nil if the seller asked for none. The request's context ends every wait, also that for approvers.
+//
+// Its errors are those of [client.Wallet.Pay] and of this package. Once the seller may hold the payment, a network
+// error or a [*StatusError] matches [client.ErrOutcomeUnknown]. A retry with the same ID sends the same payment.
+func (c *Client) Fetch(request *http.Request, purchase Purchase) (*http.Response, *api.Payment, error) {
+	// A seller can answer 402 before a streamed body ends, and a payment cannot be sent with a body that has failed.
+	body, err := readRequestBody(request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the request's body: %w", err)
+	}
+	if err := api.CheckID("request_id", purchase.ID); err != nil {
+		return nil, nil, err
+	}
+	for _, name := range paymentHeaders {
+		if request.Header.Values(name) != nil {
+			return nil, nil, fmt.Errorf("the request already has the header %s, which carries the payment", name)
+		}
+	}
+	purchase.MaxAmount = cmp.Or(purchase.MaxAmount, api.Dollar)
+	e := &exchange{Client: c, purchase: purchase, adapter: c.newAdapter(c.Wallet.GetNetwork()), request: request, body: body}
+	return e.completePurchase(request.Context())
+}
+
+func readRequestBody(request *http.Request) ([]byte, error) {
+	if request.Body == nil {
+		return nil, nil
+	}
+	defer request.Body.Close()
+	defer context.AfterFunc(request.Context(), func() { _ = request.Body.Close() })()
+	return io.ReadAll(request.Body)
+}
+
+// exchange is one call of Fetch.
+type exchange struct {
+	*Client
+	purchase Purchase
+	adapter  chainAdapter
+	request  *http.Request
+	body     []byte
+	// payment is the latest state of the payment that this call submitted, or nil.
+	payment *api.Payment
+}
+
+// completePurchase repeats the unpaid request after an approval, because the offer can change while approvers decide.
+func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.Payment, error) {
+	for {
+		response, err := e.sendRequest(nil)
+		switch {
+		case err != nil:
+			return nil, nil, e.describeFailure(err)
+		case response.StatusCode == http.StatusPaymentRequired:
+		case e.payment == nil || response.StatusCode < http.StatusMultipleChoices:
+			return response, nil, nil
+		default:
+			return nil, nil, e.describeFailure(readStatusError(response))
+		}
+		header, err := e.createPaymentHeader(ctx, response)
+		if err != nil {
+			return nil, nil, e.describeFailure(err)
+		}
+		if header != nil {
+			return e.sendPayment(ctx, header)
+		}
+		if err := e.waitForApproval(ctx); err != nil {
+			return nil, nil, e.describeFailure(err)
+		}
+	}
+}
+
+func (e *exchange) sendRequest(paymentHeader http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(e.request.Context(), e.request.Method, e.request.URL.String(), bytes.NewReader(e.body))
+	if err != nil {
+		return nil, err
+	}
+	request.Host = e.request.Host
+	maps.Copy(request.Header, e.request.Header.Clone())
+	maps.Copy(request.Header, paymentHeader)
+	return cmp.Or(e.HTTPClient, http.DefaultClient).Do(request)
+}
+
+// createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
+func (e *exchange) createPaymentHeader(ctx context.Context, response *http.Response) (http.Header, error) {
+	required, err := readPaymentRequired(response)
+	if err != nil {
+		return nil, cmp.Or[error](ctx.Err(), &NoPayableOfferError{Reasons: []string{err.Error()}})
+	}
+	offers, err := parseOffers(e.adapter, e.purchase, required)
+	if err != nil {
+		return nil, err
+	}
+	offer, err := selectOffer(ctx, e.Wallet, e.purchase.ID, offers)
+	if err != nil {
+		return nil, fmt.Errorf("%w: select an offer: %w", client.ErrOutcomeUnknown, err)
+	}
+	payment, err := e.Wallet.StartPayment(ctx, e.purchase.ID, offer.intent, offer.builder)
+	if err != nil {
+		return nil, err
+	}
+	if e.payment = payment; payment.Status != api.StatusSigned {
+		return nil, nil
+	}
+	payload, err := offer.encodePayload(payment)
+	if err != nil {
+		return nil, &UnusablePaymentError{Payment: payment, Detail: err.Error()}
+	}
+	return encodePaymentHeader(required, offer, payment, payload)
+}
+
+func (e *exchange) waitForApproval(ctx context.Context) error {
+	if e.purchase.SkipsApprovalWait {
+		return &PendingApprovalError{Payment: e.payment}
+	}
+	if e.payment.Status == api.StatusApproved {
+		select {
+		case <-ctx.Done():
+		case <-time.After(resubmitDelay):
+		}
+	}
+	payment, err := e.Wallet.WaitForDecision(ctx, e.purchase.ID)
+	e.payment = cmp.Or(payment, e.payment)
+	return err
+}
+
+// sendPayment also sends an expired payment, because a seller that has already settled it may still deliver.
+func (e *exchange) sendPayment(ctx context.Context, header http.Header) (*http.Response, *api.Payment, error) {
+	response, err := e.sendRequest(header)
+	if err != nil {
+		return nil, nil, e.describeFailure(err)
+	}
+	if response.StatusCode < http.StatusBadRequest { // The stock seller settles for any such status.
+		return response, e.payment, nil
+	}
+	rejection := readStatusError(response)
+	if response.StatusCode == http.StatusBadRequest || response.StatusCode == http.StatusPaymentRequired {
+		// If the lookup fails, the outcome is unknown, and the seller's reason is the more useful message.
+		if stored, err := e.Wallet.GetPayment(ctx, e.purchase.ID, 0); err == nil && stored.IsTransactionExpired {
+			return nil, nil, &UnusablePaymentError{Payment: stored, Detail: fmt.Sprintf("it has expired and %v, so do not retry", rejection)}
+		}
+	}
+	return nil, nil, e.describeFailure(rejection)
+}
