@@ -16,12 +16,13 @@ import (
 func newMCPCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "mcp WALLET", Short: "Offer a wallet to a language model, with an agent's key",
-		Long: `Serve the Model Context Protocol on standard input and output, with the tools pay, get_payment
-and get_budget for one wallet.`,
+		Long: `Serve the Model Context Protocol on standard input and output, with the tools pay, fetch_paid,
+get_payment and get_budget for one wallet.`,
 		Example: "  cuvane mcp purchasing --key agent --submit",
 		Args:    requireArguments(1), ValidArgsFunction: completeWallet,
 	}
 	submits := command.Flags().Bool("submit", false, "send payments through a relay or, without one, to the profile's Solana RPC server")
+	privateSellers := command.Flags().StringArray("private-seller", nil, "let fetch_paid reach this private `IP:PORT` (repeatable)")
 	var relayURL string
 	addRelayURLFlag(command, &relayURL)
 	return defineRemote(command, func(s *session, arguments []string) (err error) {
@@ -37,6 +38,9 @@ and get_budget for one wallet.`,
 			return errRelayWithoutSubmit
 		}
 		if wallet.Builder, err = s.selectBuilder(wallet.Handle, client.SolanaTransfer{}, wallet.Relay); err != nil {
+			return err
+		}
+		if wallet.Buyer, err = s.newBuyer(wallet.Handle, *privateSellers); err != nil {
 			return err
 		}
 		if err := mcpserver.New(s.ctx, wallet).Run(s.ctx, &mcp.StdioTransport{}); !errors.Is(err, context.Canceled) {

@@ -89,18 +89,25 @@ func (s *session) selectBuilder(wallet *client.Wallet, solana client.SolanaTrans
 		return wallet.NewRelayBuilder(relay), nil
 	case chain == api.ChainBase:
 		return s.client.NewBaseAuthorizationBuilder(0), nil
+	}
+	getBlockhash, err := s.selectBlockhashSource()
+	solana.GetBlockhash = getBlockhash
+	return solana, err
+}
+
+func (s *session) selectBlockhashSource() (func(context.Context) ([32]byte, error), error) {
+	switch {
 	case s.profile.SolanaRPCURL != "":
 		manifest, err := s.fetchManifest()
 		if err != nil {
 			return nil, err
 		}
-		solana.GetBlockhash = newBlockhashSource(s.profile.SolanaRPCURL, manifest.Solana)
+		return newBlockhashSource(s.profile.SolanaRPCURL, manifest.Solana), nil
 	case s.profile.VerifierURL != "":
-		solana.GetBlockhash = mockchain.NewClient(s.profile.VerifierURL).GetBlockhash
+		return mockchain.NewClient(s.profile.VerifierURL).GetBlockhash, nil
 	default:
 		return nil, errors.New("the profile has no source of blockhashes: pass --transaction, or run `cuvane profile set NAME --solana-rpc-url URL`")
 	}
-	return solana, nil
 }
 
 // newBlockhashSource checks the server's network before its first blockhash. With another network's blockhash,

@@ -45,7 +45,7 @@ func TestRemovedAgentIsNotToldToRepeatPay(t *testing.T) {
 		client.ErrOutcomeUnknown: "Repeat pay with the same arguments",
 		client.ErrAccessRevoked:  "Do not repeat pay or use a new request_id",
 	} {
-		if message := addNextStep(fmt.Errorf("pay: %w", err)).Error(); !strings.Contains(message, expected) {
+		if message := addNextStep(fmt.Errorf("pay: %w", err), "pay").Error(); !strings.Contains(message, expected) {
 			t.Errorf("message = %q, expected %q in it", message, expected)
 		}
 	}

@@ -27,7 +27,7 @@ export interface Market extends Fixture {
   solana?: LocalSolana;
 }
 
-const cluster = await startCluster();
+export const cluster = await startCluster();
 
 export async function createSolanaMarket(context: TestContext, x402Version = 2): Promise<Market> {
   const fixture = await createFixture(cluster, "solana");

@@ -5,9 +5,9 @@ import { promisify } from "node:util";
 export async function runProgram(
   command: string,
   parameters: string[],
-  { cwd, input }: { cwd?: string; input?: string } = {},
+  { cwd, env, input }: { cwd?: string; env?: NodeJS.ProcessEnv; input?: string } = {},
 ): Promise<string> {
-  const running = promisify(execFile)(command, parameters, { cwd });
+  const running = promisify(execFile)(command, parameters, { cwd, env });
   running.child.stdin?.end(input);
   return (await running).stdout;
 }

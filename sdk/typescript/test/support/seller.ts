@@ -9,6 +9,7 @@ import { startServer } from "./server.js";
 export interface Seller {
   url: string;
   offer: PaymentRequirements;
+  facilitator: SchemeNetworkFacilitator;
   /** Are listed before `offer`. */
   otherOffers: PaymentRequirements[];
   /** Makes the seller reject every payment with this reason. */
@@ -26,7 +27,14 @@ export async function startSeller(
   facilitator: SchemeNetworkFacilitator,
   x402Version: number,
 ): Promise<Seller> {
-  const seller: Seller = { url: "", offer: { ...offer }, otherOffers: [], payloads: [], dropsNextResponse: false };
+  const seller: Seller = {
+    url: "",
+    offer: { ...offer },
+    facilitator,
+    otherOffers: [],
+    payloads: [],
+    dropsNextResponse: false,
+  };
   const settlements = new Map<string, ReturnType<SchemeNetworkFacilitator["settle"]>>();
   const host = await startServer(context, createServer(), async (request, response) => {
     const header = request.headers[x402Version === 1 ? "x-payment" : "payment-signature"];

@@ -1,0 +1,186 @@
+// The tool fetch_paid of `cuvane mcp`, and so the Go SDK's x402 client, between the stock MCP client and stock x402 sellers.
+
+import assert from "node:assert/strict";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { createServer, type RequestListener } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { Readable } from "node:stream";
+import { test, type TestContext } from "node:test";
+
+import { Client } from "@modelcontextprotocol/sdk/client/index.js";
+import { StdioClientTransport } from "@modelcontextprotocol/sdk/client/stdio.js";
+import type { PaymentPayload } from "@x402/core/types";
+import { ExactEvmScheme } from "@x402/evm/exact/server";
+import { paymentMiddleware, x402ResourceServer } from "@x402/express";
+import {
+  declarePaymentIdentifierExtension,
+  extractPaymentIdentifier,
+  PAYMENT_IDENTIFIER,
+} from "@x402/extensions/payment-identifier";
+import { ExactSvmScheme } from "@x402/svm/exact/server";
+import express from "express";
+
+import { decideNextPayment, PACKAGE_DIRECTORY } from "./support/cluster.js";
+import { assertCharged, buyReport, cluster, createBaseMarket, MARKETS, type Market } from "./support/market.js";
+import { runProgram } from "./support/process.js";
+import { startServer } from "./support/server.js";
+
+interface FetchResult {
+  payment?: { status: string };
+  http_status?: number;
+  body?: string;
+  body_base64?: string;
+  truncated?: boolean;
+}
+
+type FetchPaid = (url: string, maxAmount?: string) => Promise<FetchResult>;
+
+/** Starts `cuvane mcp`, allows it the loopback `sellerUrls`, and returns a call that throws the tool's errors. */
+async function connectAgent(context: TestContext, market: Market, ...sellerUrls: string[]): Promise<FetchPaid> {
+  const directory = await mkdtemp(join(tmpdir(), "cuvane-mcp-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const [command, keyFile] = [join(PACKAGE_DIRECTORY, "build/cuvane"), join(directory, "agent.pem")];
+  const env = { CUVANE_CONFIG_DIR: directory };
+  await writeFile(keyFile, market.agentConfig.key.export({ type: "pkcs8", format: "pem" }), { mode: 0o600 });
+  const rpcFlags = market.rpcUrl ? ["--solana-rpc-url", market.rpcUrl] : [];
+  await runProgram(
+    command,
+    ["profile", "set", "dev", "--dev", cluster.devFile, "--key", keyFile, "--business", market.business, ...rpcFlags],
+    { env },
+  );
+  const client = new Client({ name: "test", version: "1" });
+  const args = ["mcp", market.wallet.id, ...sellerUrls.map((url) => `--private-seller=${new URL(url).host}`)];
+  await client.connect(new StdioClientTransport({ command, args, env }));
+  context.after(() => client.close());
+  return async (url, maxAmount = "0.05") => {
+    const result = await client.callTool({
+      name: "fetch_paid",
+      arguments: { request_id: "order-1", url, max_amount: maxAmount },
+    });
+    if (result.isError) {
+      throw new Error(JSON.stringify(result.content));
+    }
+    return result.structuredContent as FetchResult;
+  };
+}
+
+async function startListener(context: TestContext, listener: RequestListener): Promise<string> {
+  return `http://${await startServer(context, createServer(), (request, response) => Promise.resolve(void listener(request, response)))}/report`;
+}
+
+/** Starts the stock Express middleware. `onSettled` runs before it sends a paid response. */
+async function startStockSeller(
+  context: TestContext,
+  { seller: { offer, facilitator } }: Market,
+  onSettled?: (response: express.Response) => void,
+): Promise<{ url: string; payments: PaymentPayload[] }> {
+  const { scheme, network, payTo, asset, amount, extra } = offer;
+  const payments: PaymentPayload[] = [];
+  const server = new x402ResourceServer({
+    getSupported: () =>
+      Promise.resolve({ kinds: [{ x402Version: 2, scheme, network, extra }], extensions: [], signers: {} }),
+    verify: (payment) => {
+      payments.push(payment);
+      return Promise.resolve({ isValid: true }); // The facilitator verifies as it settles, where it needs no simulation.
+    },
+    settle: (payment, requirements) => facilitator.settle(payment, requirements),
+  }).register(network, network.startsWith("solana:") ? new ExactSvmScheme() : new ExactEvmScheme());
+  const route = {
+    accepts: { scheme, network, payTo, price: { asset, amount, extra } },
+    extensions: { [PAYMENT_IDENTIFIER]: declarePaymentIdentifierExtension(true) },
+  };
+  let paidResponse: express.Response;
+  server.onAfterSettle(({ result }) => Promise.resolve(result.success ? onSettled?.(paidResponse) : undefined));
+  const application = express()
+    .use((_request, response, next) => {
+      response.set("Connection", "close"); // Otherwise Go's transport repeats a GET whose connection breaks.
+      next();
+    })
+    .use(paymentMiddleware({ "GET /report": route }, server))
+    .get("/report", (_request, response) => void (paidResponse = response).send("the report"));
+  return { url: await startListener(context, (request, response) => void application(request, response)), payments };
+}
+
+for (const [chain, createMarket] of MARKETS) {
+  test(`${chain}: fetch_paid buys from the stock seller within max_amount`, async (context) => {
+    const market = await createMarket(context);
+    const { url } = await startStockSeller(context, market);
+    const fetchPaid = await connectAgent(context, market, url);
+    await assert.rejects(fetchPaid(url, "0.012344"), /price 0.012345 exceeds/);
+    await assert.rejects(fetchPaid(url, "0"), /max_amount/);
+    const { body, payment } = await fetchPaid(url, "0.012345");
+    assert.deepEqual([body, payment?.status], ["the report", "signed"]);
+    await assertCharged(market, "0.012345");
+  });
+
+  test(`${chain}: after the stock seller's response is lost, both SDKs repeat one payment and identifier`, async (context) => {
+    const market = await createMarket(context);
+    const { url, payments } = await startStockSeller(context, market, (response) => response.destroy());
+    await assert.rejects((await connectAgent(context, market, url))(url), /outcome unknown.*Repeat fetch_paid/);
+    // This seller keeps no responses, so it rejects a payment that it has settled.
+    await assert.rejects((await connectAgent(context, market, url))(url), /status 402.*cuvane settlement/);
+    await assert.rejects(
+      buyReport({ ...market, seller: { ...market.seller, url } }, { purchaseId: "order-1" }),
+      /status 402/,
+    );
+    const [first, ...retries] = payments.map((payment) => ({
+      ...payment.payload,
+      id: extractPaymentIdentifier(payment),
+    }));
+    assert.match(first?.id ?? "", /^pay_/);
+    assert.deepEqual(retries, [first, first]);
+    await assertCharged(market, "0.012345");
+  });
+
+  test(`${chain}: a version 1 seller that keeps its responses delivers on the retry`, async (context) => {
+    const market = await createMarket(context, 1);
+    const { seller } = market;
+    const fetchPaid = await connectAgent(context, market, seller.url);
+    seller.dropsNextResponse = true;
+    await Promise.allSettled([fetchPaid(seller.url)]);
+    assert.equal((await fetchPaid(seller.url)).body, "the report");
+    await assertCharged(market, "0.012345");
+  });
+}
+
+test("fetch_paid returns a payment that needs approval, and resumes it", async (context) => {
+  const market = await createBaseMarket(context);
+  const { url, offer } = market.seller;
+  offer.amount = "150000000";
+  const fetchPaid = await connectAgent(context, market, url);
+  assert.equal((await fetchPaid(url, "150")).payment?.status, "pending_approval");
+  await decideNextPayment(market, "approve");
+  assert.equal((await fetchPaid(url, "150")).body, "the report");
+  await assertCharged(market, "150.000000");
+});
+
+test("fetch_paid refuses a private address, also by name and after a redirect", async (context) => {
+  const market = await createBaseMarket(context);
+  let requestCount = 0;
+  const url = await startListener(context, (_request, response) => response.end(String(++requestCount)));
+  const redirectUrl = await startListener(context, (_request, response) =>
+    response.writeHead(302, { Location: url }).end(),
+  );
+  await assert.rejects((await connectAgent(context, market))(url), /The address is private/);
+  const fetchPaid = await connectAgent(context, market, redirectUrl);
+  for (const target of [url, url.replace("127.0.0.1", "localhost"), redirectUrl]) {
+    await assert.rejects(fetchPaid(target), /The address is private/);
+  }
+  assert.deepEqual(await (await connectAgent(context, market, redirectUrl, url))(redirectUrl), {
+    http_status: 200,
+    body: "1",
+  });
+});
+
+test("fetch_paid truncates an endless body between characters, and encodes a binary one", async (context) => {
+  const textUrl = await startListener(context, (_request, response) => {
+    const source: Readable = new Readable({ read: () => source.push("€".repeat(1000)) });
+    source.pipe(response);
+  });
+  const binaryUrl = await startListener(context, (_request, response) => response.end(Uint8Array.of(0xff)));
+  const fetchPaid = await connectAgent(context, await createBaseMarket(context), textUrl, binaryUrl);
+  const { body, truncated } = await fetchPaid(textUrl);
+  assert.deepEqual([body?.length, truncated], [Math.floor(2 ** 20 / 3), true]);
+  assert.deepEqual(await fetchPaid(binaryUrl), { http_status: 200, body_base64: "/w==" });
+});
