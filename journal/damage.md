@@ -107,10 +107,9 @@ One run of each build, with 25,000 payments on a loaded machine, for one node:
 ## Limits
 
 - Three operators without a usable state of one shard, none with complete archives, wait until someone copies archives to one of them.
-- Damage in the last 10 s of the log before a crash still costs all replicas of that node. A number for each log's records would not help an idle log.
+- After a reboot, damage at the log's end still costs all replicas of that node (damaged-tail.md).
 - A replica that restarts with an unreadable state knows no head of its own. It compares only the checkpoint's term with its log, and otherwise relies on
   the three signatures, as an empty replica does.
 - A damaged leader answers 503 to lists and exports that need the bad block, until its repair.
-- A pass starts again after a restart, and reads through the page cache.
-- A restart forgets damage in a log or an archive until the next pass reaches it.
+- A pass reads through the page cache.
 - Deleting a running state's directory stops the node once. Its next start repairs that state.

@@ -1,0 +1,42 @@
+# Damage in the log's tail, and four smaller gaps
+
+## Problem
+
+Only the saved catalog said whose a damaged record was. Three killed nodes with one bad record each, in different shards, set all their replicas aside.
+Without outlines, `e2e.TestThreeCrashedNodesWithDamagedTailsLoseNothing` times out waiting for them.
+
+| Option | Result |
+| --- | --- |
+| Chain each log's records | Not built. A log without a record after the gap cannot show that it had none in it. |
+| Keep the logs, and trust them as a restored backup | Not built. Three such nodes still need a recovery of every shard. |
+| Sync a second copy, or the catalog, with each group | Not built. It is a second sync on every payment's path. |
+| **An unsynced outline of each record** | One buffered write for each group. The replay applies the outline, so votes, membership and the last index stay exact, and the existing repair takes the entries. |
+
+An outline is as durable as the anchor: complete within one boot. After a reboot, damage that reaches the last known record may hide further ones, so that still costs the whole store.
+
+`BenchmarkNode`, 500,000 payments, three alternating pairs at a load average above 100: 12.5, 10.7 and 12.7 µs of CPU without outlines, and 11.8, 11.8 and 13.2 with them. That is within the noise. Latency was not measured.
+
+On five processes under load, six rounds killed three nodes and zeroed an unsaved record of a different shard at each. All 22,278 payments were answered, no retry changed, and the slowest call took 2.0 s.
+
+## Committed entries after a damaged one
+
+A log cannot continue over a hole, because later verdicts depend on the missing entry. The old expected failure asked that of a single survivor. Correcting one bit from the checksum would have passed it, and helped with no other damage.
+
+But another survivor usually has that entry. So `inspect` remembers the end that it truncates, and archives its intact start. A later run takes the state past the hole from the archives, and restores the end. The archives must reach the entry after the hole, whose term ties them to this log.
+
+## Scrubbing across restarts
+
+A cursor needs one order over tables, runs, segments and archives. A list of finished names needs none, and can be appended to without a sync. A node must still stay up for its largest file: 4 s for a segment.
+
+## Many shards
+
+| `cuvane dev --create-only`, 1,024 shards, at load averages of 50 to 150 | Seconds |
+| --- | --- |
+| One shard at a time, each with a save of the catalog | 29 (one run) |
+| **All at once, with one save** | 9.5, 13.1, 14.7 |
+| Also cloning an empty database from memory, alternating with the previous row | 9.0, 10.6, 8.0 |
+
+About 60% of the remaining CPU time is ext4's search for free inodes, probably because Pebble creates and deletes a marker for each format version. The clone avoids those. It gained little and failed the test of a damaged manifest, which was not traced, so it was dropped.
+
+Pebble kept an empty write-ahead log open for each state, although that log is disabled. At 4,096 shards, those and the manifests would have taken the whole reserve of 8,192 descriptors. That file is now in memory.
+A cluster of the last release with 4,096 shards then upgraded under the documented limit of 16,384. It was ready in 61 s, with about 1,400 descriptors and a peak of 3.2 GiB for a node.
