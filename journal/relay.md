@@ -40,6 +40,13 @@ Latency is from the scheduled start to `settled`. In every run the payee had exa
 
 - The first store created its directories without syncing their parents. A test with simulated power loss lost the whole state, gas keys included.
 - Budgets were a TOML table keyed by business. The shared decoder rejects uppercase keys, which IDs may have, so they are a list.
+- `Send` reported `expired` for a payment sealed before a recovery, where `settlement` says `unknown`. Only lists have `may_have_other_signature`, and the relay has no key to read them.
+  The SDKs now list the payment after each final outcome other than `settled`, which costs settled payments nothing.
+- An expired Solana payment was charged its fee, so an RPC outage used up budgets. An unfunded authorization kept `max_fee` reserved until it expired: 1,000 of them would hold
+  0.1 ETH against every business, at no cost. A failed simulation now releases the reservation. On Solana the signature has left the process, so the reservation stays.
+- No signature covers `created_at`, which starts the search of Solana's history. In the delivery's ID it would let one payment be charged many times. So a result keeps
+  the first sender's value, and a sender with an earlier one gets `unknown` instead of `expired`.
+- Not fixed: a settled Solana payment that is delivered again after its result's 7 days counts against the budget again, although it costs no gas.
 - Nothing has run against a public network. The token on Anvil is our own contract with USDC's EIP-3009 interface, so the gas limit is not confirmed against the real one.
 - LiteSVM has no slots, finality or history. The tests' RPC server adds them.
 - With real finality on Base, 300 a second keep 360,000 deliveries open, each with a waiting request unless its `Send` has a deadline. That was not run.

@@ -49,6 +49,9 @@ func Create(ctx context.Context, options Options) (*Description, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := writeRelayConfig(workspace.directory.getPath(relayConfigName), description); err != nil {
+		return nil, err
+	}
 	return description, writeJSON(workspace.directory.getPath(descriptionName), description)
 }
 

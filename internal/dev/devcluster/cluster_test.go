@@ -123,6 +123,9 @@ func TestCreateForHostsAndRefuseSecondInit(t *testing.T) {
 	}
 	_, err = devcluster.Start(t.Context(), devcluster.Options{Directory: options.Directory, Binary: options.Binary})
 	checkError(t, err, "is for other hosts")
+	if relayConfig, err := os.ReadFile(filepath.Join(options.Directory, "relay.toml")); !bytes.Contains(relayConfig, []byte(description.VerifierURL+"/base")) {
+		t.Errorf("relay.toml = %q, error = %v: expected the verifier's URL", relayConfig, err)
+	}
 
 	first := description.Nodes[0]
 	if err := errors.Join(os.RemoveAll(first.DataDir), os.Remove(first.AnchorFile)); err != nil {
