@@ -5,12 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"flag"
 	"io/fs"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
@@ -24,56 +22,8 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
-var updatesGolden = flag.Bool("update", false, "record testdata/log.hex and testdata/state.hex again, for a new format version")
-
+// The log uses every command, key prefix and optional field of entry version 1. Never change either file.
 const goldenLogFile, goldenStateFile = "testdata/log.hex", "testdata/state.hex"
-
-// recordGoldenLog uses every command, key prefix and optional field.
-func recordGoldenLog(t *testing.T) {
-	f := newFixture(t)
-	f.apply(f.signKeyMessage(1, 5, logformat.KeyRepairRequest, []byte{0b111}))
-	f.apply(logformat.AppendCheckpoint(f.signKeyMessage(1, 1, logformat.KeyRepair, []byte{5, 1, 2, 3}), logformat.Checkpoint{}))
-	f.editBusiness(func(p *api.BusinessPolicy) {
-		p.DailyCap, p.PayeeLists = new(api.Dollar), map[string][]api.Address{"base": {{Chain: api.ChainBase}}, "vendors": {}}
-		for i := range 33 {
-			p.PayeeLists["vendors"] = append(p.PayeeLists["vendors"], newPayee(i))
-		}
-	})
-	f.editWallet(func(p *api.WalletPolicy) {
-		p.PayeeLists, p.AgentExpiry = []string{"vendors"}, map[api.Key]time.Time{agent2.key: record.ConvertTime(2 * startTime)}
-		p.PayeeDailyCap, p.MonthlyCap, p.Rolling24HourCap = new(api.Amount(900)), new(api.Amount(3000)), new(api.Amount(2000))
-		p.PaymentsPerMinute, p.ApprovalTimeoutSeconds, p.MaxAuthorizationSeconds = new(uint32(90)), new(uint32(3600)), new(uint32(60))
-		p.MaxFeeLamports, p.MaxFeeWei = new(uint64(5000)), new(uint64(7))
-	})
-	for payee, id := range listIDs("p", 33) {
-		f.finish(f.put(agent1, id, f.newPayment("w", id, payee, 1)))
-	}
-	f.reserve("approved", 300)
-	f.decide(approver1, "approved", api.DecisionApprove)
-	f.advance(time.Minute)
-	f.finish(f.put(agent2, "approved", f.newPayment("w", "renewed", 0, 300)))
-	f.reserve("rejected", 300)
-	f.decide(approver1, "rejected", api.DecisionReject)
-	f.reserve("over-limit", 501)
-	f.put(agent1, "invalid", api.PaymentRequest{Intent: f.newPayment("w", "", 0, 1).Intent, Transaction: []byte{1}})
-	aborted, failed, sealed := newSeal(f.reserve("aborted", 1).Open), newSeal(f.reserve("failed", 1).Open), newSeal(f.reserve("sealed", 1).Open)
-	f.apply(logformat.AppendAbort(nil, signAbort(aborted, 2, "denied")))
-	f.apply(logformat.AppendFailure(logformat.AppendSeal(logformat.AppendSeal(nil, sealed), failed), newFailure(failed, 1)))
-	f.reserve("signing", 1)
-	f.reserve("pending", 300)
-	f.confirmKeys(admin2)
-	f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 2 })
-	f.call(admin2, "PUT", "/wallets/w/policy", f.editWallet(func(*api.WalletPolicy) {}).Pending.WalletPolicy)
-	f.call(admin1, "POST", "/wallets", newCreation(newWalletPolicy(), "proposed"))
-	f.apply(f.signFreezeAll(1, 1, 9))
-	var log strings.Builder
-	for _, entry := range f.entries {
-		log.WriteString(hex.EncodeToString(entry) + "\n")
-	}
-	f.check(errors.Join(
-		os.WriteFile(goldenLogFile, []byte(log.String()), 0o644),
-		os.WriteFile(goldenStateFile, []byte(strings.Join(dumpState(f.Ledger), "\n")+"\n"), 0o644)))
-}
 
 func readLines(path string) []string {
 	return strings.Split(strings.TrimSuffix(string(must(os.ReadFile(path))), "\n"), "\n")
@@ -90,9 +40,6 @@ func replayGoldenLog(t testing.TB) *fixture {
 
 // If this test fails, existing logs would replay to another state or hash than their replicas have.
 func TestGoldenLogGivesGoldenState(t *testing.T) {
-	if *updatesGolden {
-		recordGoldenLog(t)
-	}
 	actual, expected := dumpState(replayGoldenLog(t).Ledger), readLines(goldenStateFile)
 	for i := range min(len(actual), len(expected)) {
 		expectEqual(t, "stored key and value", actual[i], expected[i])
