@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/chainrpc"
 	"github.com/cuvane/cuvane/internal/business/mcpserver"
+	"github.com/cuvane/cuvane/internal/dev/mockchain"
 )
 
 func newMCPCommand() *cobra.Command {
@@ -50,15 +51,23 @@ get_payment and get_budget for one wallet.`,
 	})
 }
 
-// selectSubmitter sets wallet.Relay. Without a relay, a Solana payment goes to the server from which selectBuilder takes its blockhash.
+// selectSubmitter sets wallet.Relay. Without a relay, a payment goes to the Solana RPC server or to the verifier.
 func (s *session) selectSubmitter(wallet *mcpserver.Wallet, relayURL string) (err error) {
 	hasRPCServer := wallet.Handle.Address().Chain == api.ChainSolana && s.profile.SolanaRPCURL != ""
 	if wallet.Relay, err = s.selectRelay(relayURL, hasRPCServer); err != nil || wallet.Relay != nil {
 		return err
 	}
-	if !hasRPCServer {
+	if hasRPCServer {
+		wallet.Submit = chainrpc.New(s.profile.SolanaRPCURL).SendPayment
+		return nil
+	}
+	if s.profile.VerifierURL == "" {
 		return errNoRelay
 	}
-	wallet.Submit = chainrpc.New(s.profile.SolanaRPCURL).SendPayment
+	verifier := mockchain.NewClient(s.profile.VerifierURL)
+	wallet.Submit = func(ctx context.Context, payment *api.Payment) error {
+		_, err := submitPayment(ctx, verifier, payment)
+		return err
+	}
 	return nil
 }

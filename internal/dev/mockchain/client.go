@@ -82,3 +82,16 @@ func (c *Client) call(ctx context.Context, path string, body, result any) error 
 	}
 	return json.NewDecoder(response.Body).Decode(result)
 }
+
+// HasPath reports whether the verifier's server has anything at path.
+func (c *Client) HasPath(ctx context.Context, path string) (bool, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.url+path, nil)
+	if err != nil {
+		return false, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return false, fmt.Errorf("verifier: %w", err)
+	}
+	return response.StatusCode != http.StatusNotFound, response.Body.Close()
+}
