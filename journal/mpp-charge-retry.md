@@ -17,4 +17,6 @@
 
 `fetch` drops `Authorization` on a redirect to another origin, which x402's own headers survive. Such a purchase would be signed and never sent, so it is refused first. A redirect that leaves the origin and returns to it is not detected, because `fetch` reports only the last URL; a retry with that URL sends the stored credential.
 
+**Solana** needs no store: its transaction does not depend on the challenge, so a retry answers the new challenge with the stored bytes. The stock seller rejects any memo but its `externalId`, so a reference account keeps two purchases distinct. A seller need not pay the fee, and an agent's wallet often has no SOL, so the transaction is simulated before it is signed. A failed simulation is ignored for a signed purchase, whose own payment may have emptied the wallet. @solana/mpp 0.6.0 does not start under mppx 0.26.0, which has removed the hook `verify`; the test runs it on mppx 0.5.
+
 The exchange with the seller moved from `x402/index.ts` to `seller.ts`, so both protocols have one implementation of waits, approvals and unknown outcomes.

@@ -44,6 +44,7 @@ import { formatAmount, parseAmount, USDC_DECIMALS } from "./amount.js";
 import { withUnknownOutcome } from "./errors.js";
 import type { SolanaNetwork } from "./manifest.js";
 import { checkPurchase, signPurchase, type Purchase, type Transfer } from "./purchase.js";
+import { deriveReference, MEMO_PROGRAM } from "./solanaterms.js";
 import type { SignedPayment } from "./types.js";
 import type { TransactionBuilder, Wallet } from "./wallet.js";
 
@@ -56,7 +57,6 @@ export const USDC_MINTS: Readonly<Record<SolanaNetwork, Address>> = {
   mainnet: USDC_MINT,
   devnet: address("4zMMC9srt5Ri5X14GAgXhaHii3GnPAEERYPJgZJDncDU"),
 };
-const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 const SYSTEM_PROGRAM = address("11111111111111111111111111111111");
 const COMPUTE_BUDGET_PROGRAM = address("ComputeBudget111111111111111111111111111111");
 const COMPUTE_LIMIT_TAG = 2;
@@ -82,6 +82,11 @@ export interface TransferOptions {
   computeUnitLimit?: number;
   /** The priority fee, in micro-lamports for each compute unit. */
   computeUnitPrice?: bigint;
+  /**
+   * Replaces the request ID as the memo of a token transfer, or omits the memo if it is empty. The transfer then lists
+   * one more read-only account, which derives from the request ID and keeps the bytes of two payments distinct.
+   */
+  memo?: string;
 }
 
 /**
@@ -95,6 +100,7 @@ export function createTransferBuilder({
   walletPaysRent,
   computeUnitLimit,
   computeUnitPrice,
+  memo,
 }: TransferOptions): TransactionBuilder {
   return async ({ wallet, requestId, intent, otherAsset }) => {
     const authority = createNoopSigner(address(wallet.address));
@@ -125,13 +131,15 @@ export function createTransferBuilder({
       }
       // TransferChecked needs the mint's decimals, which are known only for USDC.
       const transfer = { source, destination, authority, amount };
-      instructions.push(
-        otherAsset
-          ? getTransferInstruction(transfer)
-          : getTransferCheckedInstruction({ ...transfer, mint, decimals: USDC_DECIMALS }),
-      );
+      const instruction = otherAsset
+        ? getTransferInstruction(transfer)
+        : getTransferCheckedInstruction({ ...transfer, mint, decimals: USDC_DECIMALS });
+      const references = memo === undefined ? [] : [deriveReference({ wallet, requestId })];
+      instructions.push({ ...instruction, accounts: [...instruction.accounts, ...references] });
     }
-    instructions.push({ programAddress: MEMO_PROGRAM, data: Buffer.from(requestId) });
+    if (memo !== "") {
+      instructions.push({ programAddress: MEMO_PROGRAM, data: Buffer.from(memo ?? requestId) });
+    }
     const lifetime = { blockhash: await getBlockhash(), lastValidBlockHeight: 0n }; // The height is not part of the bytes.
     const message = pipe(
       createTransactionMessage({ version: 0 }),

@@ -66,7 +66,8 @@ async function connectAgent(context: TestContext, market: Market, ...sellerUrls:
 }
 
 async function startListener(context: TestContext, listener: RequestListener): Promise<string> {
-  return `http://${await startServer(context, createServer(), (request, response) => Promise.resolve(void listener(request, response)))}/report`;
+  const host = await startServer(context, createServer(listener), () => Promise.resolve());
+  return `http://${host}/report`;
 }
 
 /** Starts the stock Express middleware. `onSettled` runs before it sends a paid response. */

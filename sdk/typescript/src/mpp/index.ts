@@ -1,12 +1,9 @@
-// The `charge` intent of the Machine Payments Protocol, with its `evm` method on Base.
+// The `charge` intent of the Machine Payments Protocol.
 
 import { Challenge, Credential } from "mppx";
-import { toSource } from "mppx/evm";
 
 import { parseAmount } from "../amount.js";
-import { findAuthorizationExpiry, getSignedAuthorization } from "../authorization.js";
 import { formatValue, PendingApprovalError, UnusablePaymentError, withUnknownOutcome } from "../errors.js";
-import { checkPurchase } from "../purchase.js";
 import {
   DEFAULT_MAX_AMOUNT,
   findPayableOffer,
@@ -16,79 +13,68 @@ import {
   type PaymentProtocol,
 } from "../seller.js";
 import type { SignedPayment } from "../types.js";
-import type { Wallet } from "../wallet.js";
-import { parseOffers, type MppPurchase } from "./offer.js";
+import { parseOffers, type Charge, type Offer } from "./offer.js";
 
-export type { MppPurchase } from "./offer.js";
-export { createDirectoryStore, type ChallengeStore } from "./store.js";
+export type { Charge, MppPurchase } from "./offer.js";
 
 /**
- * Fetches a resource, and pays the cheapest payable MPP challenge with an EIP-3009 authorization if the seller asks.
- * A retry sends the same credential. Its waits and errors are those of `fetchPurchase` in `cuvane/x402`.
+ * Fetches a resource, and pays the cheapest payable MPP challenge through `charge` if the seller asks.
+ * A retry sends the same payment. Its waits and errors are those of `fetchPurchase` in `cuvane/x402`.
  */
 export async function fetchMppPurchase(
-  wallet: Wallet,
-  purchase: MppPurchase,
+  charge: Charge,
   input: string | URL | Request,
   init?: RequestInit,
 ): Promise<Response> {
-  checkPurchase(wallet, "base", purchase);
-  parseAmount(purchase.maxAmount ?? DEFAULT_MAX_AMOUNT); // Throws if it is invalid.
-  return runPurchase(createProtocol(wallet, { ...purchase }), input, init);
+  parseAmount(charge.purchase.maxAmount ?? DEFAULT_MAX_AMOUNT); // Throws if it is invalid.
+  return runPurchase(createProtocol(charge), input, init);
 }
 
-function createProtocol(wallet: Wallet, purchase: MppPurchase): PaymentProtocol {
+function createProtocol(charge: Charge): PaymentProtocol {
+  const { wallet, purchase } = charge;
   let payment: SignedPayment;
   return {
     wallet,
     purchase,
     reservedHeaders: ["Payment-Authorization"],
     createHeaders: async (demand) => {
-      payment = await signPayment(wallet, purchase, demand);
+      const offer = await selectOffer(charge, demand);
+      const result = await wallet.startPayment(purchase.purchaseId, offer.intent, offer.build, {
+        signal: demand.signal,
+      });
+      if (result.status !== "signed") {
+        throw new PendingApprovalError(result);
+      }
+      payment = result;
       demand.effect.isSigned = true;
-      return encodeCredential(wallet, purchase, payment);
+      return encodeCredential(offer, payment);
     },
     describeRejection,
-    findExpiredPayment: () => {
-      const expiry = findAuthorizationExpiry(payment);
-      return Promise.resolve(expiry === undefined ? undefined : { payment, expiry });
+    findExpiredPayment: async ({ signal }) => {
+      const expiry = await charge.findExpiry(payment, signal);
+      return expiry === undefined ? undefined : { payment, expiry };
     },
   };
 }
 
-async function signPayment(wallet: Wallet, purchase: MppPurchase, demand: PaymentDemand): Promise<SignedPayment> {
-  const { response, signal } = demand;
-  await response.body?.cancel();
-  const offers = parseOffers(wallet, purchase, demand);
-  const payable =
-    offers.length > 1
-      ? await withUnknownOutcome(findPayableOffer(wallet, purchase.purchaseId, offers, signal))
-      : undefined;
-  const { intent, build } = payable ?? offers[0];
-  const payment = await wallet.startPayment(purchase.purchaseId, intent, build, { signal });
-  if (payment.status !== "signed") {
-    throw new PendingApprovalError(payment);
+/** If no offer is payable, it returns the cheapest, so that the cluster's answer gives the reason. */
+async function selectOffer(charge: Charge, demand: PaymentDemand): Promise<Offer> {
+  const { wallet, purchase } = charge;
+  await demand.response.body?.cancel();
+  const offers = parseOffers(charge, demand);
+  if (offers.length === 1) {
+    return offers[0];
   }
-  return payment;
+  return (await withUnknownOutcome(findPayableOffer(wallet, purchase.purchaseId, offers, demand.signal))) ?? offers[0];
 }
 
-async function encodeCredential(
-  wallet: Wallet,
-  { challengeStore }: MppPurchase,
-  payment: SignedPayment,
-): Promise<Record<string, string>> {
-  const { authorization, signature } = getSignedAuthorization(payment);
-  const serialized = await challengeStore.get(authorization.nonce);
-  if (!serialized) {
-    throw new UnusablePaymentError(
-      payment,
-      `challengeStore has no challenge for its nonce ${authorization.nonce}, so retry with the store of the first call`,
-    );
+async function encodeCredential(offer: Offer, payment: SignedPayment): Promise<Record<string, string>> {
+  const mismatch = offer.findMismatch?.(payment.transaction);
+  if (mismatch !== undefined) {
+    throw new UnusablePaymentError(payment, mismatch);
   }
-  const challenge = Challenge.deserialize(serialized);
-  const payload = { type: "authorization", ...authorization, signature };
-  const source = toSource({ address: authorization.from, chainId: wallet.baseToken.chainId });
-  return { [Challenge.credentialHeader(challenge)]: Credential.serialize({ challenge, payload, source }) };
+  const credential = await offer.createCredential(payment);
+  return { [Challenge.credentialHeader(credential.challenge)]: Credential.serialize(credential) };
 }
 
 /** Includes the `detail` of the seller's problem document, if any. */

@@ -1,18 +1,14 @@
 // Validates an MPP seller's challenges without calling the cluster.
 
-import { Challenge } from "mppx";
-import { challengeHash } from "mppx/evm";
+import { Challenge, type Credential } from "mppx";
 
-import { parseBaseAddress } from "../address.js";
 import { formatAmount, parseAmount } from "../amount.js";
-import { DEFAULT_VALIDITY_SECONDS, encodeAuthorization } from "../authorization.js";
 import { formatValue, getErrorMessage, NoPayableOfferError } from "../errors.js";
 import type { Purchase } from "../purchase.js";
 import { collectOffers, DEFAULT_MAX_AMOUNT, type PaymentDemand, type Terms } from "../seller.js";
-import type { Amount, Intent } from "../types.js";
+import type { Amount, Intent, SignedPayment } from "../types.js";
 import { checkPayeeChain, normalizeIntent } from "../validation.js";
-import type { TransactionBuilder, Wallet } from "../wallet.js";
-import type { ChallengeStore } from "./store.js";
+import type { Wallet } from "../wallet.js";
 
 /** The time that a payment needs to be signed, sent and settled. */
 const MIN_CHALLENGE_SECONDS = 6;
@@ -20,14 +16,27 @@ const MIN_CHALLENGE_SECONDS = 6;
 export interface MppPurchase extends Purchase {
   /** The highest price to accept from the seller. The default is $1. */
   maxAmount?: Amount;
-  /** Every retry of the purchase needs the same store. */
-  challengeStore: ChallengeStore;
 }
 
-type Offer = Terms & { intent: Intent };
+interface ChargeTerms extends Terms {
+  createCredential: (payment: SignedPayment) => Promise<Credential.Credential>;
+}
+
+/** One purchase with one of MPP's methods. */
+export interface Charge {
+  wallet: Wallet;
+  purchase: MppPurchase;
+  method: string;
+  /** Throws if the wallet cannot meet the terms of a challenge for `method`. */
+  parseTerms: (challenge: Challenge.Challenge, signal: AbortSignal) => ChargeTerms;
+  /** Describes the expiry of a payment that has expired. */
+  findExpiry: (payment: SignedPayment, signal?: AbortSignal) => Promise<string | undefined>;
+}
+
+export type Offer = ChargeTerms & { intent: Intent };
 
 /** Returns the valid offers, cheapest first, and throws NoPayableOfferError if there is none. */
-export function parseOffers(wallet: Wallet, purchase: MppPurchase, demand: PaymentDemand): [Offer, ...Offer[]] {
+export function parseOffers(charge: Charge, demand: PaymentDemand): [Offer, ...Offer[]] {
   let challenges: Challenge.Challenge[];
   try {
     challenges = Challenge.fromResponseList(demand.response);
@@ -37,37 +46,27 @@ export function parseOffers(wallet: Wallet, purchase: MppPurchase, demand: Payme
     ]);
   }
   return collectOffers(challenges, (challenge) => {
-    const intent = parseIntent(wallet, purchase, challenge);
+    const intent = parseIntent(charge, challenge);
     checkCredentialHeader(challenge, demand);
     getRemainingSeconds(challenge, Date.now());
-    return { intent, build: createBuilder(challenge, purchase.challengeStore) };
+    return { intent, ...charge.parseTerms(challenge, demand.signal) };
   });
 }
 
-function parseIntent(
-  { baseToken }: Wallet,
-  { maxAmount = DEFAULT_MAX_AMOUNT, description }: MppPurchase,
-  { method, intent, request }: Challenge.Challenge,
-): Intent {
-  const { amount, currency, recipient } = request;
-  const { chainId, credentialTypes, splits } = (request.methodDetails ?? {}) as Record<string, unknown>;
-  if (method !== "evm" || intent !== "charge") {
-    throw new TypeError(
-      `the seller's method and intent are ${formatValue(`${method}/${intent}`)}, expected "evm/charge"`,
-    );
-  }
-  if (chainId !== baseToken.chainId || String(currency).toLowerCase() !== baseToken.verifyingContract.toLowerCase()) {
-    throw new TypeError(
-      `the seller asks for currency ${formatValue(currency)} on chain ${formatValue(chainId)}, expected USDC on chain ${baseToken.chainId}`,
-    );
-  }
-  if (!Array.isArray(credentialTypes) || !credentialTypes.includes("authorization")) {
-    throw new TypeError(
-      `the seller's credentialTypes are ${formatValue(credentialTypes)}, expected "authorization" among them`,
-    );
+export function getMethodDetails({ request }: Challenge.Challenge): Record<string, unknown> {
+  return (request.methodDetails ?? {}) as Record<string, unknown>;
+}
+
+function parseIntent({ wallet, purchase, method }: Charge, challenge: Challenge.Challenge): Intent {
+  const { maxAmount = DEFAULT_MAX_AMOUNT, description } = purchase;
+  const { amount, recipient } = challenge.request;
+  const { splits } = getMethodDetails(challenge);
+  const kind = `${challenge.method}/${challenge.intent}`;
+  if (kind !== `${method}/charge`) {
+    throw new TypeError(`the seller's method and intent are ${formatValue(kind)}, expected "${method}/charge"`);
   }
   if (Object.keys(splits ?? []).length > 0) {
-    throw new TypeError("the seller asks for splits, and an authorization has one payee");
+    throw new TypeError("the seller asks for splits, and a payment has one payee");
   }
   if (typeof amount !== "string" || !/^[1-9][0-9]{0,19}$/.test(amount)) {
     throw new TypeError(
@@ -78,8 +77,8 @@ function parseIntent(
   if (BigInt(amount) > parseAmount(maxAmount)) {
     throw new RangeError(`the seller's price ${price} exceeds maxAmount ${maxAmount} (raise it to accept)`);
   }
-  const payee = String(recipient).toLowerCase();
-  checkPayeeChain(payee, "base");
+  const payee = wallet.chain === "base" ? String(recipient).toLowerCase() : String(recipient);
+  checkPayeeChain(payee, wallet.chain);
   return normalizeIntent({ asset: "USDC", payee, amount: price, description });
 }
 
@@ -99,7 +98,7 @@ function checkCredentialHeader(challenge: Challenge.Challenge, { request, respon
 }
 
 /** Throws if the challenge expires too soon after `now`, which is in Unix milliseconds. */
-function getRemainingSeconds({ expires }: Challenge.Challenge, now: number): number {
+export function getRemainingSeconds({ expires }: Challenge.Challenge, now: number): number {
   const seconds = expires === undefined ? Infinity : Math.floor((Date.parse(expires) - now) / 1000);
   if (!(seconds >= MIN_CHALLENGE_SECONDS)) {
     throw new RangeError(
@@ -107,21 +106,4 @@ function getRemainingSeconds({ expires }: Challenge.Challenge, now: number): num
     );
   }
   return seconds;
-}
-
-/** The builder stores the challenge before it returns, so no signature exists without it. */
-function createBuilder(challenge: Challenge.Challenge, store: ChallengeStore): TransactionBuilder {
-  const [nonce, serialized] = [challengeHash(challenge), Challenge.serialize(challenge)];
-  return async ({ wallet, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
-    const seconds = Math.min(getRemainingSeconds(challenge, clusterTime), maxValiditySeconds, DEFAULT_VALIDITY_SECONDS);
-    await store.set(nonce, serialized);
-    return encodeAuthorization(wallet.baseToken, {
-      from: parseBaseAddress(wallet.address),
-      to: parseBaseAddress(intent.payee),
-      value: parseAmount(intent.amount).toString(),
-      validAfter: "0",
-      validBefore: String(Math.floor(clusterTime / 1000) + seconds),
-      nonce,
-    });
-  };
 }

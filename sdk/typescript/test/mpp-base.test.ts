@@ -6,7 +6,8 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 
 import { getSignedAuthorization, type SignedPayment, type WalletPolicy } from "cuvane";
-import { createDirectoryStore, fetchMppPurchase, type MppPurchase } from "cuvane/mpp";
+import { fetchMppPurchase } from "cuvane/mpp";
+import { createBaseCharge, createDirectoryStore, type BaseMppPurchase } from "cuvane/mpp/base";
 import { Challenge } from "mppx";
 import { evm, Mppx } from "mppx/server";
 
@@ -31,7 +32,7 @@ interface Market extends Fixture {
   /** The number of paid requests that still get status 503. */
   failureCount: number;
   editChallenge: (challenge: Challenge.Challenge) => Challenge.Challenge[];
-  buyReport: (purchase?: Partial<MppPurchase>, init?: RequestInit) => Promise<string>;
+  buyReport: (purchase?: Partial<BaseMppPurchase>, init?: RequestInit) => Promise<string>;
 }
 
 const cluster = await startCluster();
@@ -48,7 +49,7 @@ async function createMarket(context: TestContext, amount = "0.25", policy?: Part
     failureCount: 0,
     editChallenge: (challenge) => [challenge],
     buyReport: async (purchase, init) =>
-      (await fetchMppPurchase(fixture.wallet, { ...defaults, ...purchase }, market.url, init)).text(),
+      (await fetchMppPurchase(createBaseCharge(fixture.wallet, { ...defaults, ...purchase }), market.url, init)).text(),
   };
   const { name, version, chainId, verifyingContract: currency } = fixture.wallet.baseToken;
   const method = evm.charge({

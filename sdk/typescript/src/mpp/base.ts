@@ -1,0 +1,93 @@
+import { Challenge, type Credential } from "mppx";
+import { challengeHash, toSource } from "mppx/evm";
+
+import { parseBaseAddress } from "../address.js";
+import { parseAmount } from "../amount.js";
+import {
+  DEFAULT_VALIDITY_SECONDS,
+  encodeAuthorization,
+  findAuthorizationExpiry,
+  getSignedAuthorization,
+} from "../authorization.js";
+import { formatValue, UnusablePaymentError } from "../errors.js";
+import { checkPurchase } from "../purchase.js";
+import type { SignedPayment } from "../types.js";
+import type { TransactionBuilder, Wallet } from "../wallet.js";
+import { getMethodDetails, getRemainingSeconds, type Charge, type MppPurchase } from "./offer.js";
+import type { ChallengeStore } from "./store.js";
+
+export { createDirectoryStore, type ChallengeStore } from "./store.js";
+
+export interface BaseMppPurchase extends MppPurchase {
+  /** Every retry of the purchase needs the same store. */
+  challengeStore: ChallengeStore;
+}
+
+/** Returns the MPP method `evm` for one purchase on Base. It pays with an EIP-3009 authorization. */
+export function createBaseCharge(wallet: Wallet, { challengeStore, ...purchase }: BaseMppPurchase): Charge {
+  checkPurchase(wallet, "base", purchase);
+  return {
+    wallet,
+    purchase,
+    method: "evm",
+    parseTerms: (challenge) => {
+      checkTerms(wallet, challenge);
+      return {
+        build: createBuilder(challenge, challengeStore),
+        createCredential: (payment) => createCredential(wallet, challengeStore, payment),
+      };
+    },
+    findExpiry: (payment) => Promise.resolve(findAuthorizationExpiry(payment)),
+  };
+}
+
+function checkTerms({ baseToken }: Wallet, challenge: Challenge.Challenge): void {
+  const { currency } = challenge.request;
+  const { chainId, credentialTypes } = getMethodDetails(challenge);
+  if (chainId !== baseToken.chainId || String(currency).toLowerCase() !== baseToken.verifyingContract.toLowerCase()) {
+    throw new TypeError(
+      `the seller asks for currency ${formatValue(currency)} on chain ${formatValue(chainId)}, expected USDC on chain ${baseToken.chainId}`,
+    );
+  }
+  if (!Array.isArray(credentialTypes) || !credentialTypes.includes("authorization")) {
+    throw new TypeError(
+      `the seller's credentialTypes are ${formatValue(credentialTypes)}, expected "authorization" among them`,
+    );
+  }
+}
+
+/** The builder stores the challenge before it returns, so no signature exists without it. */
+function createBuilder(challenge: Challenge.Challenge, store: ChallengeStore): TransactionBuilder {
+  const [nonce, serialized] = [challengeHash(challenge), Challenge.serialize(challenge)];
+  return async ({ wallet, intent, clusterTime = Date.now(), maxValiditySeconds = Infinity }) => {
+    const seconds = Math.min(getRemainingSeconds(challenge, clusterTime), maxValiditySeconds, DEFAULT_VALIDITY_SECONDS);
+    await store.set(nonce, serialized);
+    return encodeAuthorization(wallet.baseToken, {
+      from: parseBaseAddress(wallet.address),
+      to: parseBaseAddress(intent.payee),
+      value: parseAmount(intent.amount).toString(),
+      validAfter: "0",
+      validBefore: String(Math.floor(clusterTime / 1000) + seconds),
+      nonce,
+    });
+  };
+}
+
+async function createCredential(
+  wallet: Wallet,
+  challengeStore: ChallengeStore,
+  payment: SignedPayment,
+): Promise<Credential.Credential> {
+  const { authorization, signature } = getSignedAuthorization(payment);
+  const serialized = await challengeStore.get(authorization.nonce);
+  if (!serialized) {
+    throw new UnusablePaymentError(
+      payment,
+      `challengeStore has no challenge for its nonce ${authorization.nonce}, so retry with the store of the first call`,
+    );
+  }
+  const challenge = Challenge.deserialize(serialized);
+  const payload = { type: "authorization", ...authorization, signature };
+  const source = toSource({ address: authorization.from, chainId: wallet.baseToken.chainId });
+  return { challenge, payload, source };
+}

@@ -1,0 +1,68 @@
+// What sellers of either protocol require of a Solana transaction.
+
+import { createHash } from "node:crypto";
+
+import { base64 } from "@scure/base";
+import {
+  AccountRole,
+  address,
+  decompileTransactionMessage,
+  getAddressDecoder,
+  getCompiledTransactionMessageDecoder,
+  type AccountMeta,
+  type Blockhash,
+  type Instruction,
+  type IsBlockhashValidApi,
+  type ReadonlyUint8Array,
+  type Rpc,
+} from "@solana/kit";
+
+import { formatValue } from "./errors.js";
+import type { SignedPayment } from "./types.js";
+import type { BuildRequest } from "./wallet.js";
+
+export const MEMO_PROGRAM = address("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
+
+/** A value that a seller requires, and the name of its field. */
+type Term = [field: string, value: string];
+
+/**
+ * Without a memo of their own, two payments under one blockhash could have the same bytes. This
+ * additional account of the transfer, which the Token program ignores, makes them distinct.
+ */
+export function deriveReference({ wallet, requestId }: Pick<BuildRequest, "wallet" | "requestId">): AccountMeta {
+  const hash = createHash("sha256").update(`cuvane-reference-v1\n${wallet.address}\n${requestId}`).digest();
+  return { address: getAddressDecoder().decode(hash), role: AccountRole.READONLY };
+}
+
+/** Describes a term that a transaction, in base64, does not meet. An empty `memo` forbids memos, and an absent one allows any. */
+export function findMismatch(transaction: string, feePayer: Term, memo?: Term): string | undefined {
+  const message = decodeMessage(base64.decode(transaction));
+  if (message.feePayer.address !== feePayer[1]) {
+    return `its fee payer is ${message.feePayer.address}, and the seller's ${feePayer[0]} is now ${feePayer[1]}`;
+  }
+  const instructions: readonly Instruction[] = message.instructions;
+  const memos = instructions
+    .filter(({ programAddress }) => programAddress === MEMO_PROGRAM)
+    .map(({ data = new Uint8Array() }) => Buffer.from(data));
+  if (memo && !(memos.length === Number(memo[1] !== "") && Buffer.concat(memos).equals(Buffer.from(memo[1])))) {
+    return `its memos are ${formatValue(memos.map(String))}, and the seller's ${memo[0]} is now ${formatValue(memo[1])}`;
+  }
+  return undefined;
+}
+
+export async function findBlockhashExpiry(
+  payment: SignedPayment,
+  rpc: Rpc<IsBlockhashValidApi>,
+  abortSignal?: AbortSignal,
+): Promise<string | undefined> {
+  const { lifetimeToken } = getCompiledTransactionMessageDecoder().decode(base64.decode(payment.transaction));
+  const { value: isValid } = await rpc
+    .isBlockhashValid(lifetimeToken as Blockhash, { commitment: "processed" })
+    .send({ abortSignal });
+  return isValid ? undefined : `its blockhash ${lifetimeToken} has expired`;
+}
+
+export function decodeMessage(messageBytes: ReadonlyUint8Array): ReturnType<typeof decompileTransactionMessage> {
+  return decompileTransactionMessage(getCompiledTransactionMessageDecoder().decode(messageBytes));
+}

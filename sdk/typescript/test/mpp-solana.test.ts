@@ -1,0 +1,170 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { register } from "node:module";
+import { json } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+
+import { TOKEN_PROGRAM_ADDRESS } from "@solana-program/token";
+import {
+  decompileTransactionMessage,
+  generateKeyPairSigner,
+  getCompiledTransactionMessageDecoder,
+  getSignatureFromTransaction,
+  type Instruction,
+  type Transaction,
+} from "@solana/kit";
+import { fetchMppPurchase } from "cuvane/mpp";
+import { createSolanaCharge } from "cuvane/mpp/solana";
+import { USDC_MINT } from "cuvane/solana";
+
+import { createFixture, getSignedTotal, PAYEES, SECOND_PAYEES, startCluster, type Fixture } from "./support/cluster.js";
+import { startServer } from "./support/server.js";
+import { decodeTransaction, LocalSolana } from "./support/svm.js";
+
+interface Market extends Fixture {
+  solana: LocalSolana;
+  /** The stock seller's settings, which it reads for each request. */
+  settings: Parameters<typeof charge>[0];
+  externalId?: string;
+  /** The number of paid requests that still get status 503. */
+  failureCount: number;
+  buyReport: (purchaseId?: string) => Promise<string>;
+}
+
+register("./support/mppx-hook.js", import.meta.url);
+const { charge, Mppx } = await import("@solana/mpp/server");
+const cluster = await startCluster();
+
+/** Returns the transfers and memos of a transaction in the RPC encoding `jsonParsed`. */
+function parseInstructions({ messageBytes }: Transaction): object[] {
+  const instructions: readonly Instruction[] = decompileTransactionMessage(
+    getCompiledTransactionMessageDecoder().decode(messageBytes),
+  ).instructions;
+  return instructions.flatMap(({ programAddress: programId, accounts = [], data = [] }): object[] => {
+    if (programId !== TOKEN_PROGRAM_ADDRESS) {
+      return programId.startsWith("Memo")
+        ? [{ programId, program: "spl-memo", parsed: Buffer.from(data).toString() }]
+        : [];
+    }
+    const [, mint, destination] = accounts.map(({ address }) => address);
+    const tokenAmount = { amount: String(Buffer.from(data).readBigUInt64LE(1)) };
+    return [{ programId, parsed: { type: "transferChecked", info: { mint, destination, tokenAmount } } }];
+  });
+}
+
+/** Adds the methods with which the stock seller confirms a transaction to the RPC server at `rpcUrl`. */
+async function startSellerRpc(context: TestContext, solana: LocalSolana, rpcUrl: string): Promise<string> {
+  let executed: Transaction;
+  const methods: Record<string, (parameter: string) => unknown> = {
+    sendTransaction: (encoded) => {
+      executed = decodeTransaction(encoded);
+      solana.executeTransaction(executed);
+      return getSignatureFromTransaction(executed);
+    },
+    getSignatureStatuses: () => ({ value: [{ confirmationStatus: "finalized" }] }),
+    getTransaction: () => ({ transaction: { message: { instructions: parseInstructions(executed) } } }),
+  };
+  const host = await startServer(context, createServer(), async (request, response) => {
+    const call = (await json(request)) as { method: string; params: [string] };
+    const result = methods[call.method]?.(call.params[0]);
+    response.end(
+      result
+        ? JSON.stringify({ result })
+        : await (await fetch(rpcUrl, { method: "POST", body: JSON.stringify(call) })).text(),
+    );
+  });
+  return `http://${host}`;
+}
+
+/** The wallet has $0.50 and no SOL. The seller asks for $0.25, and pays the fee. */
+async function createMarket(context: TestContext): Promise<Market> {
+  const [fixture, solana, signer] = [
+    await createFixture(cluster, "solana"),
+    new LocalSolana(),
+    await generateKeyPairSigner(),
+  ];
+  await solana.setUsdcBalance(fixture.wallet.address, 500_000n);
+  await solana.setUsdcBalance(PAYEES.solana, 0n);
+  await solana.fundAccount(signer.address, 0n);
+  const rpcUrl = await solana.startRpcServer(context);
+  const host = await startServer(context, createServer(), async ({ headers: { authorization } }, response) => {
+    if (authorization && market.failureCount-- > 0) {
+      response.writeHead(503).end();
+      return;
+    }
+    const seller = Mppx.create({
+      secretKey: "x".repeat(40),
+      realm: "seller.test",
+      methods: [charge(market.settings)],
+    });
+    const price = { amount: "250000", currency: market.settings.currency, externalId: market.externalId };
+    const result = await seller.charge(price)(
+      new Request(`http://${host}`, { headers: authorization ? { authorization } : {} }),
+    );
+    if (result.status === 402) {
+      response
+        .writeHead(402, { "WWW-Authenticate": result.challenge.headers.get("WWW-Authenticate") ?? "" })
+        .end(await result.challenge.text());
+    } else {
+      response.end("the report");
+    }
+  });
+  const market: Market = {
+    ...fixture,
+    solana,
+    settings: {
+      recipient: PAYEES.solana,
+      currency: USDC_MINT,
+      decimals: 6,
+      signer,
+      rpcUrl: await startSellerRpc(context, solana, rpcUrl),
+    },
+    failureCount: 0,
+    buyReport: async (purchaseId = "order-1") =>
+      (await fetchMppPurchase(createSolanaCharge(fixture.wallet, { purchaseId, rpcUrl }), `http://${host}`)).text(),
+  };
+  return market;
+}
+
+for (const externalId of [undefined, "invoice-7"]) {
+  test(`with externalId ${externalId}, a retry pays once, and two purchases under one blockhash both pay`, async (context) => {
+    const market = Object.assign(await createMarket(context), { externalId, failureCount: 1 });
+    await assert.rejects(market.buyReport(), { name: "OutcomeUnknownError", message: /status 503/ });
+    assert.deepEqual([await market.buyReport(), await market.buyReport("order-2")], ["the report", "the report"]);
+    // The wallet is empty now, and the seller still gets the stored transaction.
+    await assert.rejects(market.buyReport(), { name: "OutcomeUnknownError", message: /the seller answered/ });
+    assert.deepEqual(
+      [await getSignedTotal(market), await market.solana.getBalance(PAYEES.solana)],
+      ["0.500000", 500_000n],
+    );
+  });
+}
+
+test("nothing is signed for terms that the wallet cannot meet, or without SOL for the fee", async (context) => {
+  const market = await createMarket(context);
+  const { settings } = market;
+  const cases: [RegExp, Partial<Market["settings"]>][] = [
+    [/expected USDC on mainnet/, { network: "devnet" }],
+    [/expected USDC on mainnet/, { currency: "sol" }],
+    [/decimals 9/, { decimals: 9 }],
+    [/splits/, { splits: [{ recipient: SECOND_PAYEES.solana, amount: "1" }] }],
+    [/simulation fails/, { recipient: SECOND_PAYEES.solana }],
+    [/simulation fails/, { signer: undefined }],
+  ];
+  for (const [message, overrides] of cases) {
+    market.settings = { ...settings, ...overrides };
+    await assert.rejects(market.buyReport(), { name: "NoPayableOfferError", message });
+  }
+  assert.equal(await getSignedTotal(market), "0.000000");
+  await market.solana.fundAccount(market.wallet.address, 250_000n);
+  assert.equal(await market.buyReport(), "the report");
+});
+
+test("a stored transaction with other terms or an expired blockhash is reported as unusable", async (context) => {
+  const market: Market = Object.assign(await createMarket(context), { externalId: "invoice-7", failureCount: 1 });
+  await assert.rejects(market.buyReport(), { name: "OutcomeUnknownError" });
+  market.solana.svm.expireBlockhash();
+  await assert.rejects(market.buyReport(), { name: "UnusablePaymentError", message: /blockhash .* has expired/ });
+  market.externalId = undefined;
+  await assert.rejects(market.buyReport(), { name: "UnusablePaymentError", message: /externalId is now ''/ });
+});
