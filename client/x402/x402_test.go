@@ -1,6 +1,7 @@
 package x402
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -241,8 +242,9 @@ func TestSolanaPaymentMustMeetTheCurrentTerms(t *testing.T) {
 	m := newMarket(t, api.ChainSolana)
 	m.buyer.GetBlockhash = func(context.Context) ([32]byte, error) { return [32]byte{1}, nil }
 	m.setOffers(object{"extra": object{"feePayer": otherSolanaAddress, "memo": "first"}})
-	must(m.buyReport(Purchase{ID: "order-1"}))
-	must(m.buyReport(Purchase{ID: "order-2"}))
+	if bytes.Equal(must(m.buyReport(Purchase{ID: "order-1"})).Transaction, must(m.buyReport(Purchase{ID: "order-2"})).Transaction) {
+		t.Error("two purchases with one memo and blockhash have the same transaction")
+	}
 	m.setOffers(object{"extra": object{"feePayer": otherSolanaAddress, "memo": "second"}})
 	_ = expectFailure[*UnusablePaymentError](m, Purchase{ID: "order-1"}, "extra.memo is now")
 	m.setOffers(object{})
