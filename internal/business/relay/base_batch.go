@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,8 +49,8 @@ type gasFees struct {
 
 type batch struct {
 	batchRecord
-	deliveries       []*delivery
-	pricedAt, sentAt time.Time
+	deliveries           []*delivery
+	pricedAt, nextSendAt time.Time
 	// nonceUsedAt is when the relay first saw that a block has used the nonce.
 	nonceUsedAt time.Time
 }
@@ -198,10 +199,12 @@ func (p *batch) selectFees(market gasFees, maxFeePerGas uint64) gasFees {
 
 // sendBatch is the only use of the gas key. Its transactions have no value and call only Multicall3.
 func (b *baseBroadcaster) sendBatch(ctx context.Context, pending *batch, market gasFees) error {
-	if time.Since(pending.sentAt) < minRetryDelay {
+	if time.Now().Before(pending.nextSendAt) {
 		return nil
 	}
-	pending.Fees, pending.sentAt = pending.selectFees(market, b.getMaxFeePerGas()), time.Now()
+	// Batches that were resent in a fixed order could always meet the same faulty server behind a load balancer.
+	pending.nextSendAt = time.Now().Add(minRetryDelay/2 + rand.N(minRetryDelay))
+	pending.Fees = pending.selectFees(market, b.getMaxFeePerGas())
 	chainID := new(big.Int).SetUint64(b.manifest.Base.ChainID)
 	transaction, err := types.SignNewTx(b.gasKey, types.NewLondonSigner(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: pending.Nonce, To: &multicallAddress, Data: pending.Data, Gas: pending.getGasLimit(),

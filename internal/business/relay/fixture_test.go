@@ -138,7 +138,7 @@ func (f *fixture) advanceNow() {
 	if base, isBase := f.broadcaster.(*baseBroadcaster); isBase {
 		base.finalityPolledAt = time.Time{}
 		for _, pending := range base.batches {
-			pending.sentAt = time.Time{}
+			pending.nextSendAt = time.Time{}
 		}
 	}
 	must(0, errors.Join(f.broadcaster.advanceDeliveries(f.Context()), f.checkSettlements(f.Context())))

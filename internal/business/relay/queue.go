@@ -118,7 +118,9 @@ func (q *queue) acceptDelivery(request *api.DeliveryRequest) (*delivery, error) 
 	record := deliveryRecord{ID: sha256.Sum256(sent.Signature), Business: request.Wallet.Business, Wallet: request.Wallet.Address, Payment: api.Payment{
 		RequestID: sent.RequestID, Wallet: request.Wallet.ID, Status: api.StatusSigned, Transaction: sent.Transaction, Signature: sent.Signature,
 		Intent:    api.Intent{Asset: api.AssetUSDC, Payee: sent.Intent.Payee, Amount: sent.Intent.Amount},
-		CreatedAt: slices.MinFunc([]time.Time{sent.CreatedAt, now}, time.Time.Compare), DecidedAt: now,
+		CreatedAt: slices.MinFunc([]time.Time{sent.CreatedAt, now}, time.Time.Compare),
+		// A time that is too early could give a false expiry, so the later of the two clocks counts.
+		DecidedAt: now.Add(min(max(sent.DecidedAt.Sub(now), 0), dayLength)),
 	}}
 	if err := q.broadcaster.checkPayment(&record); err != nil {
 		return nil, api.NewProblem(api.ProblemInvalidRequest, "the relay cannot send payment %q: %v", sent.RequestID, err)

@@ -47,3 +47,13 @@ func TestRejectedAuthorizationReservesNoGas(t *testing.T) {
 		t.Errorf("%d wei are reserved for a sent batch, expected %d", f.reservedFees, f.settings.MaxFee)
 	}
 }
+
+// An invalid blockhash proves expiry only in a block after the signature. Before that, it may be too new for the server.
+func TestSlowClockDoesNotBackdateASignature(t *testing.T) {
+	f := newFixture(t, api.ChainSolana)
+	request := f.signPayment("ahead", api.Dollar)
+	request.Payment.DecidedAt = time.Now().Add(time.Hour)
+	if actual := must(f.acceptDelivery(request)).Payment.DecidedAt; actual.Before(request.Payment.DecidedAt) {
+		t.Errorf("the settlement check takes the signature's time as %s, expected %s", actual, request.Payment.DecidedAt)
+	}
+}
