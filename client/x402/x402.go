@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -86,8 +87,9 @@ type exchange struct {
 
 // completePurchase repeats the unpaid request after an approval, because the offer can change while approvers decide.
 func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.Payment, error) {
+	httpClient := restrictCredentials(cmp.Or(e.HTTPClient, http.DefaultClient))
 	for {
-		response, err := e.sendRequest(nil)
+		response, err := e.sendRequest(httpClient)
 		switch {
 		case err != nil:
 			return nil, nil, e.describeFailure(err)
@@ -102,7 +104,7 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 			return nil, nil, e.describeFailure(err)
 		}
 		if header != nil {
-			return e.sendPayment(ctx, header)
+			return e.sendPayment(ctx, *httpClient, cmp.Or(response.Request, e.request).URL, header)
 		}
 		if err := e.waitForApproval(ctx); err != nil {
 			return nil, nil, e.describeFailure(err)
@@ -110,15 +112,14 @@ func (e *exchange) completePurchase(ctx context.Context) (*http.Response, *api.P
 	}
 }
 
-func (e *exchange) sendRequest(paymentHeader http.Header) (*http.Response, error) {
+func (e *exchange) sendRequest(httpClient *http.Client) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(e.request.Context(), e.request.Method, e.request.URL.String(), bytes.NewReader(e.body))
 	if err != nil {
 		return nil, err
 	}
 	request.Host = e.request.Host
 	maps.Copy(request.Header, e.request.Header.Clone())
-	maps.Copy(request.Header, paymentHeader)
-	return cmp.Or(e.HTTPClient, http.DefaultClient).Do(request)
+	return httpClient.Do(request)
 }
 
 // createPaymentHeader consumes a response with status 402. It returns no header if the payment is still open.
@@ -165,8 +166,9 @@ func (e *exchange) waitForApproval(ctx context.Context) error {
 }
 
 // sendPayment also sends an expired payment, because a seller that has already settled it may still deliver.
-func (e *exchange) sendPayment(ctx context.Context, header http.Header) (*http.Response, *api.Payment, error) {
-	response, err := e.sendRequest(header)
+func (e *exchange) sendPayment(ctx context.Context, httpClient http.Client, offerURL *url.URL, header http.Header) (*http.Response, *api.Payment, error) {
+	httpClient.Transport = paymentTransport{cmp.Or(httpClient.Transport, http.DefaultTransport), offerURL, header}
+	response, err := e.sendRequest(&httpClient)
 	if err != nil {
 		return nil, nil, e.describeFailure(err)
 	}

@@ -15,6 +15,7 @@ import {
   wrapErrorAfterEffect,
 } from "./errors.js";
 import type { Purchase } from "./purchase.js";
+import { fetchWithPayment, type PaymentHeaders } from "./redirect.js";
 import type { Intent, Payment, SignedPayment } from "./types.js";
 import { isSameIntent } from "./validation.js";
 import type { TransactionBuilder, Wallet } from "./wallet.js";
@@ -87,12 +88,13 @@ export async function runPurchase(
     async (signal) => request.body && new Response(request.body.pipeThrough(new TransformStream(), { signal })).blob(),
   );
   const { referrer, referrerPolicy } = request; // fetch resets both if it gets any option.
-  const sendRequest = async (paymentHeaders: Record<string, string> = {}): Promise<Response> => {
-    const headers = new Headers(request.headers);
-    Object.entries(paymentHeaders).forEach(([name, value]) => headers.set(name, value));
+  const sendRequest = async (paymentHeaders?: PaymentHeaders): Promise<Response> => {
     const { signal, release } = combineSignals(signals);
     try {
-      const response = await fetch(request, { ...init, body, headers, referrer, referrerPolicy, signal });
+      const options = { ...init, body, headers: request.headers, referrer, referrerPolicy, signal };
+      const response = await (paymentHeaders
+        ? fetchWithPayment(request, options, paymentHeaders)
+        : fetch(request, options));
       signalSources.set(response.body ?? response, [...signals, input]);
       signalRegistry.register(response.body ?? response, release);
       return response;
@@ -107,11 +109,11 @@ export async function runPurchase(
 async function completePurchase(
   protocol: PaymentProtocol,
   request: Request,
-  sendRequest: (paymentHeaders?: Record<string, string>) => Promise<Response>,
+  sendRequest: (paymentHeaders?: PaymentHeaders) => Promise<Response>,
   signal: AbortSignal,
 ): Promise<Response> {
   const effect: PurchaseEffect = { isSigned: false };
-  let paymentHeaders: Record<string, string> | undefined;
+  let paymentHeaders: PaymentHeaders | undefined;
   while (paymentHeaders === undefined) {
     try {
       const response = await sendRequest();
@@ -125,7 +127,8 @@ async function completePurchase(
           `payment "${requestId}" is ${status}, and the seller answered with HTTP status ${response.status}`,
         );
       }
-      paymentHeaders = await protocol.createHeaders({ request, response, signal, effect });
+      const { origin } = new URL(response.url, request.url);
+      paymentHeaders = { origin, headers: await protocol.createHeaders({ request, response, signal, effect }) };
     } catch (error) {
       if (!(error instanceof PendingApprovalError)) {
         throw describeFailure(error, effect);

@@ -99,6 +99,37 @@ for (const [name, createRequest] of Object.entries(REQUESTS)) {
   });
 }
 
+test("only the origin of the offer receives the payment, and only the first origin the caller's credentials", async (context) => {
+  const market = await createBaseMarket(context);
+  const required = { x402Version: 2, resource: { url: "/" }, accepts: [market.seller.offer] };
+  const received = new Set<string>();
+  const startOrigin = (name: string, status: number, nextHost?: string): Promise<string> =>
+    startServer(context, createServer(), async (request, response) => {
+      const names = ["authorization", "cookie", "payment-signature"].filter((header) => header in request.headers);
+      received.add([name, request.method, await text(request), ...names].join());
+      if (name === "seller" && !names.includes("payment-signature")) {
+        response.writeHead(402, { "Payment-Required": btoa(JSON.stringify(required)) }).end();
+      } else {
+        response.writeHead(status, { Location: nextHost === undefined ? "/" : `http://${nextHost}/` }).end(name);
+      }
+    });
+  const host = await startOrigin("link", 307, await startOrigin("seller", 303, await startOrigin("download", 200)));
+  const init = { method: "POST", body: "query", headers: { Authorization: "Bearer token", Cookie: "id=1" } };
+  const response = await fetchPurchase(market.createScheme(ORDER), `http://${host}`, init);
+  assert.deepEqual([response.redirected, await response.text()], [true, "download"]);
+  assert.deepEqual(
+    [...received],
+    [
+      "link,POST,query,authorization,cookie",
+      "seller,POST,query",
+      "seller,POST,query,payment-signature",
+      "download,GET,",
+    ],
+  );
+  const loopUrl = `http://${await startOrigin("seller", 302)}`;
+  await assert.rejects(fetchPurchase(market.createScheme(ORDER), loopUrl), { name: "OutcomeUnknownError" });
+});
+
 const TERMS: Record<string, (offer: object) => object> = {
   "a numeric amount": (offer) => ({ accepts: [{ ...offer, amount: 12345 }] }),
   "a timeout as a string": (offer) => ({ accepts: [{ ...offer, maxTimeoutSeconds: "60" }] }),

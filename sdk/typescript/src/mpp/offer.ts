@@ -82,18 +82,10 @@ function parseIntent({ wallet, purchase, method }: Charge, challenge: Challenge.
   return normalizeIntent({ asset: "USDC", payee, amount: price, description });
 }
 
-/** Throws if the credential would not reach the seller, or would replace the caller's own header. */
-function checkCredentialHeader(challenge: Challenge.Challenge, { request, response }: PaymentDemand): void {
-  if (challenge.header !== undefined) {
-    return;
-  }
-  if (request.headers.has("Authorization")) {
+/** Throws if the credential would replace the caller's own header. */
+function checkCredentialHeader(challenge: Challenge.Challenge, { request }: PaymentDemand): void {
+  if (challenge.header === undefined && request.headers.has("Authorization")) {
     throw new TypeError("the seller expects the payment in the header Authorization, which the request already has");
-  }
-  if (new URL(response.url).origin !== new URL(request.url).origin) {
-    throw new TypeError(
-      `a redirect to another origin drops the header Authorization: request ${formatValue(response.url)} directly`,
-    );
   }
 }
 
