@@ -24,6 +24,18 @@ A log cannot continue over a hole, because later verdicts depend on the missing 
 
 But another survivor usually has that entry. So `inspect` remembers the end that it truncates, and archives its intact start. A later run takes the state past the hole from the archives, and restores the end. The archives must reach the entry after the hole, whose term ties them to this log.
 
+## Membership changes among the dropped entries
+
+A follower that catches up stores entries and their commit index in one record, and a changed membership only afterwards. One was killed in between, and that record was damaged. The repair dropped the committed entries, a checkpoint replaced only the state, and the replica kept the old voters while `cuvane status` said healthy.
+
+| Option | Result |
+| --- | --- |
+| Set the replica aside whenever the state has not applied the dropped entries | Not built. After a kill that is the usual case, so outlines would save few voters. |
+| Take the membership from the checkpoint | Not built. The replica votes before it has one, and a replay has none. |
+| **Keep the index of the last membership entry in the catalog** | Outlines have each entry's type. The replica is set aside only if its metadata is behind that index. `inspect` marks such a log incomplete. |
+
+A catalog of an earlier release lacks that index until the log's next change. The simulator's disk does not have this rule.
+
 ## Scrubbing across restarts
 
 A cursor needs one order over tables, runs, segments and archives. A list of finished names needs none, and can be appended to without a sync. A node must still stay up for its largest file: 4 s for a segment.

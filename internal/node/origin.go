@@ -19,7 +19,7 @@ import (
 // OpenClusterStore is storage.Open for a store that holds the ledgers of manifest's cluster.
 func OpenClusterStore(manifest *cluster.Manifest, options storage.Options) (*storage.Store, error) {
 	options.ClusterID, options.ReadAppliedIndex, options.IsStateOfLog = manifest.ComputeClusterID(), inspect.ReadAppliedIndex, isStateOfLog
-	options.ShardCount = manifest.ShardCount
+	options.ShardCount, options.DecodeMembershipIndex = manifest.ShardCount, replica.DecodeMembershipIndex
 	options.FindOrigin = func(shard cluster.Shard, log disk.Log, state disk.Reader) (disk.Origin, error) {
 		return findOrigin(manifest, shard, log, state)
 	}

@@ -169,6 +169,15 @@ func decodeMetadata(data []byte) (metadata, error) {
 	return metadata{id: ID(getWord(words, 0)), isReplaced: getWord(words, 1) != 0, membership: decoded, hostState: string(data[size:])}, err
 }
 
+// DecodeMembershipIndex returns the index of the last membership change that a log's metadata includes, or zero if it is invalid.
+func DecodeMembershipIndex(data []byte) uint64 {
+	stored, err := decodeMetadata(data)
+	if err != nil {
+		return 0
+	}
+	return stored.membership.changedAt.index
+}
+
 func appendWords(buffer []byte, words ...uint64) []byte {
 	for _, word := range words {
 		buffer = binary.BigEndian.AppendUint64(buffer, word)

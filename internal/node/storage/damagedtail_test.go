@@ -107,3 +107,22 @@ func TestRestartKeepsTheDamageOfALog(t *testing.T) {
 	}
 	mustSucceed(t, f.store.Close())
 }
+
+// Entry 11 has no readable term, and the record after the gap has no hard state. Both terms are then zero.
+func TestUnknownTermsKeepNoEntryThatALostRecordReplaced(t *testing.T) {
+	f := newRepairFixture(t)
+	for index := uint64(1); index <= 9; index++ {
+		f.appendEntry(0, newEntry(index), index)
+	}
+	f.appendEntry(0, disk.Entry{Index: 10, Term: 1, Data: []byte("replaced")}, 9)
+	outlinedPosition := f.appendEntry(0, disk.Entry{Index: 11, Term: 1, Data: []byte("replaced")}, 9)
+	restoreOutlines := backUp(t, f.fileSystem, findLast(t, f.fileSystem, testLogDirectory, outlineSuffix))
+	lostPosition := f.appendEntry(0, newEntry(10), 9)
+	mustSucceed(t, f.store.RepairShard(0))
+	f.appendEntry(0, newEntry(11), 11)
+	f.stopAndDamage(true, func(data []byte) []byte { return flipBitAt(lostPosition)(flipBitAt(outlinedPosition)(data)) })
+	restoreOutlines()
+	mustSucceed(t, f.openStore(OpenAndRepair))
+	f.readLog(0)
+	mustSucceed(t, f.store.Close())
+}

@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor", ReadAppliedIndex: readAppliedIndex}
+	testOptions = Options{DataDir: "/node/data", AnchorFile: "/node/anchor", ReadAppliedIndex: readAppliedIndex, DecodeMembershipIndex: decodeMembershipIndex}
 	testSizes   = sizes{wal.Sizes{Segment: 8 << 10, Padding: 4 << 10}, statedb.Sizes{Memtable: 64 << 10, Table: 16 << 10, Cache: 1 << 20, Filters: 1 << 20, KeyBuffer: 8 * keyindex.RecordSize}}
 )
 

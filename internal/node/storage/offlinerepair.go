@@ -79,6 +79,10 @@ func (s *Store) replayPastDamage(shard cluster.Shard, appliedIndex uint64) (uint
 				"shard", shard, "through_index", index, "reason", err)
 			return appliedIndex, nil
 		}
+		//guard:reject I8 TestOfflineRepairThatSkipsAMembershipChangeLeavesNoVoter
+		if s.maySkipMembershipChange(s.shards[shard].log, appliedIndex, index) {
+			s.logs.Catalog.Logs[s.shards[shard].log.Generation].MarkIncomplete()
+		}
 		appliedIndex = index
 	}
 }

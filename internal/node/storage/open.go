@@ -91,6 +91,8 @@ type Options struct {
 	FindOrigin func(cluster.Shard, disk.Log, disk.Reader) (disk.Origin, error)
 	// ReadAppliedIndex, if set, lets Open detect a log that ends before its state.
 	ReadAppliedIndex func(disk.Reader) (uint64, error)
+	// DecodeMembershipIndex returns the index of the last membership change that a log's metadata includes. A repair needs it.
+	DecodeMembershipIndex func(metadata []byte) uint64
 	// IsStateOfLog, if set, reports whether a state has applied the log's entries, rather than others at their indexes.
 	IsStateOfLog func(disk.Reader, disk.Log) (bool, error)
 	// ReplayArchives lets OpenAndRepair compute a damaged state again. It brings an empty state to the base of a log.

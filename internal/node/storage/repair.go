@@ -12,7 +12,8 @@ const discardedStartMessage = "discarding the damaged start of a log; audit repl
 
 // RepairShard prepares the disk of a stopped replica for its restart. It completes the queued appends, and invalidates the
 // log's handle for ArchiveLog. If a read has met a damaged entry, it moves the log's base past that entry or, if the entry
-// may be uncommitted, sets the shard aside. The state counts as damaged if it has not applied the log up to the new base.
+// may be uncommitted or that may skip a membership change, sets the shard aside.
+// The state counts as damaged if it has not applied the log up to the new base.
 func (s *Store) RepairShard(shard cluster.Shard) error {
 	return s.runExclusive(func() error {
 		opened := s.shards[shard]
@@ -44,7 +45,18 @@ func (s *Store) planRepair(opened *openedShard) (plan repairPlan, err error) {
 	plan.stored, loadErr = opened.log.Load()
 	plan.appliedIndex, readErr = s.readAppliedIndex(opened.state)
 	plan.baseIndex, plan.baseTerm, plan.keepsReplica, err = opened.log.FindBaseAfterDamage(plan.appliedIndex)
+	//guard:require I8 TestNoVoterSkipsAMembershipChange only=maySkipMembershipChange
+	plan.keepsReplica = plan.keepsReplica && !s.maySkipMembershipChange(opened.log, plan.appliedIndex, plan.baseIndex)
 	return plan, cmp.Or(commitErr, loadErr, readErr, err)
+}
+
+// maySkipMembershipChange reports whether the entries up to baseIndex may hold a membership change that the log's metadata
+// lacks. A replica that continued after them would count the votes of an outdated membership.
+func (s *Store) maySkipMembershipChange(handle *wal.Log, appliedIndex, baseIndex uint64) bool {
+	log := s.logs.CloneCatalog().Logs[handle.Generation]
+	changeIndex := min(log.LastChangeIndex, baseIndex)
+	// A replica stores a change before its state applies that entry.
+	return changeIndex > max(appliedIndex, log.BaseIndex) && changeIndex > s.options.DecodeMembershipIndex(log.Metadata)
 }
 
 func (s *Store) completeAppends(log *wal.Log) error {

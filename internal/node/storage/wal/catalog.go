@@ -33,6 +33,9 @@ type CatalogLog struct {
 	disk.LogState
 	// LastTerm is the term at LastIndex, for the repair of a log whose last entry is damaged. Zero means unknown.
 	LastTerm uint64 `json:",omitzero"`
+	// LastChangeIndex is that of the latest appended membership change, which is an entry whose type is not zero.
+	// It may have been dropped or replaced since.
+	LastChangeIndex uint64 `json:",omitzero"`
 	// DamagedIndex is the entry that was last found damaged, or zero. It may have been dropped or replaced since.
 	DamagedIndex uint64 `json:",omitzero"`
 	// Untruncated is the end that the log had before RepairLog truncated it, until the log's next record.
@@ -93,7 +96,10 @@ func (c *Catalog) apply(r *Record, position uint64) {
 			log.LastTerm = entries[len(entries)-1].Term
 			firstRecentIndex := log.getFirstRecentIndex()
 			log.recentPositions = log.recentPositions[:max(entries[0].Index, firstRecentIndex)-firstRecentIndex]
-			for range entries {
+			for i := range entries {
+				if entries[i].Type != 0 {
+					log.LastChangeIndex = entries[i].Index
+				}
 				log.recentPositions = append(log.recentPositions, position)
 			}
 		}
@@ -129,7 +135,8 @@ func (c *Catalog) clone() *Catalog {
 	for generation, log := range c.Logs {
 		cloned.Logs[generation] = &CatalogLog{
 			Shard: log.Shard, LogState: log.LogState, LastTerm: log.LastTerm, IndexOrigin: log.IndexOrigin, IsPrepared: log.IsPrepared,
-			DamagedIndex: log.DamagedIndex, Untruncated: log.Untruncated, recentPositions: slices.Clone(log.recentPositions),
+			LastChangeIndex: log.LastChangeIndex, DamagedIndex: log.DamagedIndex, Untruncated: log.Untruncated,
+			recentPositions: slices.Clone(log.recentPositions),
 		}
 	}
 	return &cloned

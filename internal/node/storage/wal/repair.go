@@ -72,7 +72,7 @@ func (r *damagedReplay) applyRecord(next *Record) {
 		firstIndex, endIndex := log.LastIndex+1, log.LastIndex+1
 		// Only the leader of a later term replaces entries, and only uncommitted ones.
 		//guard:reject I8 storage.TestRepairKeepsNoEntryThatALostRecordReplaced only=hasRecordAfterGap
-		if !r.hasRecordAfterGap[next.Generation] && !log.IsPrepared && r.readTerm(next.Generation, log.LastIndex) != next.Write.HardState.Term {
+		if !r.hasRecordAfterGap[next.Generation] && !log.IsPrepared && !r.hasTermOfLastEntry(next) {
 			firstIndex = log.GetCommitIndex() + 1
 		}
 		if len(next.Write.Entries) > 0 {
@@ -86,6 +86,12 @@ func (r *damagedReplay) applyRecord(next *Record) {
 		r.hasRecordAfterGap[next.Generation] = true
 	}
 	r.applyIfValid(next, r.Catalog.EndPosition)
+}
+
+// hasTermOfLastEntry reports whether the term of next's hard state is known to be that of its log's last entry.
+func (r *damagedReplay) hasTermOfLastEntry(next *Record) bool {
+	term := next.Write.HardState.Term
+	return term != 0 && term == r.readTerm(next.Generation, r.Catalog.Logs[next.Generation].LastIndex)
 }
 
 func (r *damagedReplay) applyIfValid(next *Record, position uint64) {
