@@ -29,6 +29,8 @@ type chainLink struct {
 	hash     api.Hash
 	// certificate is encoded. The first link has none.
 	certificate []byte
+	// continuing holds the rotated and carried slots.
+	continuing OperatorSet
 }
 
 // NewManifestChain returns the chain that holds only first.
@@ -53,7 +55,8 @@ func (c *ManifestChain) Extend(encoded []byte) (*ManifestChain, error) {
 		return nil, fmt.Errorf("successor of epoch %d: %w", c.GetNewest().Epoch, err)
 	}
 	successor := certificate.Proposal.Manifest
-	return &ManifestChain{append(slices.Clip(c.links), chainLink{successor, successor.ComputeHash(), slices.Clone(encoded)})}, nil
+	link := chainLink{successor, successor.ComputeHash(), slices.Clone(encoded), successor.SelectSlots(SlotRotated, SlotCarried)}
+	return &ManifestChain{append(slices.Clip(c.links), link)}, nil
 }
 
 // Merge returns other if it extends c, and c if other is a prefix of it. Otherwise the error is ErrManifestConflict,
@@ -91,6 +94,17 @@ func (c *ManifestChain) GetManifest(epoch api.KeyEpoch) (*Manifest, error) {
 		return nil, fmt.Errorf("%w %d: the chain of manifests ends at epoch %d", ErrUnknownEpoch, epoch, newest)
 	}
 	return c.links[epoch].manifest, nil
+}
+
+// GetContinuingOperators returns the slots whose operator in the newest epoch joined in epoch or before. What is stored
+// about another slot in that epoch, such as an acceptance or a ban, is about a departed operator.
+func (c *ManifestChain) GetContinuingOperators(epoch api.KeyEpoch) OperatorSet {
+	continuing := AllOperators
+	for later := c.GetNewest().Epoch; later > epoch; later-- {
+		//guard:effect K3 ledger.TestSwitchNeedsThreeContinuingAttestationsOfTheSelection
+		continuing &= c.links[later].continuing
+	}
+	return continuing
 }
 
 // ContainsManifest reports whether the manifest of any epoch has the given hash.

@@ -17,6 +17,7 @@ const (
 	verdictKeyBatch  // the kind of a key message that was accepted
 	verdictKeyRoot   // the Merkle root of a key batch
 	verdictRejection // the key of a rejection that is remembered
+	verdictKeyEpoch  // nothing: the state.EpochProgress changed
 )
 
 // The bounds on the fields of commands that a coordinator chooses.
@@ -70,6 +71,10 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 		l.applyAbort(command)
 	case *logformat.KeyMessage:
 		l.applyKeyMessage(*command)
+	case *logformat.ProposeEpoch:
+		l.applyProposeEpoch(command)
+	case *logformat.SwitchEpoch:
+		l.applySwitchEpoch(command)
 	case *logformat.Rejection:
 		l.applyRejection(command)
 	case *logformat.FreezeAll:

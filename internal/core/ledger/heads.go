@@ -72,8 +72,11 @@ func (l *Ledger) GetComparableHead() (index uint64, hash [32]byte) {
 // GetStoredHash returns a prefix of the hash after the entry at index, which must not be modified. It
 // returns nil for an index beyond the head or before the first entry of version 2.
 func (l *Ledger) GetStoredHash(index uint64) []byte {
-	block := l.history.current
-	if age := l.meta.Head.Index/hashesPerBlock - index/hashesPerBlock; age == 1 && len(l.history.previous) > 0 {
+	block, recordedIndex := l.history.current, l.meta.Head.Index
+	if l.isApplying {
+		recordedIndex--
+	}
+	if age := recordedIndex/hashesPerBlock - index/hashesPerBlock; age == 1 && len(l.history.previous) > 0 {
 		block = l.history.previous
 	} else if age != 0 {
 		block, _ = l.store.Get(makeHashBlockKey(index))

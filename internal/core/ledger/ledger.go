@@ -36,6 +36,7 @@ const maxIdleBufferSize = 64 << 10
 
 // Config holds what a Ledger needs.
 type Config struct {
+	// Manifest is the cluster's first. The log supplies its successors.
 	Manifest *cluster.Manifest
 	Shard    cluster.Shard
 	State    disk.State
@@ -50,6 +51,7 @@ type Config struct {
 type Ledger struct {
 	store    state.Store
 	meta     record.Metadata
+	epoch    state.EpochProgress
 	state    disk.State
 	observer Observer
 	history  headHistory
@@ -105,6 +107,8 @@ func Open(config Config) (*Ledger, error) {
 	l.store.Decode(l.store.MakeKey(state.PrefixMetadata), l.meta.Read)
 	l.stampLag, l.unstampedCount = int64(l.store.LoadNumber(l.store.MakeKey(state.PrefixStampLag))), l.store.LoadNumber(l.store.MakeKey(state.PrefixUnstampedCount))
 	l.flushedIndex = l.meta.Head.Index
+	l.store.LoadManifests()
+	l.epoch = l.store.LoadEpochProgress()
 	l.loadHeadHistory()
 	l.loadOpenPayments()
 	l.loadRejections()

@@ -15,7 +15,7 @@ type StoredRetry struct {
 	request    *logformat.Request
 	requestKey state.IndexKey
 	// These are copies of the immutable fields that RestorePayment reads.
-	environment    *state.Environment
+	environment    state.Environment
 	reader         disk.Reader
 	walletKey      state.WalletKey
 	walletRecord   state.WalletRecord
@@ -38,7 +38,7 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 		return nil
 	}
 	return &StoredRetry{
-		request: request, requestKey: key, environment: &l.store.Environment, reader: l.state, walletKey: w.WalletKey, walletRecord: w.WalletRecord,
+		request: request, requestKey: key, environment: l.store.Environment, reader: l.state, walletKey: w.WalletKey, walletRecord: w.WalletRecord,
 		businessFields: b.Fields,
 	}
 }
@@ -47,7 +47,7 @@ func (l *Ledger) FindStoredRetry(request *logformat.Request) *StoredRetry {
 // every other case, a disk error included, isFound is false and Ledger.Precheck must decide. Any goroutine may
 // call it.
 func (r *StoredRetry) ReadOutcome() (outcome Outcome, isFound bool) {
-	s := &state.Store{Environment: *r.environment, Reader: r.reader, KeyBuffer: make([]byte, 0, len(r.requestKey))}
+	s := &state.Store{Environment: r.environment, Reader: r.reader, KeyBuffer: make([]byte, 0, len(r.requestKey))}
 	sequence := s.LoadFinalSequence(r.requestKey)
 	if sequence == 0 {
 		return Outcome{}, false

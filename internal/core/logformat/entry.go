@@ -97,7 +97,7 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, Failure, KeyMessage, FreezeAll,
-// Checkpoint, Rejection, Renumbering, Divergence or Recovery.
+// Checkpoint, Rejection, Renumbering, Divergence, Recovery, or a command in keyepoch.go.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -135,7 +135,7 @@ func (c *CommandDecoder) DecodeCommands(entry []byte) ([]Command, error) {
 }
 
 func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Command {
-	switch d.ReadUint8() {
+	switch tag := d.ReadUint8(); tag {
 	case tagRequest:
 		if call := ReadSignedCall(d); call.Kind.IsKnownAt(version) {
 			return &call
@@ -183,6 +183,10 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 	case tagCheckpointWithLog:
 		if version.Has(rule.CheckpointLogs) {
 			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}
+		}
+	case tagProposeEpoch, tagSwitchEpoch:
+		if version.Has(rule.KeyEpochs) {
+			return readKeyEpochCommand(d, tag)
 		}
 	case tagRejection:
 		if version.Has(rule.RememberedRejections) {

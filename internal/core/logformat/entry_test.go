@@ -28,6 +28,10 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendKeyMessage(encoded, *c)
 		case *FreezeAll:
 			encoded = AppendFreezeAll(encoded, *c)
+		case *ProposeEpoch:
+			encoded = AppendProposeEpoch(encoded, *c)
+		case *SwitchEpoch:
+			encoded = AppendSwitchEpoch(encoded, c)
 		case *Checkpoint:
 			encoded = AppendCheckpoint(encoded, *c)
 		}
@@ -55,6 +59,7 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendAbort(nil, Abort{Payment: 1, Objector: 2, Message: "no", Signature: [64]byte{3}}),
 		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),
 		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40}), Checkpoint{}),
+		AppendSwitchEpoch(AppendProposeEpoch(nil, ProposeEpoch{[]byte{1}}), &SwitchEpoch{Certificate: []byte{2}, Statement: SwitchStatement{Shard: 300, Index: 4}, Attesters: 7}),
 		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {

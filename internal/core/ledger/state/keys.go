@@ -59,6 +59,7 @@ const (
 	PrefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings
 	prefixDealing     = 'D' // batch ID, dealer: dealing
 	PrefixUnconfirmed = 'U' // operator, batch ID: nothing
+	prefixKeyEpoch    = 'k' // nothing: EpochProgress; key epoch: its certificate
 	PrefixRepair      = 'R' // batch ID with an unfinished repair: nothing
 )
 

@@ -19,9 +19,11 @@ import (
 // ErrMissingKey reports a state that lacks a key which another one refers to.
 var ErrMissingKey = errors.New("key is missing")
 
-// Environment is the immutable part of a Config.
+// Environment describes the cluster and the shard. Only Manifest and Manifests change, at a logformat.SwitchEpoch.
 type Environment struct {
+	// Manifest is the one in force. It is the newest of Manifests, which Store.LoadManifests sets.
 	Manifest  *cluster.Manifest
+	Manifests *cluster.ManifestChain
 	ClusterID cluster.ID
 	Shard     cluster.Shard
 	Chains    map[api.Chain]chain.Chain

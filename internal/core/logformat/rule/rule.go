@@ -124,4 +124,6 @@ const (
 	// From a recovery's freeze until it is lifted, a new request ID is rejected. The command Recovery replaces Divergence, and the
 	// admins' list of lost payments must precede the unfreeze.
 	Reconciliations Rule = 4
+	// The log switches the manifest in force, and deals the seeds and shares of each key epoch after the first.
+	KeyEpochs Rule = 4
 )

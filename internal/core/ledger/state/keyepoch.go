@@ -1,0 +1,52 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+)
+
+// EpochProgress is a shard's progress through the key epoch in force, and toward the next.
+type EpochProgress struct {
+	// Proposal is the encoded cluster.Proposal of the selected successor, or nil. ProposalIndex is the log index of its selection.
+	Proposal      []byte
+	ProposalIndex uint64
+}
+
+// SaveEpochProgress stores p.
+func (s *Store) SaveEpochProgress(p *EpochProgress) {
+	s.SetShared(s.MakeKey(prefixKeyEpoch), codec.AppendUvarints(codec.AppendBytes(nil, p.Proposal), p.ProposalIndex))
+}
+
+// LoadEpochProgress returns the zero value if no successor was ever selected.
+func (s *Store) LoadEpochProgress() (p EpochProgress) {
+	s.Decode(s.MakeKey(prefixKeyEpoch), func(d *codec.Decoder) { p.Proposal, p.ProposalIndex = d.ReadBytes(), d.ReadUvarint() })
+	return p
+}
+
+func (s *Store) makeCertificateKey(epoch api.KeyEpoch) []byte {
+	return binary.BigEndian.AppendUint32(s.MakeKey(prefixKeyEpoch), uint32(epoch))
+}
+
+// SwitchManifest puts the newest of manifests in force, and stores its certificate.
+func (s *Store) SwitchManifest(manifests *cluster.ManifestChain, certificate []byte) {
+	s.Manifests, s.Manifest = manifests, manifests.GetNewest()
+	s.Set(s.makeCertificateKey(s.Manifest.Epoch), certificate)
+}
+
+// LoadManifests extends s.Manifest, which must be the first, by the stored certificates, and puts the newest in force.
+func (s *Store) LoadManifests() {
+	manifests, err := cluster.NewManifestChain(s.Manifest)
+	for err == nil {
+		s.Manifests, s.Manifest = manifests, manifests.GetNewest()
+		certificate, found := s.Get(s.makeCertificateKey(s.Manifest.Epoch + 1))
+		if !found {
+			return
+		}
+		manifests, err = manifests.Extend(certificate)
+	}
+	s.Fail(fmt.Errorf("load the chain of manifests: %w", err))
+}

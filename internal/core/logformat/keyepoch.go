@@ -1,0 +1,125 @@
+package logformat
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/codec"
+)
+
+// ProposeEpoch selects the successor of the manifest in force. Only the first valid one has an effect (K2).
+type ProposeEpoch struct {
+	// Data is an encoded cluster.Certificate. In shard 0 it may be an encoded cluster.Proposal instead.
+	Data []byte
+}
+
+// SwitchStatement is what a continuing operator attests, once it has cleared the entry with a shard's ProposeEpoch.
+type SwitchStatement struct {
+	Shard         cluster.Shard
+	SuccessorHash api.Hash
+	// Index is that of the entry, and HeadHash the stored prefix of the hash after it.
+	Index    uint64
+	HeadHash [24]byte
+}
+
+// Append appends the encoding of s.
+func (s *SwitchStatement) Append(data []byte) []byte {
+	data = append(binary.BigEndian.AppendUint16(data, uint16(s.Shard)), s.SuccessorHash[:]...)
+	return append(binary.AppendUvarint(data, s.Index), s.HeadHash[:]...)
+}
+
+// Read inverts Append.
+func (s *SwitchStatement) Read(d *codec.Decoder) {
+	s.Shard = cluster.Shard(d.ReadUint8())<<8 | cluster.Shard(d.ReadUint8())
+	d.ReadFixed(s.SuccessorHash[:])
+	s.Index = d.ReadUvarint()
+	d.ReadFixed(s.HeadHash[:])
+}
+
+// makeSignedBytes needs no cluster ID, because the successor's hash covers it.
+func (s *SwitchStatement) makeSignedBytes() []byte {
+	return s.Append([]byte("cuvane-epoch-switch-v1\n"))
+}
+
+// Sign returns an attestation of s by an identity key of predecessor.
+func (s *SwitchStatement) Sign(predecessor *cluster.Manifest, identity ed25519.PrivateKey) [64]byte {
+	return predecessor.SignStatement(identity, s.makeSignedBytes())
+}
+
+// Verify reports whether signature is the result of operator's Sign.
+func (s *SwitchStatement) Verify(predecessor *cluster.Manifest, operator cluster.Operator, signature [64]byte) bool {
+	return predecessor.VerifyStatement(operator, s.makeSignedBytes(), signature)
+}
+
+// SwitchEpoch puts the selected successor in force in one shard.
+type SwitchEpoch struct {
+	// Certificate is the successor's encoded cluster.Certificate.
+	Certificate []byte
+	Statement   SwitchStatement
+	// Signatures holds, at index i-1, the result of Statement.Sign by each operator i in Attesters.
+	Attesters  cluster.OperatorSet
+	Signatures [cluster.OperatorCount][64]byte
+}
+
+// Verify makes all checks of s that need no log, and returns manifests with the successor added.
+func (s *SwitchEpoch) Verify(manifests *cluster.ManifestChain, shard cluster.Shard) (*cluster.ManifestChain, error) {
+	extended, err := manifests.Extend(s.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	//guard:reject K2 ledger.TestSwitchNeedsThreeContinuingAttestationsOfTheSelection only=SuccessorHash
+	if s.Statement.Shard != shard || s.Statement.SuccessorHash != extended.GetNewestHash() {
+		return nil, fmt.Errorf("the switch is of shard %d to manifest %s: expected shard %d and manifest %s",
+			s.Statement.Shard, s.Statement.SuccessorHash, shard, extended.GetNewestHash())
+	}
+	predecessor, attesterCount := manifests.GetNewest(), 0
+	continuing := extended.GetContinuingOperators(predecessor.Epoch)
+	for operator := range s.Attesters.All() {
+		//guard:require K3 ledger.TestSwitchNeedsThreeContinuingAttestationsOfTheSelection
+		if continuing.Contains(operator) && s.Statement.Verify(predecessor, operator, s.Signatures[operator-1]) {
+			attesterCount++
+		}
+	}
+	//guard:reject K3 ledger.TestSwitchNeedsThreeContinuingAttestationsOfTheSelection
+	if attesterCount < cluster.Threshold {
+		return nil, fmt.Errorf("%d continuing operators attested the switch: expected at least %d", attesterCount, cluster.Threshold)
+	}
+	return extended, nil
+}
+
+// AppendProposeEpoch appends the command for proposal.
+func AppendProposeEpoch(commands []byte, proposal ProposeEpoch) []byte {
+	return codec.AppendBytes(append(commands, tagProposeEpoch), proposal.Data)
+}
+
+// AppendSwitchEpoch appends the command for s.
+func AppendSwitchEpoch(commands []byte, s *SwitchEpoch) []byte {
+	commands = append(s.Statement.Append(codec.AppendBytes(append(commands, tagSwitchEpoch), s.Certificate)), byte(s.Attesters))
+	for operator := range s.Attesters.All() {
+		commands = append(commands, s.Signatures[operator-1][:]...)
+	}
+	return commands
+}
+
+func readSwitchEpoch(d *codec.Decoder) *SwitchEpoch {
+	s := &SwitchEpoch{Certificate: d.ReadBytes()}
+	s.Statement.Read(d)
+	if s.Attesters = cluster.OperatorSet(d.ReadUint8()); s.Attesters&^cluster.AllOperators != 0 {
+		d.Fail("switch has an attester that is no operator")
+	}
+	for operator := range s.Attesters.All() {
+		d.ReadFixed(s.Signatures[operator-1][:])
+	}
+	return s
+}
+
+// readKeyEpochCommand reads the fields of a command of rule.KeyEpochs.
+func readKeyEpochCommand(d *codec.Decoder, tag uint8) Command {
+	if tag == tagProposeEpoch {
+		return &ProposeEpoch{Data: d.ReadBytes()}
+	}
+	return readSwitchEpoch(d)
+}
