@@ -13,8 +13,8 @@ type Observer interface {
 	AwaitsRequest(signature *[64]byte) bool
 	// HandleOutcome gives the answer to a request for which AwaitsRequest returned true.
 	HandleOutcome(signature *[64]byte, outcome Outcome)
-	// HandlePayment reports that a payment was reserved, was evaluated again or changed its phase.
-	// A payment that is refused at once was never open and is not reported.
+	// HandlePayment reports that a payment was reserved, was evaluated again, changed its phase, or needs another
+	// round because its seal named unusable keys. A payment that is refused at once was never open and is not reported.
 	HandlePayment(*Payment)
 	// HandleKeyBatch reports that a key batch was created or changed. Its dealings have no Data.
 	HandleKeyBatch(*KeyBatch)

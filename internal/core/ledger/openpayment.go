@@ -87,7 +87,7 @@ func (l *Ledger) reopenPayment(b *state.Business, id logformat.PaymentID, stored
 	l.store.SetEvaluation(p, request, payload)
 	if stored.Phase.HasSeal() {
 		p.Seal = &logformat.Seal{
-			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, R: stored.Seal.R, Masked: stored.Seal.Masked,
+			Payment: id, Digest: p.Evaluation.Digest, Signers: stored.Signers, Keys: stored.Seal.Keys, R: stored.Seal.R, Masked: stored.Seal.Masked,
 		}
 		//guard:effect I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal
 		p.SealIndex = l.meta.Head.Index

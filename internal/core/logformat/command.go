@@ -6,7 +6,6 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
-	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // PaymentID is the serial number of a payment within its shard, from 1.
@@ -14,36 +13,6 @@ type PaymentID uint64
 
 // KeyBatchID is the serial number of a key batch within its shard, from 1.
 type KeyBatchID uint64
-
-// Seal chooses one signing round as the payment's only signature. It is a no-op unless Digest is
-// that of the payment's current evaluation and the payment is not sealed yet.
-type Seal struct {
-	Payment PaymentID
-	Digest  [32]byte
-	Signers cluster.OperatorSet
-	// R is the round's public nonce data: R for FROST, and R and u for ECDSA.
-	R []byte
-	// Masked is the sum of the signers' masked shares.
-	Masked group.Scalar
-}
-
-// Record makes a sealed payment final. From EntryVersion3 on, it is a no-op unless it has a valid signature.
-type Record struct {
-	Payment PaymentID
-	// Signature is nil if the payment failed. If OmitsR is set, the seal's R precedes it.
-	Signature []byte
-	OmitsR    bool
-	// Faulty holds the signers of a failed payment whose shares were bad.
-	Faulty cluster.OperatorSet
-}
-
-// NewRecord returns the record of an opened seal, without the part of signature that seal has.
-func NewRecord(seal *Seal, signature []byte) Record {
-	if size := len(seal.R); len(signature) > size && string(signature[:size]) == string(seal.R) {
-		return Record{Payment: seal.Payment, Signature: signature[size:], OmitsR: true}
-	}
-	return Record{Payment: seal.Payment, Signature: signature}
-}
 
 // KeyMessageKind names a step of key generation or of share repair.
 type KeyMessageKind uint8

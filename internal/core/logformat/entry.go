@@ -97,7 +97,7 @@ func CheckVersion(entry []byte) error {
 }
 
 // Command is a pointer to a SignedCall, CompactPayment, Seal, Abort, Record, Failure, KeyMessage, FreezeAll,
-// Checkpoint, Rejection, Renumbering, Divergence, Recovery, or a command in keyepoch.go.
+// Checkpoint, Rejection, Renumbering, Divergence, Recovery, or a command in keyepoch.go. A block is decoded to its members.
 type Command any
 
 // CommandDecoder decodes entries, and reuses its memory for the commands that every payment has.
@@ -129,7 +129,14 @@ func (c *CommandDecoder) DecodeCommands(entry []byte) ([]Command, error) {
 		if err := d.Err(); err != nil {
 			return c.commands, err
 		}
-		c.commands = append(c.commands, command)
+		switch block := command.(type) {
+		case SealBlock:
+			c.commands = appendMembers(c.commands, block)
+		case RecordBlock:
+			c.commands = appendMembers(c.commands, block)
+		default:
+			c.commands = append(c.commands, command)
+		}
 	}
 	return c.commands, nil
 }
@@ -149,6 +156,14 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 	case tagSeal:
 		c.seals = append(c.seals, readSeal(d))
 		return &c.seals[len(c.seals)-1]
+	case tagSealBlock:
+		if version.Has(rule.SigningBlocks) {
+			return readSealBlock(d)
+		}
+	case tagRecordBlock:
+		if version.Has(rule.SigningBlocks) {
+			return readRecordBlock(d)
+		}
 	case tagAbort:
 		return ReadAbort(d, false)
 	case tagSignedAbort:

@@ -18,6 +18,10 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendCompactPayment(encoded, &c.Request, c.Transaction)
 		case *Seal:
 			encoded = AppendSeal(encoded, *c)
+		case SealBlock:
+			encoded = AppendSealBlock(encoded, c)
+		case RecordBlock:
+			encoded = AppendRecordBlock(encoded, c)
 		case *Abort:
 			encoded = AppendAbort(encoded, *c)
 		case *Failure:
@@ -50,7 +54,9 @@ func newTestPayment(t testing.TB) *Request {
 // FuzzDecodeCommands checks that whatever is accepted encodes to the same bytes again.
 func FuzzDecodeCommands(f *testing.F) {
 	seal := Seal{Payment: 300, Digest: [32]byte{1}, Signers: 7, R: []byte("R"), Masked: [32]byte{2}}
+	seals, records := newTestBlocks()
 	for _, commands := range [][]byte{
+		AppendRecordBlock(AppendSealBlock(nil, seals), records),
 		AppendRequest(nil, newTestPayment(f)),
 		AppendCompactPayment(nil, newTestPayment(f), []byte{1}),
 		AppendRecord(AppendSeal(nil, seal), NewRecord(&seal, []byte("RS"))),
@@ -74,8 +80,13 @@ func FuzzDecodeCommands(f *testing.F) {
 		if actual, ok := ReadStamp(entry); !ok || actual != stamp {
 			t.Fatalf("ReadStamp returned %d, %t: expected %d", actual, ok, stamp)
 		}
-		decoded, err := new(CommandDecoder).DecodeCommands(entry)
-		encoded := encodeCommands(decoded)
+		_, err := new(CommandDecoder).DecodeCommands(entry)
+		var encoded []byte
+		for d := codec.NewDecoder(commands); d.Len() > 0 && d.Err() == nil; {
+			if command := new(CommandDecoder).readCommand(&d, CurrentEntryVersion); d.Err() == nil {
+				encoded = append(encoded, encodeCommands([]Command{command})...)
+			}
+		}
 		if !bytes.HasPrefix(commands, encoded) || (err == nil) != (len(encoded) == len(commands)) {
 			t.Fatalf("%x encodes again to %x, with error %v", commands, encoded, err)
 		}

@@ -28,7 +28,8 @@ type SignedMaskShares struct {
 
 // makeMaskShareStatement covers all that a mask is derived from. The digest covers the cluster ID and the shard.
 func makeMaskShareStatement(seal *Seal, share group.Scalar) []byte {
-	return slices.Concat([]byte("cuvane-mask-share-v1\n"), seal.Digest[:], share[:], seal.R)
+	digest := seal.DeriveMaskDigest()
+	return slices.Concat([]byte("cuvane-mask-share-v1\n"), digest[:], share[:], seal.R)
 }
 
 // SignMaskShare returns an operator's signature on its plain mask share of seal.

@@ -29,6 +29,8 @@ const (
 	TagIsChargedLater
 	// TagCapWarnings holds, in a charged payment, the name, limit and total of each api.CapWarning.
 	TagCapWarnings
+	// TagSigningKeys holds, in an open payment, the logformat.SigningKeys of its seal unless those are zero.
+	TagSigningKeys
 
 	// TagLimit exceeds every tag.
 	TagLimit

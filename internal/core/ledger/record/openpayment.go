@@ -15,14 +15,18 @@ type OpenPayment struct {
 	Phase            Phase
 	ApprovalDeadline int64
 	Request          logformat.SignedCall
-	Seal             logformat.Seal // only R and Masked
+	Seal             logformat.Seal // only Keys, R and Masked
 }
 
 // Append appends the stored form of r, with request instead of r.Request, whose body would need an allocation.
 func (r *OpenPayment) Append(data []byte, request *logformat.Request) []byte {
 	baseTime := max(r.EvaluatedAt, r.DecidedAt)
 	data = codec.AppendUvarints(append(data, byte(r.Phase)), uint64(r.ApprovalDeadline), uint64(baseTime))
-	data = request.AppendSignedCall(r.Payment.Append(data, baseTime))
+	payment := r.Payment
+	if r.Seal.Keys != (logformat.SigningKeys{}) {
+		payment.Fields = payment.Fields.With(TagSigningKeys, r.Seal.Keys.Append(nil))
+	}
+	data = request.AppendSignedCall(payment.Append(data, baseTime))
 	if r.Phase.HasSeal() {
 		data = append(codec.AppendBytes(data, r.Seal.R), r.Seal.Masked[:]...)
 	}
@@ -42,6 +46,8 @@ func (r *OpenPayment) Read(d *codec.Decoder) {
 	if r.Phase.HasSeal() {
 		r.Seal.R = d.ReadBytes()
 		d.ReadFixed(r.Seal.Masked[:])
+		d.DecodeField(r.Fields, TagSigningKeys, func(field *codec.Decoder) { r.Seal.Keys = logformat.ReadSigningKeys(field) })
+		r.Fields = r.Fields.With(TagSigningKeys, nil)
 	}
 	if d.Len() > 0 {
 		r.Fee, r.ValidUntil, r.HasOwnMemo = d.ReadUvarint(), int64(d.ReadUvarint()), d.ReadBool()

@@ -108,6 +108,8 @@ func (g generator) drawOpenPayment(request logformat.SignedCall) *OpenPayment {
 	p := &OpenPayment{Payment: *g.drawPayment(), Phase: Phase(1 + g.IntN(int(PhaseSealed))), ApprovalDeadline: int64(g.drawNumber()), Request: request}
 	if p.Phase == PhaseSealed {
 		p.Seal.R, p.Seal.Masked[0] = g.drawBytes(), 1
+		p.Fields = p.Fields.With(TagSigningKeys, nil)
+		p.Seal.Keys.Seeds.Epoch, p.Seal.Keys.KeyBatch = api.KeyEpoch(g.IntN(2)), logformat.KeyBatchID(g.drawNumber())
 	}
 	if g.drawBool() {
 		p.TransactionTerms = TransactionTerms{g.drawNumber(), int64(g.drawNumber()), g.drawBool()}

@@ -107,6 +107,8 @@ const (
 	// A request with valid_until gets a rejection for invalid or late bytes, and is not sealed from that time on. A payment or
 	// withdrawal whose signing times out, or whose bytes fail a new evaluation, becomes approved.
 	ReplaceableBytes Rule = 4
+	// The commands SealBlock and RecordBlock are known, and a seal names its keys.
+	SigningBlocks Rule = 4
 	// Stored records may have codec.Fields, and the metadata always has them.
 	TaggedFields Rule = 4
 	// A pending change that ends without effect leaves its reason in the state.
