@@ -27,3 +27,22 @@ func TestFairQueueServesOwnersInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockQueueCountsMembersAndSplitsNoBlock(t *testing.T) {
+	var batches [][]int
+	queue := NewBlockQueue(20, func() {}, func(size int) int { return size }, func(batch []int) { batches = append(batches, batch) })
+	for i, size := range []int{3, 4, 2, 12, 1} {
+		if isQueued := queue.Push(1, size); isQueued != (i < 4) {
+			t.Errorf("Push of block %d returned %t", i, isQueued)
+		}
+	}
+	for _, expected := range []int{7, 2, 12} {
+		process, count := queue.Take(8)
+		if process(); count != expected {
+			t.Errorf("Take returned %d members, expected %d", count, expected)
+		}
+	}
+	if expected := [][]int{{3, 4}, {2}, {12}}; !slices.EqualFunc(batches, expected, slices.Equal) || queue.Len() != 0 {
+		t.Errorf("the batches are %v with %d members left, expected %v and none", batches, queue.Len(), expected)
+	}
+}
