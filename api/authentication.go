@@ -22,10 +22,6 @@ const HeaderBodyHash = "Cuvane-Body-Hash"
 // this copy of a request. The signature does not cover it.
 const HeaderDeadline = "Cuvane-Deadline"
 
-// HeaderAge optionally holds the milliseconds since the caller first submitted the request. Of the calls that share a
-// business's capacity, the oldest start first. The signature does not cover it.
-const HeaderAge = "Cuvane-Age"
-
 // HeaderLeader is set on a forwarded response to the URL of the node that answered it.
 const HeaderLeader = "Cuvane-Leader"
 

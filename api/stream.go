@@ -1,11 +1,8 @@
 package api
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 )
 
@@ -21,7 +18,7 @@ const StreamContentType = "application/vnd.cuvane.stream"
 const (
 	// MaxStreamFrameSize bounds a frame without its size. A larger request is skipped, and gets ProblemTooLarge.
 	MaxStreamFrameSize = 32 << 10
-	// MaxStreamItems bounds a connection's items whose answers the node has not written. At the limit it stops reading.
+	// MaxStreamItems bounds a connection's items whose answers the client has not read. Beyond it, the node may reset a stream.
 	MaxStreamItems = 16384
 	// StreamKeepAliveInterval is the longest time between two frames from a node that owes an answer.
 	StreamKeepAliveInterval = 50 * time.Millisecond
@@ -30,6 +27,7 @@ const (
 // These values of StreamAnswer.Status mark a frame that answers no item.
 const (
 	// StreamKeepAlive is a response's first frame, and follows whenever StreamKeepAliveInterval requires a frame.
+	// Its ID is 1 if the node has recently completed any client's payment, and otherwise 0.
 	StreamKeepAlive = 0
 	// StreamClosing asks the client to end its request body. The node answers the items that it has read, and ends the response.
 	StreamClosing = 1
@@ -38,7 +36,7 @@ const (
 const (
 	streamSizeLength        = 4
 	streamIDLength          = 8
-	streamRequestHeaderSize = streamIDLength + 1 + 8 + 8 + 4 + 32 + 64
+	streamRequestHeaderSize = streamIDLength + 1 + 8 + 8 + 32 + 64
 	streamAnswerHeaderSize  = streamIDLength + 2 + 4
 	flagRequiresReceipt     = 1
 )
@@ -51,10 +49,8 @@ type StreamRequest struct {
 	RequiresReceipt bool
 	// Timestamp is HeaderTimestamp. Deadline is HeaderDeadline, or zero.
 	Timestamp, Deadline int64
-	// AgeMilliseconds is HeaderAge.
-	AgeMilliseconds uint32
-	Key             Key
-	Signature       [64]byte
+	Key                 Key
+	Signature           [64]byte
 	// Target is the signed path and query. Its length precedes it in 2 bytes.
 	Target []byte
 	// Body is the rest of the frame.
@@ -70,7 +66,6 @@ func (r *StreamRequest) AppendFrame(buffer []byte) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Timestamp))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Deadline))
-	buffer = binary.BigEndian.AppendUint32(buffer, r.AgeMilliseconds)
 	buffer = append(append(buffer, r.Key[:]...), r.Signature[:]...)
 	return append(appendStreamField(buffer, r.Target), r.Body...)
 }
@@ -90,7 +85,7 @@ func (r *StreamRequest) Decode(frame []byte) error {
 	}
 	r.RequiresReceipt = flags == flagRequiresReceipt
 	r.Timestamp, r.Deadline = int64(binary.BigEndian.Uint64(frame[9:])), int64(binary.BigEndian.Uint64(frame[17:]))
-	r.AgeMilliseconds, r.Key, r.Signature = binary.BigEndian.Uint32(frame[25:]), Key(frame[29:]), [64]byte(frame[61:])
+	r.Key, r.Signature = Key(frame[25:]), [64]byte(frame[57:])
 	var err error
 	r.Target, r.Body, err = cutStreamField("target", frame[streamRequestHeaderSize:])
 	return err
@@ -142,64 +137,4 @@ func cutStreamField(name string, data []byte) (field, remainder []byte, err erro
 		}
 	}
 	return nil, nil, fmt.Errorf("the frame ends inside its %s", name)
-}
-
-// ErrStreamFrameTooLarge means that a frame exceeds MaxStreamFrameSize. The stream is still usable.
-var ErrStreamFrameTooLarge = fmt.Errorf("the frame exceeds the maximum of %d bytes", MaxStreamFrameSize)
-
-// StreamReader splits either body of PaymentStreamPath into frames, in constant memory.
-type StreamReader struct {
-	reader *bufio.Reader
-	// skipSize is the size of the frame that ReadFrame returned last, which is still in reader.
-	skipSize int
-}
-
-// NewStreamReader returns a reader of the frames in body.
-func NewStreamReader(body io.Reader) *StreamReader {
-	return &StreamReader{reader: bufio.NewReaderSize(body, 2*MaxStreamFrameSize)}
-}
-
-// ReadFrame returns the next frame without its size, which is valid until the next call. With ErrStreamFrameTooLarge it
-// returns only the frame's item ID. Any other error ends the stream, and is io.EOF if the body ends between two frames.
-func (r *StreamReader) ReadFrame() ([]byte, error) {
-	if _, err := r.reader.Discard(r.skipSize); err != nil {
-		return nil, convertEOF(err)
-	}
-	r.skipSize = 0
-	if _, err := r.reader.Peek(1); err != nil {
-		return nil, err
-	}
-	prefix, err := r.reader.Peek(streamSizeLength)
-	if err != nil {
-		return nil, convertEOF(err)
-	}
-	size := int(binary.BigEndian.Uint32(prefix))
-	if size < streamIDLength {
-		return nil, fmt.Errorf("a frame has %d bytes, and its item ID needs %d", size, streamIDLength)
-	}
-	r.skipSize = streamSizeLength + size
-	var sizeError error
-	if size > MaxStreamFrameSize {
-		size, sizeError = streamIDLength, ErrStreamFrameTooLarge
-	}
-	frame, err := r.reader.Peek(streamSizeLength + size)
-	if err != nil {
-		return nil, convertEOF(err)
-	}
-	return frame[streamSizeLength:], sizeError
-}
-
-// HasFrame reports whether the next frame has arrived completely, so that ReadFrame will not block.
-func (r *StreamReader) HasFrame() bool {
-	buffered, _ := r.reader.Peek(r.reader.Buffered())
-	available := len(buffered) - r.skipSize - streamSizeLength
-	return available >= 0 && available >= int(binary.BigEndian.Uint32(buffered[r.skipSize:]))
-}
-
-// convertEOF converts the end of a body inside a frame to io.ErrUnexpectedEOF.
-func convertEOF(err error) error {
-	if errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
-	}
-	return err
 }

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	sampleStreamRequest = api.StreamRequest{ID: 7, RequiresReceipt: true, Timestamp: 1 << 40, Deadline: 1<<40 + 5, AgeMilliseconds: 300,
+	sampleStreamRequest = api.StreamRequest{ID: 7, RequiresReceipt: true, Timestamp: 1 << 40, Deadline: 1<<40 + 5,
 		Key: api.Key{1, 31: 2}, Signature: [64]byte{3, 63: 4}, Target: []byte("/v1/businesses/a/wallets/b/payments/c"), Body: []byte("{}")}
 	sampleStreamAnswer = api.StreamAnswer{ID: 7, Status: 429, RetryAfterSeconds: 86400, Leader: []byte("https://a"), Receipt: []byte("r"), Body: []byte("{}")}
 )

@@ -18,11 +18,11 @@ func TestCoordinatorBoundsWaitingCalls(t *testing.T) {
 	var overloadedCount, failedReadCount int
 	request := &logformat.Request{Kind: logformat.FreezeWallet}
 	for range maxWaitingSubmissions + 1 {
-		c.Submit(&SubmittedRequest{Request: request, Done: func(outcome ledger.Outcome, _ error) {
+		c.Submit(&SubmittedRequest{Request: request, Receiver: ReceiverFunc(func(outcome ledger.Outcome, _ error) {
 			if outcome.Problem.Code == api.ProblemOverloaded {
 				overloadedCount++
 			}
-		}})
+		})})
 		c.Read(func(error) { failedReadCount++ })
 	}
 	if overloadedCount != 1 || failedReadCount != 1 {

@@ -23,12 +23,23 @@ const (
 	maxWaitingSubmissions = 1 << 17
 )
 
+// Receiver waits for the result of a client's command.
+type Receiver interface {
+	// HandleResult is called exactly once, from any goroutine, and must not block.
+	HandleResult(ledger.Outcome, error)
+}
+
+// ReceiverFunc is a function as a Receiver.
+type ReceiverFunc func(ledger.Outcome, error)
+
+// HandleResult calls f.
+func (f ReceiverFunc) HandleResult(outcome ledger.Outcome, err error) { f(outcome, err) }
+
 // SubmittedRequest is a client's command on its way through a coordinator.
 type SubmittedRequest struct {
 	// Request has had its signature verified.
-	Request *logformat.Request
-	// Done is called exactly once, from any goroutine, and must not block.
-	Done func(ledger.Outcome, error)
+	Request  *logformat.Request
+	Receiver Receiver
 	// StageStartedAt is the monotonic time at which the request arrived, and later that of its current Stage.
 	StageStartedAt time.Duration
 
@@ -54,7 +65,7 @@ type SubmittedRequest struct {
 
 func (s *SubmittedRequest) finish(outcome ledger.Outcome, err error) {
 	if s.isFinished.CompareAndSwap(false, true) {
-		s.Done(outcome, err)
+		s.Receiver.HandleResult(outcome, err)
 	}
 }
 

@@ -148,9 +148,10 @@ func (s *Shard) deliverDisconnect(link peers.Link) {
 	s.unlockAndSchedule()
 }
 
-func (s *Shard) submit(submission *coordinator.SubmittedRequest) {
+// submitBlock passes this shard's part of a block to one Run. It does not retain the slice.
+func (s *Shard) submitBlock(submissions []*coordinator.SubmittedRequest) {
 	s.mutex.Lock()
-	s.inbox.submissions = append(s.inbox.submissions, submission)
+	s.inbox.submissions = append(s.inbox.submissions, submissions...)
 	s.unlockAndSchedule()
 }
 
@@ -290,6 +291,6 @@ func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err erro
 
 func rejectSubmissions(submissions []*coordinator.SubmittedRequest) {
 	for _, submission := range submissions {
-		submission.Done(ledger.Outcome{}, coordinator.ErrNotLeader)
+		submission.Receiver.HandleResult(ledger.Outcome{}, coordinator.ErrNotLeader)
 	}
 }

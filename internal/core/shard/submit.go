@@ -22,7 +22,7 @@ type unverifiedRequest struct {
 // Submit runs a client's command on this node's coordinator of shard. It calls done exactly once,
 // from any goroutine, with an outcome, ErrBadSignature or coordinator.ErrNotLeader.
 func (s *Set) Submit(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	arrival := &coordinator.SubmittedRequest{Request: request, Done: done, StageStartedAt: s.config.Clock.GetMonotonicTime()}
+	arrival := &coordinator.SubmittedRequest{Request: request, Receiver: coordinator.ReceiverFunc(done), StageStartedAt: s.config.Clock.GetMonotonicTime()}
 	if !s.submissions.Push(unverifiedRequest{s.shards[shard], arrival}) {
 		done(ledger.Outcome{Problem: api.NewProblem(api.ProblemOverloaded, "%d requests are waiting for verification", maxQueuedSubmissions)}, nil)
 	}
@@ -30,7 +30,7 @@ func (s *Set) Submit(shard cluster.Shard, request *logformat.Request, done func(
 
 // SubmitVerified is Submit for a request whose signature this node has verified for its signing text.
 func (s *Set) SubmitVerified(shard cluster.Shard, request *logformat.Request, done func(ledger.Outcome, error)) {
-	s.shards[shard].submit(&coordinator.SubmittedRequest{Request: request, Done: done, StageStartedAt: s.config.Clock.GetMonotonicTime()})
+	s.shards[shard].submitBlock([]*coordinator.SubmittedRequest{{Request: request, Receiver: coordinator.ReceiverFunc(done), StageStartedAt: s.config.Clock.GetMonotonicTime()}})
 }
 
 func (s *Set) verifySubmissions(submissions []unverifiedRequest) {
@@ -41,9 +41,9 @@ func (s *Set) verifySubmissions(submissions []unverifiedRequest) {
 	for i, isValid := range logformat.VerifyRequests(s.clusterID, requests) {
 		//guard:require I1 sim.TestLeaderAppendsNoForgedRequest
 		if submission := submissions[i]; isValid {
-			submission.shard.submit(submission.SubmittedRequest)
+			submission.shard.submitBlock([]*coordinator.SubmittedRequest{submission.SubmittedRequest})
 		} else {
-			submission.Done(ledger.Outcome{}, ErrBadSignature)
+			submission.Receiver.HandleResult(ledger.Outcome{}, ErrBadSignature)
 		}
 	}
 }
