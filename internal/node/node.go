@@ -22,8 +22,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/chain/solana"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/shard"
-	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/connlimit"
@@ -193,9 +193,9 @@ func (n *Node) buildCore(options Options) error {
 	n.scheduler = newScheduler(n.flushOutput, n.fail)
 	n.set = shard.NewSet(shard.Config{
 		Self: n.id, Manifest: n.manifest, Rules: n.denyRules, Bans: n.bans, Tuning: tuning, AppliedRecoveryTimes: recoveryTimes,
-		Secrets: signer.Secrets{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds},
-		Chains:  NewChains(n.manifest),
-		Clock:   n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
+		KeyFiles: secrets.NewStore(n.keys.Operator, secrets.KeyFile{Identity: n.keys.Identity, DecryptionKey: n.keys.DecryptionKey, Seeds: seeds}),
+		Chains:   NewChains(n.manifest),
+		Clock:    n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
 		Driver: n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})
 	n.scheduler.setQueues(n.set.Queues)

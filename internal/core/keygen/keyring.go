@@ -1,10 +1,13 @@
 package keygen
 
 import (
+	"fmt"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -21,15 +24,14 @@ type sharingID struct {
 // Keyring decrypts this operator's key shares from the ledger's key batches and caches them. Shares
 // are never stored in any other form. It is safe for concurrent use.
 type Keyring struct {
-	operator      cluster.Operator
-	decryptionKey [32]byte
-	cache         *lru.Cache[sharingID, []group.Scalar]
+	files *secrets.Store
+	cache *lru.Cache[sharingID, []group.Scalar]
 }
 
 // NewKeyring returns an empty Keyring.
-func NewKeyring(operator cluster.Operator, decryptionKey [32]byte) *Keyring {
+func NewKeyring(files *secrets.Store) *Keyring {
 	cache, _ := lru.New[sharingID, []group.Scalar](maxCachedBatches) // fails only for a size below 1
-	return &Keyring{operator: operator, decryptionKey: decryptionKey, cache: cache}
+	return &Keyring{files: files, cache: cache}
 }
 
 // GetCachedShares returns the shares of batch, or nil. batch need not hold its dealings.
@@ -49,15 +51,29 @@ func (k *Keyring) LoadShares(batch *keybatch.State) ([]group.Scalar, error) {
 
 // decryptShares is LoadShares without the cache lookup, so it shows what a restart would find.
 func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
-	shares, err := dkg.OpenShares(batch.Batch, batch.Dealings, k.operator, k.decryptionKey)
-	if repair := batch.GetRepair(k.operator); err != nil && repair != nil && repair.IsComplete() {
-		shares, err = dkg.OpenRepair(describeRepair(batch, k.operator), k.decryptionKey, repair.Contributions)
+	file, err := k.findKeyFile(&batch.Batch)
+	if err != nil {
+		return nil, err
+	}
+	operator := k.files.GetOperator()
+	shares, err := dkg.OpenShares(batch.Batch, batch.Dealings, operator, file.DecryptionKey)
+	if repair := batch.GetRepair(operator); err != nil && repair != nil && repair.IsComplete() {
+		shares, err = dkg.OpenRepair(describeRepair(batch, operator), file.DecryptionKey, repair.Contributions)
 	}
 	if err != nil {
 		return nil, err
 	}
 	k.cache.Add(sharingID{batch.Root, batch.DealingAttempt}, shares)
 	return shares, nil
+}
+
+// findKeyFile returns the file to which batch's dealings are encrypted.
+func (k *Keyring) findKeyFile(batch *dkg.Batch) (*secrets.KeyFile, error) {
+	key := batch.Recipients[k.files.GetOperator()-1]
+	if file := k.files.FindByEncryptionKey(key); file != nil {
+		return file, nil
+	}
+	return nil, fmt.Errorf("the key file with the encryption key %x is not loaded", key)
 }
 
 // describeRepair returns the parameters of target's latest repair, which must exist.

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
@@ -28,6 +29,11 @@ func must[T any](value T, err error) T {
 }
 
 func getSecret(operator cluster.Operator) []byte { return []byte{1: byte(operator), 31: 0} }
+
+func newTestKeyring(operator cluster.Operator) *Keyring {
+	secret := getSecret(operator)
+	return NewKeyring(secrets.NewStore(operator, secrets.KeyFile{Identity: ed25519.NewKeyFromSeed(secret), DecryptionKey: [32]byte(secret)}))
+}
 
 // fixture is the ledger and the network of five participants. It holds one key batch.
 type fixture struct {
@@ -104,7 +110,7 @@ func (f *fixture) runUpgradedOperators(duration time.Duration) {
 	background := work.NewTaskQueue(cluster.OperatorCount, func() {})
 	for operator := range cluster.AllOperators.All() {
 		f.participants = append(f.participants, must(NewParticipant(Config{
-			Self: operator, Identity: ed25519.NewKeyFromSeed(getSecret(operator)), Keyring: NewKeyring(operator, [32]byte(getSecret(operator))),
+			Self: operator, Identity: ed25519.NewKeyFromSeed(getSecret(operator)), Keyring: newTestKeyring(operator),
 			Manifest: f.environment.Manifest, Ledger: f, Network: f, GetResponsiveOperators: func() cluster.OperatorSet { return cluster.AllOperators },
 			Alarms: alarm.NewList(slog.New(slog.DiscardHandler)), Background: background, Post: func(call func()) { call() }, PrepareSigning: func(group.ID) {},
 		})))
@@ -127,7 +133,7 @@ func TestShareThatEntryVersion1LostIsRepairedAfterAnUpgrade(t *testing.T) {
 		for helper := range wrongContributors.All() {
 			f.applyMessage(helper, logformat.KeyRepair, 5, 0)
 		}
-		keyring := NewKeyring(5, [32]byte(getSecret(5)))
+		keyring := newTestKeyring(5)
 		if _, err := keyring.LoadShares(must(f.GetKeyBatch(1))); err == nil || !f.batch.Confirmed.Contains(5) {
 			t.Fatalf("%s: expected operator 5 to be confirmed without shares", name)
 		}
@@ -143,7 +149,7 @@ func TestNewBatchDoesNotWaitForOldConfirmations(t *testing.T) {
 	f := newFixture()
 	f.batch.Confirmed = cluster.AllOperators.Without(4)
 	participant := must(NewParticipant(Config{
-		Self: 4, Ledger: f, Keyring: NewKeyring(4, [32]byte(getSecret(4))),
+		Self: 4, Ledger: f, Keyring: newTestKeyring(4),
 		Background: work.NewTaskQueue(newID, func() {}), GetResponsiveOperators: func() cluster.OperatorSet { return 0 },
 	}))
 	for old := *f.batch; old.ID < newID; old.ID++ {

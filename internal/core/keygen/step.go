@@ -95,7 +95,7 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []l
 	default:
 		for target := range cluster.AllOperators.All() {
 			if next.repairAttempts[target-1] != 0 {
-				contribution, err := dkg.ContributeRepair(describeRepair(batch, target), c.Self, c.Keyring.decryptionKey, shares)
+				contribution, err := dkg.ContributeRepair(describeRepair(batch, target), c.Self, c.Keyring.files.FindKeyFile(c.Manifest).DecryptionKey, shares)
 				add(logformat.KeyRepair, append([]byte{byte(target)}, contribution...), err)
 			}
 		}
@@ -105,7 +105,7 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []l
 
 // encodeComplaint returns the data of a logformat.KeyComplaint about a dealing that has passed dkg.VerifyDealing.
 func (c *Config) encodeComplaint(batch dkg.Batch, dealing dkg.Dealing) ([]byte, error) {
-	proof, err := dkg.Complain(batch, dealing, c.Self, c.Keyring.decryptionKey)
+	proof, err := dkg.Complain(batch, dealing, c.Self, c.Keyring.files.FindKeyFile(c.Manifest).DecryptionKey)
 	return append([]byte{byte(dealing.Dealer)}, proof...), err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/signer"
 )
 
@@ -71,7 +72,7 @@ type Tuning struct {
 type Config struct {
 	Self     cluster.NodeID
 	Manifest *cluster.Manifest
-	Secrets  signer.Secrets
+	KeyFiles *secrets.Store
 	Rules    signer.Rules
 	Chains   map[api.Chain]chain.Chain
 	Bans     *peers.Bans
@@ -87,3 +88,5 @@ type Config struct {
 	Random io.Reader
 	Logger *slog.Logger
 }
+
+func (c *Config) getKeyFile() *secrets.KeyFile { return c.KeyFiles.FindKeyFile(c.Manifest) }

@@ -25,7 +25,7 @@ func (m *member) openReleaser() (err error) {
 	config, status := &m.set.config, m.replica.GetStatus()
 	m.releaser, err = fork.NewReleaser(fork.Config{
 		Scope: replica.Scope{Cluster: m.set.clusterID, Shard: m.shard.id, Manifest: config.Manifest},
-		Self:  config.Self.Operator(), Identity: config.Secrets.Identity, Log: m.ledger, Host: host{m}, Store: m.replica,
+		Self:  config.Self.Operator(), Identity: config.getKeyFile().Identity, Log: m.ledger, Host: host{m}, Store: m.replica,
 		Network: m.set.network, Alarms: m.set.Alarms, QueryOrigin: m.random.Uint32(),
 	}, &status)
 	return err
@@ -122,7 +122,7 @@ func (m *member) handleOpenRequest(from cluster.NodeID, request *peerproto.OpenR
 func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment, needsSignature bool) {
 	if share := m.shardSigner.DeriveMaskShare(payment); share != nil {
 		if needsSignature {
-			share.Signature = new(logformat.SignMaskShare(m.set.config.Secrets.Identity, payment.Seal, share.Share))
+			share.Signature = new(logformat.SignMaskShare(m.set.config.getKeyFile().Identity, payment.Seal, share.Share))
 		}
 		m.releaseWhenCleared(to.Operator(), payment.SealIndex, func() { m.sendMaskShare(to, share) })
 	}

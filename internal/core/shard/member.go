@@ -126,11 +126,11 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 			shard.post(func() { m.recordError(err) })
 		}
 	}
-	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment(), config.Secrets.Identity)
+	m.checkpoints = checkpoint.NewSource(shard.getCheckpointEnvironment(), config.getKeyFile().Identity)
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
 	m.keygen, err = keygen.NewParticipant(keygen.Config{
-		Self: config.Self.Operator(), ClusterID: set.clusterID, Shard: shard.id, Identity: config.Secrets.Identity,
+		Self: config.Self.Operator(), ClusterID: set.clusterID, Shard: shard.id, Identity: config.getKeyFile().Identity,
 		Keyring: set.signer.Keyring, Ledger: m.ledger, Network: set.network, Random: config.Random, Alarms: set.Alarms,
 		Background: set.background, Post: shard.post, PrepareSigning: set.signer.PrepareSigning,
 		Manifest: config.Manifest, ListPeerNodes: host{m}.ListPeerNodes, ForwardedChecks: set.forwardedChecks,
@@ -142,7 +142,7 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 func (s *Shard) newReplica(now time.Duration, log disk.Log, appliedIndex uint64, replicaHost replica.Host) (*replica.Replica, error) {
 	config := &s.set.config
 	opened, err := replica.New(replica.Config{
-		Cluster: s.set.clusterID, Shard: s.id, Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
+		Cluster: s.set.clusterID, Shard: s.id, Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity,
 		Log: log, Trust: s.getTrust(), Applied: appliedIndex, Random: config.Random, Logger: config.Logger.With("shard", s.id), Host: replicaHost,
 	}, now)
 	if err != nil {

@@ -102,17 +102,17 @@ func NewSet(config Config) *Set {
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
 	s.signer = signer.New(signer.Config{
-		Self: config.Self, ClusterID: s.clusterID, Manifest: config.Manifest, Secrets: config.Secrets, Rules: config.Rules, Clock: config.Clock,
+		Self: config.Self, ClusterID: s.clusterID, Manifest: config.Manifest, Secrets: *config.getKeyFile(), KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
 		NoncePoolSize: config.Tuning.NoncePoolSize, MaxStockBytes: config.Tuning.MaxStockBytes, Background: s.background, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
-		Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity,
+		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity,
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
 		FindAwaitedSigners: s.signer.FindAwaitedSigners,
 	})
 	s.receipts = receipt.NewService(receipt.ServiceConfig{
-		Self: config.Self, Manifest: config.Manifest, Identity: config.Secrets.Identity, Network: s.network, Notify: notify,
+		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity, Network: s.network, Notify: notify,
 	})
 	s.submissions = work.NewQueue(maxQueuedSubmissions, notify, s.verifySubmissions)
 	s.throttle.background, s.forwardedChecks = s.background, keygen.NewCheckQueues(s.background)

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
@@ -25,7 +26,7 @@ func (l *commitmentLog) Send(_ cluster.NodeID, _ cluster.Shard, message peerprot
 func newTestNonceStore(seed byte) (*nonceStore, *commitmentLog) {
 	log := new(commitmentLog)
 	return newNonceStore(&Config{
-		Secrets: Secrets{Identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
+		Secrets: secrets.KeyFile{Identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
 		Network: log, Random: rand.NewChaCha8([32]byte{seed}), NoncePoolSize: 4,
 	}), log
 }

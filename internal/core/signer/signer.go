@@ -5,7 +5,6 @@
 package signer
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -19,9 +18,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/group"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
 // These bounds apply to each operator.
@@ -29,16 +28,6 @@ const (
 	maxQueuedRounds        = 1 << 16
 	maxQueuedNonceRequests = 1 << 12
 )
-
-// Secrets are the contents of an operator's key file.
-type Secrets struct {
-	Identity      ed25519.PrivateKey
-	DecryptionKey [32]byte
-	Seeds         *mask.Seeds
-}
-
-// Format implements fmt.Formatter and redacts the secrets for every verb.
-func (Secrets) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[redacted]") }
 
 // Rules are an operator's local deny rules.
 type Rules interface {
@@ -51,7 +40,8 @@ type Config struct {
 	Self      cluster.NodeID
 	ClusterID cluster.ID
 	Manifest  *cluster.Manifest
-	Secrets   Secrets
+	Secrets   secrets.KeyFile
+	KeyFiles  *secrets.Store
 	Rules     Rules
 	Clock     peers.Clock
 	Network   peers.Network
@@ -117,7 +107,7 @@ type Signer struct {
 
 // New returns a Signer that has no nonces yet.
 func New(config Config) *Signer {
-	signer := &Signer{config: config, Keyring: keygen.NewKeyring(config.Self.Operator(), config.Secrets.DecryptionKey)}
+	signer := &Signer{config: config, Keyring: keygen.NewKeyring(config.KeyFiles)}
 	signer.nonces = newNonceStore(&signer.config)
 	signer.ecdsa = newECDSAProtocol(signer)
 	signer.ECDSASteps, signer.ECDSASupply = ecdsaSteps{signer.ecdsa}, signer.ecdsa.jobs

@@ -8,7 +8,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/core/signer"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
@@ -17,7 +17,7 @@ import (
 type credentials struct {
 	manifest                         *cluster.Manifest
 	clusterID                        cluster.ID
-	secrets                          [cluster.OperatorCount]signer.Secrets
+	secrets                          [cluster.OperatorCount]secrets.KeyFile
 	platform, admin, approver, agent actor
 }
 
@@ -53,7 +53,7 @@ func newCredentials(source *rand.ChaCha8, shardCount int) *credentials {
 			held[holders] = seeds[holders]
 		}
 		c.manifest.Operators[operator-1] = keys.DerivePublicKeys(fmt.Sprint("Operator ", operator))
-		c.secrets[operator-1] = signer.Secrets{Identity: keys.Identity, DecryptionKey: keys.DecryptionKey, Seeds: must(mask.NewSeeds(operator, held))}
+		c.secrets[operator-1] = secrets.KeyFile{Identity: keys.Identity, DecryptionKey: keys.DecryptionKey, Seeds: must(mask.NewSeeds(operator, held))}
 	}
 	c.clusterID = c.manifest.ComputeClusterID()
 	return c

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
@@ -89,7 +90,7 @@ func (n *node) start() {
 	w, p := n.world, n.startProcess()
 	p.chains = w.newChains()
 	p.set = shard.NewSet(shard.Config{
-		Self: n.id, Manifest: w.credentials.manifest, Secrets: w.credentials.secrets[n.id.Operator()-1], Rules: n,
+		Self: n.id, Manifest: w.credentials.manifest, KeyFiles: secrets.NewStore(n.id.Operator(), w.credentials.secrets[n.id.Operator()-1]), Rules: n,
 		Chains: p.chains, Bans: peers.NewBans(n.bans, func(bans cluster.OperatorSet) { n.bans = bans }), Tuning: w.tuning,
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
 		AppliedRecoveryTimes: n.appliedRecoveryTimes,
