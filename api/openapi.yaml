@@ -1035,7 +1035,7 @@ components:
       type: object
       additionalProperties: false
       required: [wallet, request_id, payee, amount]
-      description: A withdrawal has an `amount` of zero and no `fee`.
+      description: The wallet must exist. A withdrawal has an `amount` of zero and no `fee`.
       properties:
         wallet: {$ref: "#/components/schemas/ID"}
         request_id: {$ref: "#/components/schemas/ID"}
@@ -1043,6 +1043,10 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         fee: {type: integer, minimum: 0, description: In lamports or wei.}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
+        payload_hash:
+          $ref: "#/components/schemas/Hash"
+          description: The SHA-256 of the signed message on Solana, or of the signed 32-byte digest on Base. No other request ID can have those bytes.
+        dropped: {type: boolean, description: "The line is from an operator's file, and `transaction_id` is its `seal_id`, if it has one."}
     TransactionID:
       type: string
       description: The chain's ID of a transaction, or the wallet's signature of it. It is base58 on Solana, and `0x` and hex on Base.

@@ -49,6 +49,11 @@ type LostPayment struct {
 	Fee    uint64 `json:"fee,omitzero"`
 	// TransactionID distinguishes the transactions of one request ID. Each counts once.
 	TransactionID TransactionID `json:"transaction_id,omitempty"`
+	// PayloadHash is the SHA-256 of what the wallet's key signed: the message on Solana, and the 32-byte digest on Base.
+	// No other request ID can have those bytes. Without it, that holds only if their memo or nonce derives from RequestID.
+	PayloadHash Hash `json:"payload_hash,omitzero"`
+	// IsDropped marks a line of an operator's dropped-payments file. Its TransactionID is the seal's ID, or empty.
+	IsDropped bool `json:"dropped,omitzero"`
 }
 
 // Validate returns an error that names the first invalid field.
@@ -59,8 +64,15 @@ func (p *LostPayment) Validate() error {
 // CompareLostPayments orders payments by all their fields.
 func CompareLostPayments(a, b LostPayment) int {
 	return cmp.Or(strings.Compare(a.Wallet, b.Wallet), strings.Compare(a.RequestID, b.RequestID), bytes.Compare(a.TransactionID, b.TransactionID),
-		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), // Of two lines for one transaction, the first counts.
+		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), bytes.Compare(a.PayloadHash[:], b.PayloadHash[:]), cmp.Compare(a.getSourceRank(), b.getSourceRank()),
 		cmp.Compare(a.Payee.Chain, b.Payee.Chain), bytes.Compare(a.Payee.Bytes[:], b.Payee.Bytes[:]))
+}
+
+func (p *LostPayment) getSourceRank() int {
+	if p.IsDropped {
+		return 1
+	}
+	return 0
 }
 
 // HasUnknownOutcome reports whether a log that a recovery has lost may have signed the request ID, with any

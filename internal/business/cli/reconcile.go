@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 )
 
-type reconcileOptions struct{ isConfirmed, countsOnlyListed, allowsMissingWallets bool }
+type reconcileOptions struct{ isConfirmed, countsOnlyListed bool }
 
 func newReconcileCommand() *cobra.Command {
 	var options reconcileOptions
@@ -24,17 +24,16 @@ which may be empty. Further lists can follow while the business is frozen.
 
 A FILE is an operator's dropped-payments file, or has one JSON object for each transaction:
 
-  {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID"}
+  {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID", "transaction": "BASE64"}
 
-fee, in lamports or wei, and transaction_id are optional. The amount of a withdrawal is "0".`,
+fee, in lamports or wei, transaction_id and transaction are optional. transaction holds the bytes that the
+agent sent, which no other request ID can then have. The amount of a withdrawal is "0".`,
 		Example: "  cuvane business reconcile lost.jsonl dropped-payments-3-1200.jsonl",
 		Args:    cobra.ArbitraryArgs,
 	}
 	addYesFlag(command, &options.isConfirmed)
 	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
 		"do not count the unlisted payments that were open at the recovery, or that operators reported")
-	command.Flags().BoolVar(&options.allowsMissingWallets, "allow-missing-wallets", false,
-		"accept lines of wallets that do not exist; they count only against the business's cap")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
@@ -54,10 +53,8 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 	if budget.Unreconciled == nil && len(payments) == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
 	}
-	if !options.allowsMissingWallets {
-		if err := s.checkWalletsExist(payments); err != nil {
-			return err
-		}
+	if err := s.checkWalletsExist(payments); err != nil {
+		return err
 	}
 	list := api.Reconciliation{PolicyVersion: current.Version, Payments: payments, CountsOnlyListed: options.countsOnlyListed}
 	s.printContext(review.FormatReconciliation(&list) + "\n")
@@ -78,7 +75,7 @@ func (s *session) reconcileBusiness(paths []string, options reconcileOptions) er
 		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
 }
 
-// checkWalletsExist rejects a mistyped wallet ID, which would leave the real wallet's request ID free for a second signature.
+// checkWalletsExist fails before any part of a list takes effect. The nodes check only one part at a time.
 func (s *session) checkWalletsExist(payments []api.LostPayment) error {
 	exists := make(map[string]bool)
 	for wallet, err := range s.client.ListWallets(s.business, "").All(s.ctx) {
@@ -90,7 +87,7 @@ func (s *session) checkWalletsExist(payments []api.LostPayment) error {
 	for _, payment := range payments {
 		if !exists[payment.Wallet] {
 			return fmt.Errorf("business %s has no wallet %q, which the line of request ID %q names: "+
-				"correct the ID, create the lost wallet again, or pass --allow-missing-wallets", s.business, payment.Wallet, payment.RequestID)
+				"correct the ID, or create the lost wallet again", s.business, payment.Wallet, payment.RequestID)
 		}
 	}
 	return nil

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,9 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
 // maxLostPaymentsFileSize allows for about a million payments.
@@ -30,6 +35,7 @@ type droppedPaymentLine struct {
 	} `json:"intent"`
 	SealedAt     time.Time `json:"sealed_at"`
 	SealID       api.Hash  `json:"seal_id,omitzero"`
+	PayloadHash  api.Hash  `json:"payload_hash,omitzero"`
 	Fee          uint64    `json:"fee,omitzero"`
 	IsWithdrawal bool      `json:"withdrawal,omitzero"`
 }
@@ -84,18 +90,15 @@ func parseLostPayments(business string, text []byte) (payments []api.LostPayment
 
 // decodeLostPayment returns nil for a droppedPaymentLine of another business.
 func decodeLostPayment(business string, object []byte) (*api.LostPayment, error) {
-	var keys struct {
-		Intent jsontext.Value `json:"intent"`
-	}
-	if json.Unmarshal(object, &keys) != nil || keys.Intent == nil {
-		payment := new(api.LostPayment)
-		return payment, api.Decode(object, payment)
+	var members map[string]jsontext.Value
+	if json.Unmarshal(object, &members) != nil || members["intent"] == nil {
+		return decodeAdminLine(object, members)
 	}
 	var line droppedPaymentLine
 	if err := api.Decode(object, &line); err != nil || line.Business != business {
 		return nil, err
 	}
-	payment := &api.LostPayment{Wallet: line.Wallet, RequestID: line.RequestID, Payee: line.Intent.Payee}
+	payment := &api.LostPayment{Wallet: line.Wallet, RequestID: line.RequestID, Payee: line.Intent.Payee, PayloadHash: line.PayloadHash, IsDropped: true}
 	if !line.IsWithdrawal {
 		payment.Amount, payment.Fee = line.Intent.Amount, line.Fee
 	}
@@ -103,4 +106,37 @@ func decodeLostPayment(business string, object []byte) (*api.LostPayment, error)
 		payment.TransactionID = line.SealID[:]
 	}
 	return payment, payment.Validate()
+}
+
+// decodeAdminLine reads an api.LostPayment, which may have a transaction in place of its payload_hash.
+func decodeAdminLine(object []byte, members map[string]jsontext.Value) (*api.LostPayment, error) {
+	payment, encoded := new(api.LostPayment), members["transaction"]
+	if encoded == nil {
+		return payment, api.Decode(object, payment)
+	}
+	if delete(members, "transaction"); members["payload_hash"] != nil {
+		return nil, errors.New("it has transaction and payload_hash: expected only one of them")
+	}
+	object, err := json.Marshal(members, json.Deterministic(true))
+	if err := cmp.Or(err, api.Decode(object, payment)); err != nil {
+		return nil, err
+	}
+	if payment.PayloadHash, err = hashPayload(payment.Payee.Chain, encoded); err != nil {
+		return nil, fmt.Errorf("transaction: expected the unsigned bytes that the agent sent, in base64: %w", err)
+	}
+	return payment, nil
+}
+
+// hashPayload returns the api.LostPayment.PayloadHash of a transaction in JSON.
+func hashPayload(chainID api.Chain, encoded jsontext.Value) (api.Hash, error) {
+	var transaction []byte
+	if err := json.Unmarshal(encoded, &transaction); err != nil {
+		return api.Hash{}, err
+	}
+	if chainID == api.ChainBase { // The transaction states its network, so the settings do not affect its payload.
+		payload, err := evm.New(cluster.NewDefaultBaseSettings()).DerivePayload(transaction)
+		return sha256.Sum256(payload), err
+	}
+	_, err := solana.DecodeTerms(transaction)
+	return sha256.Sum256(transaction), err
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,6 +12,10 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/chain/evm"
+	"github.com/cuvane/cuvane/internal/core/chain/solana"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 )
 
@@ -53,17 +59,45 @@ func TestInvalidLostPaymentNamesItsLine(t *testing.T) {
 func TestDroppedPaymentsFileGivesThePlansSeals(t *testing.T) {
 	for _, isWithdrawal := range []bool{false, true} {
 		sealed := ledger.SealedPayment{
-			Business: "acme", Wallet: "w", RequestID: "order", SealID: api.Hash{1}, Fee: 5, IsWithdrawal: isWithdrawal,
+			Business: "acme", Wallet: "w", RequestID: "order", SealID: api.Hash{1}, PayloadHash: api.Hash{2}, Fee: 5, IsWithdrawal: isWithdrawal,
 			Intent: api.Intent{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainSolana}, Amount: 7},
 		}
 		line, _ := json.Marshal(sealed)
 		seal := sealed.MakeDroppedSeal()
-		expected := []api.LostPayment{{Wallet: "w", RequestID: "order", Payee: seal.Payee, Amount: seal.Amount, Fee: seal.Fee, TransactionID: seal.ID[:]}}
+		expected := []api.LostPayment{{
+			Wallet: "w", RequestID: "order", Payee: seal.Payee, Amount: seal.Amount, Fee: seal.Fee, TransactionID: seal.ID[:], PayloadHash: api.Hash{2}, IsDropped: true,
+		}}
 		if payments, _, err := parseLostPayments("acme", line); err != nil || !reflect.DeepEqual(payments, expected) {
 			t.Errorf("%s gives %+v and error %v, expected %+v", line, payments, err, expected)
 		}
 		if payments, otherCount, err := parseLostPayments("other", line); err != nil || len(payments) != 0 || otherCount != 1 {
 			t.Errorf("another business gets %+v, %d other lines and error %v, expected only 1 other line", payments, otherCount, err)
+		}
+	}
+}
+
+func TestTransactionOfALineGivesItsPayloadHash(t *testing.T) {
+	base := evm.New(cluster.NewDefaultBaseSettings())
+	for _, chainID := range []api.Chain{api.ChainSolana, api.ChainBase} {
+		transfer := chain.Transfer{Wallet: api.Address{Chain: chainID, Bytes: [32]byte{1}}, Payee: api.Address{Chain: chainID, Bytes: [32]byte{2}}, Amount: 1}
+		transaction, err := solana.BuildTransfer(transfer, solana.BuildOptions{})
+		payload := transaction
+		if chainID == api.ChainBase {
+			transaction, _ = base.BuildAuthorization(transfer, evm.AuthorizationOptions{ValidBefore: 1})
+			payload, err = base.DerivePayload(transaction)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		parseLine := func(data []byte) ([]api.LostPayment, int, error) {
+			return parseLostPayments("acme", fmt.Appendf(nil, `{"wallet": "w", "request_id": "order", "payee": "%s", "amount": "1", "transaction": %q}`,
+				transfer.Payee, base64.StdEncoding.EncodeToString(data)))
+		}
+		if payments, _, err := parseLine(transaction); err != nil || payments[0].PayloadHash != sha256.Sum256(payload) {
+			t.Errorf("%s: the payments are %+v with error %v, expected the hash of payload %x", chainID, payments, err, payload)
+		}
+		if _, _, err := parseLine(transaction[1:]); !strings.Contains(fmt.Sprint(err), "expected the unsigned bytes") {
+			t.Errorf("%s: the error is %v, expected one about the transaction", chainID, err)
 		}
 	}
 }

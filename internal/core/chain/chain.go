@@ -54,6 +54,8 @@ type Accepted struct {
 	// Memo is the text of the transaction's last memo, or nil. It is a part of Payload, and equal payloads
 	// have equal memos. The ledger finds duplicate payloads through it, so its definition must never change.
 	Memo []byte
+	// Nonce is that of an EIP-3009 authorization, or nil.
+	Nonce []byte
 }
 
 // Chain decodes the transactions of one blockchain. Every method is a pure function of its
@@ -77,6 +79,8 @@ type Chain interface {
 	VerifySignature(address api.Address, transaction, signature []byte) bool
 	// DeriveTransactionID returns the ID of a signed transaction whose fee the wallet pays. For any other, the result is no ID.
 	DeriveTransactionID(transaction, signature []byte) api.TransactionID
+	// DeriveReference returns the Accepted.Memo or Accepted.Nonce that the SDKs' builders give the transactions of requestID.
+	DeriveReference(requestID string) []byte
 	// Compact appends a lossless short form of any byte string to destination, leaving out what
 	// transfer and requestID determine. The result is a stored format.
 	Compact(destination, transaction []byte, transfer Transfer, requestID string) []byte

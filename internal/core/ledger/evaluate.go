@@ -111,6 +111,10 @@ func (l *Ledger) checkTransfer(c candidate, transfer chain.Transfer, limits chai
 	if duplicate != nil && duplicate.Record.RequestID != c.requestID { // An approved payment may repeat its own bytes.
 		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: duplicate.Record.RequestID}}
 	}
+	//guard:reject I3 TestListedBytesAreNotSignedUnderAnotherRequestID
+	if requestID := l.findLostDuplicate(&c, &accepted); requestID != "" {
+		return verdict{refusal: &policy.Refusal{Code: api.ReasonDuplicateTransaction, Detail: requestID}}
+	}
 	v := verdict{payload: accepted.Payload, payloadKey: key}
 	if l.hasRule(rule.TransactionTerms) {
 		v.TransactionTerms = record.TransactionTerms{Fee: accepted.Fee, ValidUntil: accepted.ValidUntil, HasOwnMemo: key == state.IndexKey{}}

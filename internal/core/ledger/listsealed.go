@@ -19,13 +19,14 @@ type SealedPayment struct {
 	Intent       api.Intent `json:"intent"`
 	SealedAt     time.Time  `json:"sealed_at"`
 	SealID       api.Hash   `json:"seal_id"`
+	PayloadHash  api.Hash   `json:"payload_hash"`
 	Fee          uint64     `json:"fee,omitzero"`
 	IsWithdrawal bool       `json:"withdrawal,omitzero"`
 }
 
 // MakeDroppedSeal returns p as a logformat.Recovery lists it.
 func (p *SealedPayment) MakeDroppedSeal() logformat.DroppedSeal {
-	seal := logformat.DroppedSeal{ID: p.SealID, Business: p.Business, Wallet: p.Wallet, RequestID: p.RequestID, Payee: p.Intent.Payee}
+	seal := logformat.DroppedSeal{ID: p.SealID, Business: p.Business, Wallet: p.Wallet, RequestID: p.RequestID, Payee: p.Intent.Payee, PayloadHash: p.PayloadHash}
 	if !p.IsWithdrawal {
 		seal.Amount, seal.Fee = p.Intent.Amount, p.Fee
 	}
@@ -34,7 +35,9 @@ func (p *SealedPayment) MakeDroppedSeal() logformat.DroppedSeal {
 
 func describeSealedPayment(p *Payment) SealedPayment {
 	r := &p.Record
-	return SealedPayment{p.Business.ID, r.Wallet, r.RequestID, r.Intent, record.ConvertTime(r.DecidedAt), getSealID(p), readFee(p, r.EvaluatedAt), !r.UsesBudget()}
+	return SealedPayment{
+		p.Business.ID, r.Wallet, r.RequestID, r.Intent, record.ConvertTime(r.DecidedAt), getSealID(p), hashPayload(p), readFee(p, r.EvaluatedAt), !r.UsesBudget(),
+	}
 }
 
 // readFee reads the fee, which a final record lacks, from p's transaction as of logTime. It returns zero for an invalid one.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -11,8 +12,16 @@ import (
 
 // A business that only a dropped log had can be created again. Its agents may then repeat the request IDs that the dropped log sealed.
 
-func (l *Ledger) makeLostBusinessKey(businessID string) []byte {
-	return append(l.store.MakeKey(state.PrefixLostBusiness), businessID...)
+func (l *Ledger) makeLostBusinessKey(businessID string, serial uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(l.store.MakeKey(state.PrefixLostBusiness), serial), businessID...)
+}
+
+func (l *Ledger) countLostBusinessKeys(businessID string) (count uint64) {
+	for ; ; count++ {
+		if _, found := l.store.Get(l.makeLostBusinessKey(businessID, count)); !found {
+			return count
+		}
+	}
 }
 
 // saveSealsOfLostBusinesses stores those of seals whose business does not exist.
@@ -24,18 +33,18 @@ func (l *Ledger) saveSealsOfLostBusinesses(seals []logformat.DroppedSeal) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(encodedSeals)) {
-		earlier, _ := l.store.Get(l.makeLostBusinessKey(id))
-		l.store.SetShared(l.makeLostBusinessKey(id), slices.Concat(earlier, encodedSeals[id]))
+		l.store.SetShared(l.makeLostBusinessKey(id, l.countLostBusinessKeys(id)), encodedSeals[id])
 	}
 }
 
-// consumeSealsOfLostBusiness takes a new business. Its first reconciliation charges or waives the seals.
+// consumeSealsOfLostBusiness takes a new business. It signs nothing until a reconciliation has charged or waived the seals.
 func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business) {
-	if l.store.Decode(l.makeLostBusinessKey(b.ID), func(d *codec.Decoder) {
-		for d.Len() > 0 {
-			l.applyDroppedSeal(new(logformat.ReadDroppedSeal(d)))
-		}
-	}) {
-		l.store.Delete(l.makeLostBusinessKey(b.ID))
+	for serial := range l.countLostBusinessKeys(b.ID) {
+		l.store.DecodeRequired(l.makeLostBusinessKey(b.ID, serial), func(d *codec.Decoder) {
+			for d.Len() > 0 {
+				l.applyDroppedSeal(new(logformat.ReadDroppedSeal(d)))
+			}
+		})
+		l.store.Delete(l.makeLostBusinessKey(b.ID, serial))
 	}
 }

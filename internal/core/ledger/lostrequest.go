@@ -86,7 +86,7 @@ func (l *Ledger) consumeRequestID(r *lostRequest, amount api.Amount, fields code
 	// The request key also binds a wallet that is created later with this ID.
 	l.appendEvent(b, record.Event{Payment: &lost, Links: record.EventLinks{InBusiness: b.LastUnsigned}})
 	b.LastUnsigned = b.EventCount
-	//guard:effect I3 TestListedPaymentOfAMissingWalletCountsAndStaysConsumed
+	//guard:effect I3 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
 	l.index.addFinal(r.requestKey, b.EventCount)
 }
 
@@ -155,7 +155,7 @@ func (l *Ledger) chargeLostRequest(r *lostRequest) {
 	switch cost := r.ComputeUncharged(); {
 	case cost == record.Cost{}:
 	case w == nil:
-		//guard:effect I4 TestListedPaymentOfAMissingWalletCountsAndStaysConsumed
+		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
 		b.Signed.Add(api.Amount(cost.Amount), now)
 		l.markBusinessDirty(b)
 	default:

@@ -44,7 +44,7 @@ func (h recoveryHistory) sendRandomList() {
 	h.call(admin1, "POST", "/freeze", nil)
 	list := h.newReconciliation()
 	for range h.IntN(4) {
-		list.Payments = append(list.Payments, h.drawLine())
+		list.Payments = append(list.Payments, h.drawLineWithWallet())
 	}
 	list.HasMore = h.IntN(5) == 0
 	list.CountsOnlyListed = !list.HasMore && h.IntN(4) == 0
@@ -52,13 +52,18 @@ func (h recoveryHistory) sendRandomList() {
 	h.unfreezeBusiness()
 }
 
-func (h recoveryHistory) sendRandomPayment() {
+func (h recoveryHistory) drawLineWithWallet() api.LostPayment {
 	line := h.drawLine()
 	if h.store.LoadWallet(h.store.LoadBusiness("acme"), line.Wallet) == nil {
 		document := newWalletPolicy()
 		document.DailyCap = 1_000_000
 		h.createWallets(document, line.Wallet)
 	}
+	return line
+}
+
+func (h recoveryHistory) sendRandomPayment() {
+	line := h.drawLineWithWallet()
 	body := h.newPayment(line.Wallet, line.RequestID, h.IntN(2), line.Amount+1)
 	p := h.call(agent1, "PUT", "/wallets/"+line.Wallet+"/payments/"+line.RequestID, body).Open
 	if p == nil || p.Phase != record.PhaseSigning || h.IntN(4) == 0 {

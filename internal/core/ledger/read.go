@@ -39,7 +39,7 @@ func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64)
 	budget := &api.Budget{
 		Day: policy.FormatDay(now), DailyCap: b.Policy.DailyCap, Signed: b.Signed.Get(now), Reserved: b.Reserved, IsBusinessFrozen: b.Policy.Frozen,
 	}
-	if l.awaitsReconciliation(b) || b.Fields.GetUint(record.TagDoubtfulCount) > 0 { // A business that was created again has no recovery's freeze.
+	if l.awaitsReconciliation(b) {
 		budget.Unreconciled = new(api.Amount(b.Fields.GetUint(record.TagDoubtfulAmount)))
 	}
 	return budget, l.store.Err

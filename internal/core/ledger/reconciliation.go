@@ -8,9 +8,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
-// awaitsReconciliation reports whether b's admins have sent no complete list since a recovery froze it.
+// awaitsReconciliation reports whether b's admins have sent no complete list since a recovery froze or lost it.
 func (l *Ledger) awaitsReconciliation(b *state.Business) bool {
-	return l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
+	return hasDoubtfulRequests(b) || l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
+}
+
+func hasDoubtfulRequests(b *state.Business) bool {
+	return b.Fields.GetUint(record.TagDoubtfulCount) > 0
 }
 
 // checkReconciled returns a problem if next lifts a recovery's freeze before the admins have listed the lost payments.
@@ -52,7 +56,7 @@ func (l *Ledger) checkReconciliation(request *logformat.Request) state.ChangeChe
 	case !l.hasSentPart(b, request.Key, list.Previous):
 		problem = api.NewProblem(api.ProblemVersionConflict, "previous is %s: expected a part that is in effect or that key %s has sent", list.Previous, request.Key)
 	default:
-		problem = l.checkPayeeChains(b, list.Payments)
+		problem = l.checkListedWallets(b, list.Payments)
 	}
 	return state.ChangeCheck{Problem: problem, Business: b}
 }
@@ -67,9 +71,15 @@ func (l *Ledger) hasSentPart(b *state.Business, admin api.Key, changeID api.Hash
 	return index >= 0 && b.Proposals[index].Kind == api.ChangeReconciliation && record.HasCaller(l.store.LoadProposal(b, changeID).Calls, admin)
 }
 
-func (l *Ledger) checkPayeeChains(b *state.Business, payments []api.LostPayment) *api.Problem {
+func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPayment) *api.Problem {
 	for i, p := range payments {
-		if w, found := l.store.LoadWalletRecord(state.WalletKey{BusinessNumber: b.Number, ID: p.Wallet}); found && w.ChainID != p.Payee.Chain {
+		switch w, found := l.store.LoadWalletRecord(state.WalletKey{BusinessNumber: b.Number, ID: p.Wallet}); {
+		// A mistyped wallet ID would leave the real wallet's request ID unused.
+		//guard:reject I3 TestListWithAMissingWalletIsRejected
+		case !found:
+			return api.NewProblem(api.ProblemInvalidRequest, "payments[%d]: business %q has no wallet %q for request ID %q: correct the ID, or create the lost wallet again",
+				i, b.ID, p.Wallet, p.RequestID)
+		case w.ChainID != p.Payee.Chain:
 			return api.NewProblem(api.ProblemInvalidRequest, "payments[%d]: payee %s of request ID %q is a %s address, but wallet %q is on %s",
 				i, p.Payee, p.RequestID, p.Payee.Chain, p.Wallet, w.ChainID)
 		}
@@ -124,6 +134,7 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
 		//guard:effect I3 TestLaterListMarksWhatWasDecidedAfterTheRecovery
 		l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 	}
+	l.reserveLostBytes(r, listed.PayloadHash)
 	r.addLine(listed)
 	l.chargeLostRequest(r)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,12 +125,23 @@ func TestListedPaymentCountsWhateverTheLogHasForItsRequestID(t *testing.T) {
 	}
 }
 
-func TestListedPaymentOfAMissingWalletCountsAndStaysConsumed(t *testing.T) {
+func TestListWithAMissingWalletIsRejected(t *testing.T) {
 	f, listed := newFixture(t), newLostPayment("order", 100)
-	listed.Wallet = "missing"
+	listed.Wallet = "W"
 	f.recoverShard(logformat.Recovery{})
-	f.expect(f.reconcile(listed), "ok")
-	f.reconcileAndUnfreeze(listed, newLostPayment("other", 1))
+	detail := f.expect(f.reconcile(newLostPayment("other", 1), listed), "invalid_request").Problem.Detail
+	expectEqual(t, "the wallet is named in "+detail, strings.Contains(detail, `has no wallet "W"`), true)
+	f.expect(f.unfreezeBusiness(), reconciliationRequired)
+	f.createWallets(newWalletPolicy(), "W")
+	f.reconcileAndUnfreeze(listed)
+	f.expectBusinessTotal(100)
+}
+
+func TestDroppedSealOfAMissingWalletCountsAndStaysConsumed(t *testing.T) {
+	f, seal := newFixture(t), newDroppedSeal("order", 100)
+	seal.Wallet = "missing"
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{seal}})
+	f.reconcileAndUnfreeze(newLostPayment("other", 1))
 	f.expectBusinessTotal(101)
 	for _, filter := range []api.PaymentFilter{{}, {Status: api.StatusFailed}} {
 		expectEqual(t, "listed payments", len(must(f.openLister(admin1.key).ListPayments(filter, "", 10)).Items), 2)

@@ -55,6 +55,12 @@ func (l *Ledger) checkNoDataLoss(b *state.Business, requestID string) *api.Probl
 	if l.hasRule(rule.Reconciliations) && l.mayHaveLostPayments(b) {
 		return newReconciliationRequired(b, requestID)
 	}
+	//guard:reject I4 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
+	if hasDoubtfulRequests(b) {
+		return api.NewProblem(api.ProblemReconciliationRequired,
+			"business %q was created again after a loss of data, and its caps lack the lost payments: "+
+				"repeat request ID %q once the admins have frozen, reconciled and unfrozen it", b.ID, requestID)
+	}
 	return nil
 }
 
@@ -117,6 +123,19 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 	if !l.isSignedForThisEntry(recovery.Index, recovery.AppendStatement(nil, l.store.ClusterID, l.store.Shard), &recovery.Signatures) {
 		return
 	}
+	if !recovery.IsContinuation {
+		l.beginRecovery(recovery)
+	}
+	for i := range recovery.DroppedSeals {
+		//guard:effect I3 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
+		l.applyDroppedSeal(&recovery.DroppedSeals[i])
+	}
+	//guard:effect I3 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
+	l.saveSealsOfLostBusinesses(recovery.DroppedSeals)
+}
+
+// beginRecovery marks the earlier verdicts, and decides the unrecorded seals.
+func (l *Ledger) beginRecovery(recovery *logformat.Recovery) {
 	l.meta.Losses = append(l.meta.Losses, record.DataLoss{StartTime: recovery.LossTime, SequenceOffset: l.meta.SequenceOffset})
 	for number := range l.meta.BusinessCount {
 		if b := l.store.LoadBusinessByNumber(number + 1); b != nil {
@@ -144,12 +163,6 @@ func (l *Ledger) applyRecovery(recovery *logformat.Recovery) {
 			l.enterPhase(p, record.PhaseHeld)
 		}
 	}
-	for i := range recovery.DroppedSeals {
-		//guard:effect I3 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
-		l.applyDroppedSeal(&recovery.DroppedSeals[i])
-	}
-	//guard:effect I3 TestDroppedSealOfALostBusinessIsConsumedAtItsCreation
-	l.saveSealsOfLostBusinesses(recovery.DroppedSeals)
 }
 
 func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
@@ -167,6 +180,7 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 		//guard:effect I3 TestSealOfARequestIDThatADroppedLogSealedIsNeverOpened
 		l.endRivalPayment(r)
 	}
+	l.reserveLostBytes(r, seal.PayloadHash)
 	previousAmount := r.ComputeUncharged().Amount
 	r.Dropped, r.SealIDs = r.Dropped.Add(record.Cost{Amount: uint64(seal.Amount), Fee: seal.Fee}), appendWithinLimit(r.SealIDs, seal.ID)
 	l.saveDoubtfulRequest(r, previousAmount)

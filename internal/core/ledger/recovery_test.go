@@ -16,14 +16,18 @@ import (
 
 const reconciliationRequired = string(api.ProblemReconciliationRequired)
 
-// applyRecoveryEntry applies an entry without a stamp, a minute after the last one.
-func (f *fixture) applyRecoveryEntry(recovery logformat.Recovery, signers ...cluster.Operator) {
+func (f *fixture) signRecovery(recovery logformat.Recovery, signers ...cluster.Operator) *logformat.Recovery {
 	for _, signer := range signers {
 		recovery.Signatures[signer-1] = testManifest.SignStatement(newOperator(signer).private, recovery.AppendStatement(nil, f.store.ClusterID, 0))
 	}
+	return &recovery
+}
+
+// applyRecoveryEntry applies an entry without a stamp, a minute after the last one.
+func (f *fixture) applyRecoveryEntry(recovery logformat.Recovery, signers ...cluster.Operator) {
 	f.now += time.Minute.Milliseconds()
 	freeze := f.signFreezeAll(2, 2, f.ChooseFreezeNonce(2, time.UnixMilli(f.now)))
-	f.applyEntry(logformat.EncodeEntry(0, logformat.AppendRecovery(freeze, &recovery)))
+	f.applyEntry(logformat.EncodeEntry(0, logformat.AppendRecovery(freeze, f.signRecovery(recovery, signers...))))
 }
 
 func (f *fixture) recoverShard(recovery logformat.Recovery) {
@@ -263,13 +267,45 @@ func TestDroppedSealOfALostBusinessIsConsumedAtItsCreation(t *testing.T) {
 	f.expectUnknownOutcome(f.reserve("first", 1))
 	f.expectUnknownOutcome(f.reserve("both", 1))
 	expectEqual(t, "payments", len(must(f.openLister(admin1.key).ListPayments(api.PaymentFilter{}, "", 10)).Items), 2)
-	f.expect(f.reserve("new", 1), "signing")
+	f.expect(f.reserve("new", 1), reconciliationRequired)
+	f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), reconciliationRequired)
 
 	expectEqual(t, "unreconciled", must(f.GetBusinessBudget(admin1.key, "acme", f.now)).Unreconciled, new(api.Amount(2)))
 	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+	f.expect(f.unfreezeBusiness(), reconciliationRequired)
 	f.reconcileAndUnfreeze(newLostPayment("first", 1))
 	f.expectBusinessTotal(2)
+	f.expect(f.reserve("new", 1), "signing")
 	expectEqual(t, "unreconciled", must(f.GetBusinessBudget(admin1.key, "acme", f.now)).Unreconciled, nil)
+}
+
+// No report has a log with the business, so its creation equals that of a new one.
+func TestBusinessThatNoLogHasCountsWhatItsAdminsList(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.recoverShard(logformat.Recovery{})
+	f.expect(f.call(platform, "PUT", "", newBusinessPolicy()), "ok")
+	f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+	f.createWallets(newWalletPolicy(), "w")
+	f.reconcileAndUnfreeze(newLostPayment("lost", 7))
+	f.expectUnknownOutcome(f.reserve("lost", 7))
+	f.expectBudget(7, 0)
+}
+
+func TestContinuationOfARecoveryOnlyAddsDroppedSeals(t *testing.T) {
+	f := newFixture(t)
+	both, kept := f.sealPayment("both", 100), f.sealPayment("kept", 10)
+	f.recoverShard(logformat.Recovery{HoldsSeals: true, CommittedSeals: listSealIDs(both, kept)})
+	next := logformat.Recovery{
+		Index: f.GetHead().Index + 1, IsContinuation: true, DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("both", 100), newDroppedSeal("dropped", 1)},
+	}
+	f.applyEntry(logformat.EncodeEntry(0, logformat.AppendRecovery(nil, f.signRecovery(next, 1, 2, 3))))
+	expectEqual(t, "losses", len(f.meta.Losses), 1)
+	f.reconcileAndUnfreeze()
+	f.recordSeals(both, kept)
+	f.expectUnknownOutcome(f.reserve("both", 100))
+	f.expectUnknownOutcome(f.reserve("dropped", 1))
+	f.expect(f.reserve("kept", 10), "signed")
+	f.expectBudget(211, 0)
 }
 
 func TestHeldSealOpensUnlessTheListNamesIt(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 type Recovery struct {
 	// Index is that of the only entry in which the command is valid.
 	Index uint64
+	// IsContinuation says that the command only adds DroppedSeals to the Recovery of the previous entry.
+	IsContinuation bool
 	// LossTime estimates the log time of the first entry that only another log has. No verdict depends on it.
 	LossTime uint64
 	// HoldsSeals says that DroppedSeals may lack a seal that was opened, so that no seal opens before its business's reconciliation.
@@ -41,17 +43,20 @@ type DroppedSeal struct {
 	// Amount and Fee are zero for a withdrawal.
 	Amount api.Amount `json:"amount"`
 	Fee    uint64     `json:"fee,omitempty"`
+	// PayloadHash is that of api.LostPayment.
+	PayloadHash api.Hash `json:"payload_hash"`
 }
 
 // Append appends the encoding of s.
 func (s *DroppedSeal) Append(data []byte) []byte {
-	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(data, s.ID[:]...), s.Business), s.Wallet), s.RequestID)
+	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(append(data, s.ID[:]...), s.PayloadHash[:]...), s.Business), s.Wallet), s.RequestID)
 	return codec.AppendUvarints(codec.AppendAddress(data, s.Payee), uint64(s.Amount), s.Fee)
 }
 
 // ReadDroppedSeal inverts DroppedSeal.Append.
 func ReadDroppedSeal(d *codec.Decoder) (s DroppedSeal) {
 	d.ReadFixed(s.ID[:])
+	d.ReadFixed(s.PayloadHash[:])
 	s.Business, s.Wallet, s.RequestID = d.ReadString(), d.ReadString(), d.ReadString()
 	s.Payee, s.Amount, s.Fee = d.ReadAddress(), api.Amount(d.ReadUvarint()), d.ReadUvarint()
 	return s
@@ -67,7 +72,7 @@ func (r *Recovery) AppendStatement(statement []byte, clusterID cluster.ID, shard
 }
 
 func (r *Recovery) appendSignedFields(data []byte) []byte {
-	data = codec.AppendUvarints(codec.AppendBool(data, r.HoldsSeals), r.Index, r.LossTime, uint64(len(r.CommittedSeals)))
+	data = codec.AppendUvarints(codec.AppendBool(codec.AppendBool(data, r.IsContinuation), r.HoldsSeals), r.Index, r.LossTime, uint64(len(r.CommittedSeals)))
 	for _, id := range r.CommittedSeals {
 		data = append(data, id[:]...)
 	}
@@ -88,7 +93,7 @@ func AppendRecovery(commands []byte, recovery *Recovery) []byte {
 }
 
 func readRecovery(d *codec.Decoder) *Recovery {
-	r := &Recovery{HoldsSeals: d.ReadBool(), Index: d.ReadUvarint(), LossTime: d.ReadUvarint()}
+	r := &Recovery{IsContinuation: d.ReadBool(), HoldsSeals: d.ReadBool(), Index: d.ReadUvarint(), LossTime: d.ReadUvarint()}
 	r.CommittedSeals = make([]api.Hash, d.ReadCount(len(api.Hash{})))
 	for i := range r.CommittedSeals {
 		d.ReadFixed(r.CommittedSeals[i][:])

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzRecovery(f *testing.F) {
-	seal := DroppedSeal{ID: api.Hash{1}, Business: "acme", Wallet: "w", RequestID: "order", Payee: api.Address{Chain: api.ChainBase}, Amount: 2, Fee: 3}
+	seal := DroppedSeal{ID: api.Hash{1}, Business: "acme", Wallet: "w", RequestID: "order", Payee: api.Address{Chain: api.ChainBase}, Amount: 2, Fee: 3, PayloadHash: api.Hash{7}}
 	f.Add(AppendRecovery(nil, &Recovery{Index: 4, LossTime: 5, HoldsSeals: true, CommittedSeals: []api.Hash{{6}}, DroppedSeals: []DroppedSeal{seal}})[1:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := codec.NewDecoder(data)

@@ -125,7 +125,7 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)
 	decode[api.BusinessFreeze](f.expect(200, f.PlatformKey, "POST", businessPath+"/freeze", nil, `"frozen":true`)) // It rejects any other key.
 	f.expect(200, admin, "GET", businessPath, nil, `"version":3`)
-	list := api.Reconciliation{PolicyVersion: 3, Payments: []api.LostPayment{{Wallet: "missing", RequestID: "lost", Payee: payee, TransactionID: make([]byte, 64)}}}
+	list := api.Reconciliation{PolicyVersion: 3, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "lost", Payee: payee, TransactionID: make([]byte, 64)}}}
 	f.expect(202, admin, "POST", businessPath+"/reconciliations", list, `"kind":"reconciliation"`)
 	f.expect(200, secondAdmin, "POST", businessPath+"/reconciliations", list)
 	f.expect(200, admin, "GET", businessPath+"/payments?status=failed", nil, `"lost_transaction_ids"`)

@@ -31,7 +31,8 @@ func TestReconciliationEndsAWithdrawalFromAnEmptyWallet(t *testing.T) {
 	f.reconcileBusinesses()
 	reconcileArguments := []string{"business", "reconcile", "--yes", f.writeLostPayments(lost)}
 	f.runCommand(1, `has no wallet "absent"`, append(reconcileArguments, "--profile", "test", "--key", keyFile, "--business", business)...)
-	f.runAdminCommand(business, "is reconciled", append(reconcileArguments, "--allow-missing-wallets")...)
+	must(f.admin.CreateWallets(t.Context(), business, []api.NewWallet{{ID: "absent", Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}}))
+	f.runAdminCommand(business, "is reconciled", reconcileArguments...)
 	f.runAdminCommand(business, ",absent,order-1999,failed,", "export")
 
 	expectFailedWithdrawal := func() {

@@ -48,6 +48,10 @@ export interface LostPayment {
   fee?: Uint64;
   /** The chain's ID of the transaction, or the wallet's signature in the chain's notation. Each counts once. */
   transaction_id?: string;
+  /** The SHA-256 of the signed message on Solana, or of the signed digest on Base. No other request ID can have those bytes. */
+  payload_hash?: string;
+  /** The line is from an operator's file, and `transaction_id` is its `seal_id`, if it has one. */
+  dropped?: boolean;
 }
 
 export interface Reconciliation {

@@ -141,5 +141,5 @@ func (a *authorization) check(c *Chain, transfer chain.Transfer, limits chain.Li
 }
 
 func (a *authorization) describeTerms() chain.Accepted {
-	return chain.Accepted{ValidUntil: int64(a.validBefore.Uint64()) * 1000}
+	return chain.Accepted{ValidUntil: int64(a.validBefore.Uint64()) * 1000, Nonce: a.nonce[:]}
 }

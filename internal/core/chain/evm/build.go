@@ -30,6 +30,9 @@ func DeriveNonce(requestID string) [32]byte {
 	return computeKeccak([]byte("cuvane-nonce-v1\n" + requestID))
 }
 
+// DeriveReference implements chain.Chain.
+func (*Chain) DeriveReference(requestID string) []byte { return new(DeriveNonce(requestID))[:] }
+
 // BuildAuthorization returns the typed data of an EIP-3009 authorization of transfer.
 func (c *Chain) BuildAuthorization(transfer chain.Transfer, options AuthorizationOptions) ([]byte, error) {
 	if err := checkAddresses(transfer); err != nil {

@@ -94,6 +94,9 @@ func (*Chain) VerifySignature(address api.Address, transaction, signature []byte
 // DeriveTransactionID implements chain.Chain.
 func (*Chain) DeriveTransactionID(_, signature []byte) api.TransactionID { return signature }
 
+// DeriveReference implements chain.Chain.
+func (*Chain) DeriveReference(requestID string) []byte { return []byte(requestID) }
+
 func newInvalidReason(format string, arguments ...any) *api.Reason {
 	return &api.Reason{Code: api.ReasonTransactionInvalid, Message: fmt.Sprintf(format, arguments...)}
 }

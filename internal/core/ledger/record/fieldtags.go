@@ -31,6 +31,8 @@ const (
 	TagCapWarnings
 	// TagSigningKeys holds, in an open payment, the logformat.SigningKeys of its seal unless those are zero.
 	TagSigningKeys
+	// TagHasLostTransactions is 1 in a business that has a key with state.PrefixLostTransaction.
+	TagHasLostTransactions
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -16,6 +16,7 @@ func NewReconciliationChange(businessID string, r *api.Reconciliation) *Change {
 	for _, p := range slices.SortedFunc(slices.Values(r.Payments), api.CompareLostPayments) {
 		content = codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(content, p.Wallet), p.RequestID), p.Payee)
 		content = codec.AppendBytes(codec.AppendUvarints(content, uint64(p.Amount), p.Fee), p.TransactionID)
+		content = append(codec.AppendBool(content, p.IsDropped), p.PayloadHash[:]...)
 	}
 	return NewChange(api.ChangeReconciliation, businessID, "", content)
 }
@@ -29,8 +30,9 @@ func readReconciliation(d *codec.Decoder) *api.Reconciliation {
 	for i := range r.Payments {
 		r.Payments[i] = api.LostPayment{
 			Wallet: d.ReadString(), RequestID: d.ReadString(), Payee: d.ReadAddress(),
-			Amount: api.Amount(d.ReadUvarint()), Fee: d.ReadUvarint(), TransactionID: d.ReadBytes(),
+			Amount: api.Amount(d.ReadUvarint()), Fee: d.ReadUvarint(), TransactionID: d.ReadBytes(), IsDropped: d.ReadBool(),
 		}
+		d.ReadFixed(r.Payments[i].PayloadHash[:])
 	}
 	return r
 }

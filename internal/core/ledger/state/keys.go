@@ -51,9 +51,10 @@ const (
 	PrefixSuperseded    = 'S'                    // business, sequence of a refusal: sequence of the event that supersedes it; of a charged, discarded seal: empty (replay_divergence.go)
 	PrefixOpenPayment   = 'o'                    // business, payment ID: open payment
 
-	PrefixLostBusiness    = 'y' // ID of a business that does not exist: its logformat.DroppedSeals
+	PrefixLostBusiness    = 'y' // serial, ID of a business that does not exist: its logformat.DroppedSeals of one entry
 	PrefixReconciliation  = 'a' // business, ID of a reconciliation that is in effect: nothing
 	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID and payee that the next reconciliation charges
+	PrefixLostTransaction = 'w' // hash of wallet and of a payload's hash or a reference: request ID (lostbytes.go)
 	prefixLostRequest     = 'x' // hash of wallet and request ID: LostRequest
 
 	PrefixKeyBatch    = 'K' // batch ID: KeyBatch without its dealings
