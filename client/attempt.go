@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -15,52 +16,95 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/lib/httppool"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
 const (
-	// attemptTimeout leaves a margin over the 2 s within which a node answers or says 503.
-	attemptTimeout = 5 * time.Second
-	// silenceTimeout ends a connection that has delivered nothing at all since a call was sent.
-	silenceTimeout  = 2500 * time.Millisecond
 	maxResponseSize = 256 << 20
 	// progressSize is the least part of a response that counts as progress.
 	progressSize = 4 << 10
 )
 
+var errDownloadCanceled = errors.New("another node's response was faster")
+
+// requestCopy is what one attempt sends.
+type requestCopy struct {
+	*call
+	credentials
+	// deadline is the value of api.HeaderDeadline, or zero.
+	deadline int64
+}
+
+func (r *requestCopy) buildStreamRequest() api.StreamRequest {
+	return api.StreamRequest{
+		RequiresReceipt: r.needsSealReceipt, Timestamp: r.timestamp, Deadline: r.deadline,
+		Key: r.key, Signature: r.signature, Target: []byte(r.target), Body: r.body,
+	}
+}
+
+func (r *requestCopy) addHeaders(header http.Header) {
+	if r.isPublic {
+		return
+	}
+	header.Set("Content-Type", "application/json")
+	header.Set(api.HeaderKey, r.key.String())
+	header.Set(api.HeaderTimestamp, strconv.FormatInt(r.timestamp, 10))
+	header.Set(api.HeaderSignature, hex.EncodeToString(r.signature[:]))
+	if r.hasLargeBody() {
+		header.Set(api.HeaderBodyHash, r.bodyHash.String())
+	}
+	if r.needsSealReceipt {
+		header.Set(api.HeaderRequireReceipt, "true")
+	}
+	if r.deadline != 0 {
+		header.Set(api.HeaderDeadline, strconv.FormatInt(r.deadline, 10))
+	}
+}
+
 type response struct {
+	// node got the request, which had credentials.
+	node        *node
+	credentials credentials
+
 	status     int
 	body       []byte
-	nodeURL    string
 	leaderURL  string
 	retryAfter time.Duration
-	// receipt is the value of api.HeaderReceipt. requestHeader is what the attempt sent.
-	receipt       string
-	requestHeader http.Header
+	// receipt is the value of api.HeaderReceipt.
+	receipt string
+}
+
+func (r *response) setStreamAnswer(answer *api.StreamAnswer) {
+	r.status, r.body, r.leaderURL, r.receipt = int(answer.Status), bytes.Clone(answer.Body), string(answer.Leader), string(answer.Receipt)
+	r.retryAfter = time.Duration(answer.RetryAfterSeconds) * time.Second
 }
 
 // send makes one attempt on one node.
-func (c *Client) send(ctx context.Context, nodeURL string, request *call, header http.Header) (*response, error) {
-	return c.sendWithProgress(ctx, nodeURL, request, header, nil)
+func (c *Client) send(ctx context.Context, target *node, request requestCopy) (*response, error) {
+	result := &response{node: target}
+	return result, c.sendWithProgress(ctx, request, nil, result)
 }
 
-// sendWithProgress is like send. Unless reportProgress is nil, each progressSize bytes of the response call
-// it and restart the attempt's timeout. Its error ends the attempt.
-func (c *Client) sendWithProgress(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func(size int) error) (*response, error) {
+// sendWithProgress is like send to result.node. Unless reportProgress is nil, each progressSize bytes of the
+// response call it and restart the attempt's timeout. The attempt ends when it returns false.
+func (c *Client) sendWithProgress(ctx context.Context, request requestCopy, reportProgress func(size int) bool, result *response) error {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(attemptTimeout+request.getAllowance(), cancel)
+	timer := time.AfterFunc(retry.AttemptTimeout+request.getAllowance(), cancel)
 	defer timer.Stop()
-	result, err := c.exchangeMessages(attemptContext, nodeURL, request, header, func(size int) error {
+	err := c.exchangeMessages(attemptContext, request, result, func(size int) error {
 		if reportProgress == nil {
 			return nil
 		}
-		timer.Reset(attemptTimeout)
-		return reportProgress(size)
+		if timer.Reset(retry.AttemptTimeout); !reportProgress(size) {
+			return errDownloadCanceled
+		}
+		return nil
 	})
 	if err != nil && attemptContext.Err() != nil && ctx.Err() == nil && !errors.Is(err, httppool.ErrNotSent) {
-		err = fmt.Errorf("%s: %w", nodeURL, context.DeadlineExceeded)
+		err = fmt.Errorf("%s: %w", result.node.url, context.DeadlineExceeded)
 	}
-	return result, err
+	return err
 }
 
 // progressWriter calls report with the total size whenever another progressSize bytes have been written.
@@ -77,37 +121,35 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 	return len(data), w.report(w.size)
 }
 
-func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, request *call, header http.Header, reportProgress func(size int) error) (*response, error) {
+func (c *Client) exchangeMessages(ctx context.Context, request requestCopy, result *response, reportProgress func(size int) error) error {
+	nodeURL, pool := result.node.url, result.node.connections
+	if request.hasLargeBody() {
+		pool = result.node.uploadConnections
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, nodeURL+request.target, bytes.NewReader(request.body))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if httpRequest.URL.Scheme != "https" {
-		return nil, newNodeURLError(nodeURL)
-	}
-	if header != nil {
-		httpRequest.Header = header
-	}
-	pool := c.transport.getPool(httpRequest.URL, request.hasLargeBody())
-	httpResponse, err := pool.RoundTrip(httpRequest, silenceTimeout+request.getAllowance())
+	request.addHeaders(httpRequest.Header)
+	httpResponse, err := pool.RoundTrip(httpRequest, httppool.SilenceTimeout+request.getAllowance())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", nodeURL, err)
+		return fmt.Errorf("%s: %w", nodeURL, err)
 	}
-	c.transport.usesHTTP1.Store(httpResponse.ProtoMajor == 1)
+	c.polls.usesHTTP1.Store(httpResponse.ProtoMajor == 1)
 	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, httpResponse.Body, cmp.Or(request.responseSizeLimit, maxResponseSize)), &progressWriter{report: reportProgress}))
 	_ = httpResponse.Body.Close()
 	if errors.Is(err, errDownloadCanceled) {
 		pool.CloseIdle() // Resetting the stream does not discard the data in the buffers on the way.
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the response of %s: %w", nodeURL, err)
+		return fmt.Errorf("read the response of %s: %w", nodeURL, err)
 	}
-	result := &response{status: httpResponse.StatusCode, body: body, nodeURL: nodeURL, leaderURL: httpResponse.Header.Get(api.HeaderLeader)}
-	result.receipt, result.requestHeader = httpResponse.Header.Get(api.HeaderReceipt), header
+	result.status, result.body = httpResponse.StatusCode, body
+	result.leaderURL, result.receipt = httpResponse.Header.Get(api.HeaderLeader), httpResponse.Header.Get(api.HeaderReceipt)
 	if seconds, err := strconv.ParseUint(httpResponse.Header.Get("Retry-After"), 10, 32); err == nil {
 		result.retryAfter = time.Duration(seconds) * time.Second
 	}
-	return result, nil
+	return nil
 }
 
 // decode returns the response's problem, or decodes its body into value. It ignores unknown keys,

@@ -56,7 +56,7 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 		for _, node := range c.router.listNodes()[askedCount:] {
 			askedCount++
 			go func() {
-				signature, err := c.requestAttestation(ctx, node.url, request, manifest, statement)
+				signature, err := c.requestAttestation(ctx, node, request, manifest, statement)
 				if err != nil {
 					err = fmt.Errorf("node %s: %w", node.url, err)
 				}
@@ -85,11 +85,11 @@ func (c *Client) AttestHistory(ctx context.Context, business string, head api.Au
 
 // requestAttestation asks one node until it signs, rejects the call, or ctx ends.
 func (c *Client) requestAttestation(
-	ctx context.Context, nodeURL string, request *call, manifest *cluster.Manifest, statement []byte,
+	ctx context.Context, target *node, request *call, manifest *cluster.Manifest, statement []byte,
 ) (signed api.OperatorSignature, err error) {
 	for {
 		var answer *response
-		if answer, err = c.send(ctx, nodeURL, request, c.signCall(request, time.Now())); err == nil {
+		if answer, err = c.send(ctx, target, requestCopy{call: request, credentials: c.signCall(request, time.Now())}); err == nil {
 			err = answer.decode(&signed)
 		}
 		problem, isProblem := errors.AsType[*api.Problem](err)

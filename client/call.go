@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	// needs at minUploadRate, in bytes a second, up to the node's own limit of maxUploadTime.
 	minUploadRate = 16 << 10
 	maxUploadTime = 20 * time.Second
+	// repollDelay separates two long polls if the first was answered early.
+	repollDelay = 50 * time.Millisecond
 )
 
 var errNoKey = errors.New("the client has no valid key: set Config.Key or call WithKey")
@@ -35,6 +36,8 @@ type call struct {
 	isPublic bool
 	// isMutation marks a call whose outcome is unknown if no answer arrives.
 	isMutation bool
+	// isMultiplexed marks the PUT of a payment, which a payment stream can carry.
+	isMultiplexed bool
 	// needsSealReceipt marks a call whose signed payment could otherwise have the transaction of another request ID.
 	needsSealReceipt bool
 	// transaction is what a PUT submits. Its answer omits it.
@@ -46,8 +49,7 @@ type call struct {
 	responseSizeLimit int64
 	// hold is how long a healthy node may take beyond the usual, as in a long poll.
 	hold time.Duration
-	// retry replaces a long poll in all attempts after the first. It has no wait, so its answer comes, and earns
-	// its credit, at once.
+	// retry replaces a long poll in all attempts after the first. It has no wait, so its answer comes at once.
 	retry *call
 	// latestTimestamp is that of an earlier request, perhaps from another clock, which this one must follow.
 	latestTimestamp int64
@@ -97,23 +99,40 @@ func (request *call) getAllowance() time.Duration {
 // mayHaveLargeResponse excludes the public calls and those on one payment, which a node must not prolong with padding.
 func (request *call) mayHaveLargeResponse() bool { return !request.isPublic && len(request.ids) < 3 }
 
-func (c *Client) signCall(request *call, now time.Time) http.Header {
+func (request *call) describe(timeout time.Duration) retry.Request {
+	description := retry.Request{Shard: int(request.shard), Class: retry.ClassRead, Timeout: timeout + request.hold, Allowance: request.getAllowance()}
+	if len(request.ids) == 0 {
+		description.Shard = retry.NoShard
+	}
+	switch {
+	case request.isPublic:
+		description.Class = retry.ClassPublic
+	case request.retry != nil:
+		description.Class = retry.ClassPoll
+	case request.isMultiplexed:
+		description.Class = retry.ClassPayment
+	case request.hasLargeBody():
+		description.Class = retry.ClassUpload
+	case request.isMutation:
+		description.Class = retry.ClassChange
+	}
+	return description
+}
+
+// credentials authenticate one request.
+type credentials struct {
+	key       api.Key
+	timestamp int64
+	bodyHash  api.Hash
+	signature [64]byte
+}
+
+func (c *Client) signCall(request *call, now time.Time) credentials {
 	// No two accepted clocks differ by more than twice api.MaxClockSkew, whatever a node says.
 	timestamp := max(now.UnixMilli(), min(request.latestTimestamp, now.Add(2*api.MaxClockSkew).UnixMilli())+1)
-	text := api.AppendSigningText(nil, c.clusterID, request.method, request.target, timestamp, request.body)
-	header := http.Header{
-		"Content-Type":      {"application/json"},
-		api.HeaderKey:       {c.publicKey.String()},
-		api.HeaderTimestamp: {strconv.FormatInt(timestamp, 10)},
-		api.HeaderSignature: {hex.EncodeToString(c.sign(text))},
-	}
-	if len(request.body) > api.MaxPaymentBodySize {
-		header.Set(api.HeaderBodyHash, api.Hash(sha256.Sum256(request.body)).String())
-	}
-	if request.needsSealReceipt {
-		header.Set(api.HeaderRequireReceipt, "true")
-	}
-	return header
+	bodyHash := sha256.Sum256(request.body)
+	text := api.AppendSigningTextWithHash(make([]byte, 0, 192+len(request.target)), c.clusterID, request.method, request.target, timestamp, bodyHash)
+	return credentials{key: c.publicKey, timestamp: timestamp, bodyHash: bodyHash, signature: c.sign(text)}
 }
 
 // fetch runs a call and decodes its answer. An answer that fails verify counts as that node's
@@ -137,7 +156,7 @@ func fetch[T any](ctx context.Context, c *Client, request *call, verify func(*T)
 		if err == nil && verify != nil {
 			err = verify(result)
 		}
-		c.followEpoch(answer.nodeURL, err)
+		c.followEpoch(answer.node, err)
 		return err
 	})
 	switch {
@@ -164,7 +183,7 @@ func fetchLongPoll[T any](
 		if err != nil || isReady(result) || time.Until(deadline) < time.Millisecond {
 			return result, err
 		}
-		if err := sleep(ctx, minBackoff); err != nil {
+		if err := sleep(ctx, repollDelay); err != nil {
 			return nil, err
 		}
 	}

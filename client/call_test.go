@@ -11,11 +11,12 @@ import (
 
 func TestLargeCallAnnouncesTheSignedHashOfItsBody(t *testing.T) {
 	var signedText string
-	c := &Client{session: new(session), sign: func(text []byte) []byte {
+	c := &Client{session: new(session), sign: func(text []byte) [64]byte {
 		signedText = string(text)
-		return nil
+		return [64]byte{}
 	}}
-	header := c.signCall(&call{method: http.MethodPut, body: make([]byte, api.MaxPaymentBodySize+1)}, time.Now())
+	header, request := http.Header{}, &call{method: http.MethodPut, body: make([]byte, api.MaxPaymentBodySize+1)}
+	(&requestCopy{call: request, credentials: c.signCall(request, time.Now())}).addHeaders(header)
 	if hash := header.Get(api.HeaderBodyHash); !strings.HasSuffix(signedText, "\n"+hash) {
 		t.Errorf("header %s is %q, expected the last line of %q", api.HeaderBodyHash, hash, signedText)
 	}

@@ -30,6 +30,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
 const (
@@ -52,7 +53,7 @@ type Config struct {
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
 	Key PrivateKey
-	// HedgeDelay is how long a call waits for one node before it also asks another; 400 ms by default.
+	// HedgeDelay is how long a node that holds a call may be silent before the call also goes to another; 400 ms by default.
 	HedgeDelay time.Duration
 	// Timeout bounds one call with all its retries; 30 s by default. A long poll adds its wait.
 	Timeout time.Duration
@@ -63,7 +64,7 @@ type Client struct {
 	*session
 	publicKey api.Key
 	// sign is a closure, so formatting a Client cannot print the private key.
-	sign                   func(text []byte) []byte
+	sign                   func(text []byte) [64]byte
 	includesPendingChanges bool
 }
 
@@ -72,7 +73,7 @@ type session struct {
 	clusterID              api.Hash
 	manifest               *cluster.Manifest // the first one, for the settings that no epoch changes
 	manifests              manifestTracker
-	transport              *transport
+	polls                  pollLimiter
 	router                 *router
 	hedgeDelay, timeout    time.Duration
 	transactionLifetime    time.Duration
@@ -108,18 +109,16 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func newClient(config Config) (*Client, error) {
-	nodes, err := newRouter(config.URLs)
-	if err != nil {
-		return nil, err
-	}
 	c := &Client{session: &session{
 		clusterID:           config.ClusterID,
-		transport:           newTransport(config.RootCAs),
-		router:              nodes,
 		hedgeDelay:          min(cmp.Or(config.HedgeDelay, defaultHedgeDelay), maxConfigDuration),
 		timeout:             min(cmp.Or(config.Timeout, defaultTimeout), maxConfigDuration),
 		transactionLifetime: defaultTransactionLifetime,
 	}}
+	var err error
+	if c.router, err = newRouter(config.URLs, config.RootCAs, retry.NewExecutor(c.hedgeDelay, c.probeNode)); err != nil {
+		return nil, err
+	}
 	c.manifests.pinnedHash = config.ManifestHash
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))
@@ -131,7 +130,7 @@ func (c *Client) WithKey(key PrivateKey) *Client {
 	if len(key) != ed25519.PrivateKeySize {
 		return &Client{session: c.session}
 	}
-	sign := func(text []byte) []byte { return ed25519.Sign(ed25519.PrivateKey(key), text) }
+	sign := func(text []byte) [64]byte { return [64]byte(ed25519.Sign(ed25519.PrivateKey(key), text)) }
 	return &Client{session: c.session, publicKey: key.Public(), sign: sign}
 }
 
@@ -145,7 +144,9 @@ func (c *Client) MayHaveChangedState() bool { return c.mayHaveChangedState.Load(
 // Close closes the idle connections of c and of all clients that share them, and ends their search for nodes.
 func (c *Client) Close() {
 	c.stopBackground()
-	c.transport.closeIdle()
+	for _, target := range c.router.listNodes() {
+		target.closeIdle()
+	}
 }
 
 // GetCluster returns the cluster's nodes and leaders, and routes later calls by them. The result has the
@@ -166,8 +167,14 @@ func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
 
 // GetStatus returns the health report of the node at nodeURL. It makes one attempt.
 func (c *Client) GetStatus(ctx context.Context, nodeURL string) (*api.NodeStatus, error) {
-	request := &call{method: http.MethodGet, target: "/v1/status", isPublic: true}
-	response, err := c.send(ctx, nodeURL, request, nil)
+	target := c.router.findNode(nodeURL)
+	if target == nil {
+		if target = newNode(nodeURL, c.router.tlsConfig, nil); target == nil {
+			return nil, newNodeURLError(nodeURL)
+		}
+		defer target.closeIdle()
+	}
+	response, err := c.send(ctx, target, requestCopy{call: &call{method: http.MethodGet, target: "/v1/status", isPublic: true}})
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +183,11 @@ func (c *Client) GetStatus(ctx context.Context, nodeURL string) (*api.NodeStatus
 		return nil, err
 	}
 	return status, nil
+}
+
+func (c *Client) probeNode(index int) error {
+	_, err := c.send(context.Background(), c.router.getNode(index), requestCopy{call: &call{method: http.MethodGet, target: "/healthz", isPublic: true}})
+	return err
 }
 
 // LoadRootCAs reads PEM certificates for [Config.RootCAs].

@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"maps"
-	"net/http"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
 // clusterClock estimates the cluster's time from the latest one that a node has reported. That has no proof, so the
@@ -33,13 +31,11 @@ func (c *clusterClock) estimateTime() time.Time {
 	return now.Add(min(max(offset, -api.MaxClockSkew), api.MaxClockSkew))
 }
 
-// addDeadline returns a copy of header with the time at which an attempt that starts now is abandoned.
-func (c *clusterClock) addDeadline(ctx context.Context, header http.Header) http.Header {
-	timeout := attemptTimeout
+// computeDeadline returns the cluster's time, in Unix milliseconds, at which an attempt that starts now is abandoned.
+func (c *clusterClock) computeDeadline(ctx context.Context) int64 {
+	timeout := retry.AttemptTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	header = maps.Clone(header)
-	header.Set(api.HeaderDeadline, strconv.FormatInt(c.estimateTime().Add(timeout).UnixMilli(), 10))
-	return header
+	return c.estimateTime().Add(timeout).UnixMilli()
 }

@@ -105,6 +105,10 @@ func (f *fixture) startProxies(t *testing.T) {
 	var replacements []string
 	for i, node := range f.nodes.Nodes {
 		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == api.PaymentStreamPath { // Each payment must reach the interceptor.
+				http.NotFound(writer, request)
+				return
+			}
 			body, _ := io.ReadAll(request.Body)
 			rewrite := strings.NewReplacer(replacements...).Replace
 			answer := (*f.interceptor.Load())(i, request, func() reply {

@@ -72,8 +72,8 @@ func TestPollWithoutAConnectionReturnsTheStatusAfterItsWait(t *testing.T) {
 			fmt.Fprint(writer, `{"status":"approved"}`)
 		}
 	})
-	c.transport.usesHTTP1.Store(true)
-	c.transport.pollCount.Store(maxHTTP1PollCount)
+	c.polls.usesHTTP1.Store(true)
+	c.polls.count.Store(maxHTTP1PollCount)
 	if payment, err := c.GetPayment(t.Context(), "acme", "travel", "order", 100*time.Millisecond); err != nil || payment.Status != api.StatusApproved {
 		t.Errorf("GetPayment = %+v, %v, expected the status approved", payment, err)
 	}

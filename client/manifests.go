@@ -32,7 +32,7 @@ type manifestTracker struct {
 	chain      atomic.Pointer[cluster.ManifestChain]
 	// mutex serializes the updates of chain.
 	mutex sync.Mutex
-	// pendingReads has the URL of each node whose chain followEpoch is reading.
+	// pendingReads has each node whose chain followEpoch is reading.
 	pendingReads sync.Map
 }
 
@@ -75,8 +75,8 @@ func newClusterCall() *call {
 }
 
 // readChain makes one attempt to adopt the chain of one node.
-func (c *Client) readChain(nodeURL string) error {
-	answer, err := c.send(c.background, nodeURL, newClusterCall(), nil)
+func (c *Client) readChain(target *node) error {
+	answer, err := c.send(c.background, target, requestCopy{call: newClusterCall()})
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (c *Client) compareChains(ctx context.Context, timeout time.Duration) error
 	nodes := c.router.selectComparedNodes()
 	results, deadline := make(chan error, len(nodes)), time.After(timeout)
 	for _, compared := range nodes {
-		go func() { results <- c.readChain(compared.url) }()
+		go func() { results <- c.readChain(compared) }()
 	}
 	for endedCount, validCount := 0, 0; endedCount < len(nodes) && validCount < cluster.Threshold; endedCount++ {
 		select {
@@ -117,14 +117,14 @@ func (c *Client) compareChains(ctx context.Context, timeout time.Duration) error
 
 // followEpoch reads a node's chain in the background if err says that its answer named a later epoch. The call
 // goes on to other nodes meanwhile, so an invented epoch cannot stall it.
-func (c *Client) followEpoch(nodeURL string, err error) {
+func (c *Client) followEpoch(target *node, err error) {
 	if !errors.Is(err, cluster.ErrUnknownEpoch) {
 		return
 	}
-	if _, isPending := c.manifests.pendingReads.LoadOrStore(nodeURL, nil); !isPending {
+	if _, isPending := c.manifests.pendingReads.LoadOrStore(target, nil); !isPending {
 		go func() {
-			defer c.manifests.pendingReads.Delete(nodeURL)
-			_ = c.readChain(nodeURL) // The node's next answer repeats a failed read.
+			defer c.manifests.pendingReads.Delete(target)
+			_ = c.readChain(target) // The node's next answer repeats a failed read.
 		}()
 	}
 }

@@ -31,16 +31,6 @@ func callHealthRoute(ctx context.Context, c *Client) error {
 	return c.execute(ctx, &call{method: http.MethodGet, target: "/healthz", isPublic: true}, func(*response) error { return nil })
 }
 
-func TestNodeThatHoldsACallAtItsTimeoutIsAvoided(t *testing.T) {
-	c := newClientOfHungNode(t, 50*time.Millisecond, func(*http.Request) {})
-	if err := callHealthRoute(t.Context(), c); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("error = %v, expected a timeout", err)
-	}
-	if c.router.nodes[0].avoidUntil.IsZero() {
-		t.Error("avoidUntil is zero, so the call's repeat can choose the same node")
-	}
-}
-
 func TestCallRefreshesAnOldListOfNodes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()

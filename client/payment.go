@@ -28,8 +28,8 @@ func (c *Client) fetchPayment(ctx context.Context, read *call, wait time.Duratio
 	}
 	wait = min(wait, api.MaxWait)
 	for deadline := time.Now().Add(wait); wait > 0; wait = time.Until(deadline) {
-		if c.transport.tryAcquirePoll() {
-			defer c.transport.releasePoll()
+		if c.polls.tryAcquire() {
+			defer c.polls.release()
 			break
 		}
 		payment, err := fetch(ctx, c, newRequest(0), verify)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -27,8 +26,7 @@ func (c *Client) verifyReceipt(request *call, answer *response, result any) (err
 		//guard:effect I1 TestRejectsTransactionOfAnotherPayment
 		err = c.verifyPaymentLeaf(request, answer, payment, api.HashSealLeaf)
 	case !isPayment && request.isMutation:
-		signature, _ := hex.DecodeString(answer.requestHeader.Get(api.HeaderSignature)) // signCall encoded it
-		err = c.verifyLeaf(request, answer, api.HashAcknowledgementLeaf(c.publicKey, [64]byte(signature)))
+		err = c.verifyLeaf(request, answer, api.HashAcknowledgementLeaf(c.publicKey, answer.credentials.signature))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errInvalidReceipt, err)

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"net/http"
-	"strconv"
 	"testing"
 	"time"
 
@@ -29,14 +27,10 @@ func TestReadIsSignedAgainAfterASuspend(t *testing.T) {
 		isMutation, isRetried bool
 	}{{time.Hour, false, true}, {time.Hour, true, false}, {0, false, false}} {
 		now := time.Now()
-		e := &execution{
-			client: c, request: &call{isMutation: test.isMutation, resolvesConflict: true}, signedAt: now,
-			timer: time.NewTimer(time.Hour), budgets: c.router.getBudgets(0),
-		}
-		e.finishAttempt(&attempt{
-			node: c.router.chooseNode(0, nil), request: e.request, startedAt: now, err: api.NewProblem(api.ProblemUnauthenticated, "injected"),
-			header: http.Header{api.HeaderTimestamp: {strconv.FormatInt(now.Add(-test.timestampAge).UnixMilli(), 10)}},
-		})
+		e := &execution{client: c, request: &call{isMutation: test.isMutation, resolvesConflict: true}, signedAt: now}
+		finished := &attempt{execution: e, err: api.NewProblem(api.ProblemUnauthenticated, "injected")}
+		finished.response.credentials.timestamp = now.Add(-test.timestampAge).UnixMilli()
+		finished.Evaluate()
 		if (e.rejection == nil) != test.isRetried || e.request.needsSignature(e.signedAt, now) != test.isRetried {
 			t.Errorf("%+v: rejection is %v and signedAt is %v", test, e.rejection, e.signedAt)
 		}

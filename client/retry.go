@@ -1,211 +1,63 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/lib/httppool"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
-const (
-	// maxConcurrentAttempts lets a call pass two nodes that hang.
-	maxConcurrentAttempts = 3
-	// The backoff can be short, because the budget limits all calls together.
-	minBackoff = 50 * time.Millisecond
-	maxBackoff = 200 * time.Millisecond
-	// resignInterval keeps the timestamp of a long series of retries within api.MaxClockSkew.
-	resignInterval = time.Minute
-	// rejectionTimeout is how long a call with an ambiguous rejection waits for its other attempts.
-	rejectionTimeout = time.Second
-	// stallTimeout is how long a large transfer may delay its own data, or a probe, before the call is hedged.
-	stallTimeout = time.Second
-)
+// resignInterval keeps the timestamp of a long series of retries within api.MaxClockSkew.
+const resignInterval = time.Minute
 
-type attempt struct {
-	node      *node
-	startedAt time.Time
-	request   *call
-	header    http.Header
-	// budget granted the attempt. It is nil for the first.
-	budget   *retryBudget
-	response *response
-	err      error
-}
-
-// execution is the state of one call. The call proceeds in rounds: a round asks each node at most
-// once, and the next begins after a backoff. Each attempt after the first also waits for the budget.
+// execution connects one call to package retry, which decides when and where its attempts start.
 type execution struct {
+	ctx     context.Context
 	client  *Client
 	request *call
 	accept  func(*response) error
 
-	header   http.Header
-	signedAt time.Time
-	timer    *time.Timer // requests the next attempt
-	budgets  *shardBudgets
-	// class selects the budget of the next attempt, and budget is the one that the call waits for.
-	class     attemptClass
-	budget    *retryBudget
-	downloads downloadSet
-	// granted is nil unless the call waits for the budget, and withdraw ends that wait.
-	granted  <-chan struct{}
-	withdraw func()
-	finished chan *attempt
-	running  []*attempt
-	tried    []*node // in this round
-	backoff  time.Duration
-	// retryAt is the latest Retry-After of a 429. That of a 503 would make the call miss the end of an outage.
-	retryAt      time.Time
-	isOverloaded bool
-	// nextRoundAt is the end of the backoff, which the failure of an earlier attempt does not shorten.
-	nextRoundAt time.Time
-
+	credentials credentials
+	signedAt    time.Time
 	// hasUnprovenVerdict says that a node gave a verdict without a valid receipt.
 	hasUnprovenVerdict bool
+	rejection          *api.Problem
+	lastErr            error
+}
 
-	// mayHaveApplied says that a finished attempt may have taken effect.
-	mayHaveApplied bool
-	rejection      *api.Problem
-	lastErr        error
+// attempt is one copy of a call at one node.
+type attempt struct {
+	execution *execution
+	ticket    retry.Ticket
+	response  response
+	err       error
 }
 
 // execute sends request until accept takes an answer, the cluster rejects it, or time runs out.
 // accept runs on the caller's goroutine.
-func (c *Client) execute(ctx context.Context, request *call, accept func(*response) error) (err error) {
+func (c *Client) execute(ctx context.Context, request *call, accept func(*response) error) error {
 	if request.err != nil {
 		return request.err
 	}
-	defer func() {
-		if request.isMutation && (err == nil || errors.Is(err, ErrOutcomeUnknown)) {
-			c.mayHaveChangedState.Store(true)
-		}
-	}()
-	e := &execution{
-		client: c, request: request, accept: accept, backoff: minBackoff, budgets: c.router.getBudgets(request.shard),
-		timer: time.NewTimer(c.timeout), finished: make(chan *attempt, maxConcurrentAttempts),
-	}
-	if request.retry != nil {
-		e.class = classLongPoll
-	}
 	c.refreshNodes()
-	defer e.downloads.cancelAll()
-	defer e.timer.Stop()
-	defer e.stopWaitingForBudget()
-	if err := ctx.Err(); err != nil {
-		return e.abandon(err)
+	e := &execution{ctx: ctx, client: c, request: request, accept: accept}
+	e.refreshSignature(time.Now()) // Nodes serve calls in the order of their timestamps, so the time in the queue must count.
+	err := e.convertOutcome(c.router.executor.Execute(ctx, request.describe(c.timeout), e))
+	if request.isMutation && (err == nil || errors.Is(err, ErrOutcomeUnknown)) {
+		c.mayHaveChangedState.Store(true)
 	}
-	e.startAttempt(ctx)
-	deadline := time.After(c.timeout + request.hold)
-	for {
-		select {
-		case <-ctx.Done():
-			return e.abandon(ctx.Err())
-		case <-deadline:
-			e.avoidRunningNodes()
-			return e.abandon(context.DeadlineExceeded)
-		case <-e.timer.C:
-			if e.rejection != nil {
-				return e.reportRejection()
-			}
-			if !e.requestAttempt() {
-				return fmt.Errorf("%w: %w", ErrUnavailable, e.lastErr)
-			}
-		case <-e.granted:
-			e.granted = nil
-			e.startAttempt(ctx)
-		case finished := <-e.finished:
-			if e.finishAttempt(finished) {
-				return nil
-			}
-			// An attempt that is still running may take effect despite the rejection of another.
-			if e.rejection != nil && (len(e.running) == 0 || !e.isRejectionAmbiguous()) {
-				return e.reportRejection()
-			}
-		}
-	}
+	return err
 }
 
-// requestAttempt asks the budget for the next attempt, or schedules the next round. It returns false
-// when a public call has failed on every node.
-func (e *execution) requestAttempt() bool {
-	if slices.ContainsFunc(e.running, e.isProgressing) {
-		e.stopWaitingForBudget()
-		e.timer.Reset(e.client.getCheckInterval())
-		return true
+func (e *execution) refreshSignature(now time.Time) {
+	if !e.request.isPublic && e.request.needsSignature(e.signedAt, now) {
+		e.credentials, e.signedAt = e.client.signCall(e.request, now), now
 	}
-	e.avoidRunningNodes()
-	switch isRoundComplete := len(e.tried) == e.client.router.countNodes(); {
-	case len(e.running) == maxConcurrentAttempts:
-	case isRoundComplete && e.request.isPublic:
-		return len(e.running) > 0
-	case isRoundComplete || e.isOverloaded:
-		e.scheduleRound()
-	default:
-		if e.granted == nil {
-			e.budget = &e.budgets[e.class]
-			e.granted, e.withdraw = e.budget.requestAttempt()
-		}
-		// The hedge may become useless before the budget grants it. Payments must not poll, because the
-		// timers of an outage's backlog would take the CPU that drains it.
-		if len(e.running) > 0 && (e.request.mayHaveLargeResponse() || e.request.getAllowance() > 0) {
-			e.timer.Reset(e.client.getCheckInterval())
-		}
-	}
-	return true
-}
-
-func (e *execution) avoidRunningNodes() {
-	for _, slow := range e.running {
-		e.client.router.recordFailure(slow.node, slow.startedAt)
-	}
-}
-
-// isProgressing reports whether a hedge would be useless: the attempt is the selected download, or it is
-// within its allowance at a node that is alive.
-func (e *execution) isProgressing(running *attempt) bool {
-	if hasBegun, isSelected := e.downloads.getState(running.node, time.Now()); hasBegun {
-		return isSelected
-	}
-	c, allowance := e.client, running.request.getAllowance()
-	probeTimeout := c.getCheckInterval() * 3 / 2
-	if running.request.hasLargeBody() {
-		probeTimeout = max(probeTimeout, stallTimeout)
-	}
-	return allowance > 0 && time.Since(running.startedAt) < allowance+c.hedgeDelay+c.router.getLatency(running.node) &&
-		c.probeNode(running.node, probeTimeout)
-}
-
-func (e *execution) stopWaitingForBudget() {
-	if e.granted != nil {
-		e.granted = nil
-		e.withdraw()
-	}
-}
-
-// startAttempt asks a node that this round has not tried.
-func (e *execution) startAttempt(ctx context.Context) {
-	c := e.client
-	target := c.router.chooseNode(e.request.shard, e.tried)
-	if e.budget != nil && e.request.retry != nil {
-		e.request, e.signedAt = e.request.retry, time.Time{}
-	}
-	next := &attempt{node: target, startedAt: time.Now(), request: e.request, budget: e.budget}
-	if !e.request.isPublic && e.request.needsSignature(e.signedAt, next.startedAt) {
-		e.header, e.signedAt = c.signCall(e.request, next.startedAt), next.startedAt
-	}
-	e.running, e.tried = append(e.running, next), append(e.tried, target)
-	e.setClass(classFailover)
-	e.timer.Reset(c.hedgeDelay)
-	next.header = e.header
-	go e.runAttempt(ctx, next)
 }
 
 // needsSignature reports whether an attempt at now must be signed, if the last signature is from signedAt. Only
@@ -214,112 +66,84 @@ func (c *call) needsSignature(signedAt, now time.Time) bool {
 	return signedAt.IsZero() || (!c.isMutation || c.resolvesConflict) && now.Sub(signedAt) > resignInterval
 }
 
-// runAttempt lets an attempt that loses to a hedge run to its end, because canceling it closes an HTTP/1.1
-// connection. The exception is a large response, which would slow the next call.
-func (e *execution) runAttempt(ctx context.Context, a *attempt) {
-	var reportProgress func(size int) error
-	if a.request.mayHaveLargeResponse() {
-		reportProgress = func(size int) error {
-			e.client.router.recordLiveness(a.node)
-			return e.downloads.recordProgress(a.node, size, time.Now())
-		}
+// Send implements retry.Sender. An attempt that loses to a hedge runs to its end, because canceling it closes an
+// HTTP/1.1 connection. The exception is a large response, which would slow the next call.
+func (e *execution) Send(ticket retry.Ticket) {
+	c, now := e.client, time.Now()
+	if !ticket.IsFirst && e.request.retry != nil {
+		e.request, e.signedAt = e.request.retry, time.Time{}
 	}
-	header := a.header
-	if a.request.transaction != nil {
-		header = e.client.clusterClock.addDeadline(ctx, header)
+	e.refreshSignature(now)
+	target := c.router.getNode(ticket.Node)
+	copied := requestCopy{call: e.request, credentials: e.credentials}
+	if e.request.transaction != nil {
+		copied.deadline = c.clusterClock.computeDeadline(e.ctx)
 	}
-	a.response, a.err = e.client.sendWithProgress(ctx, a.node.url, a.request, header, reportProgress)
-	e.downloads.recordEnd(a.node)
-	e.finished <- a
-}
-
-func (e *execution) setClass(class attemptClass) {
-	if e.class != classLongPoll {
-		e.class = class
-	}
-}
-
-func (e *execution) addCredit(answered *attempt) {
-	if answered.budget != nil {
-		answered.budget.addCredit(extraAnswerCredit)
+	a := &attempt{execution: e, ticket: ticket, response: response{node: target, credentials: e.credentials}}
+	if e.request.isMultiplexed && target.payments.TrySend(new(copied.buildStreamRequest()), a) {
 		return
 	}
-	for class := range e.budgets {
-		e.budgets[class].addCredit(firstAnswerCredit)
-	}
+	go a.makeSingleCall(copied)
 }
 
-func (e *execution) scheduleRound() {
-	e.tried, e.isOverloaded = e.tried[:0], false
-	for _, running := range e.running {
-		e.tried = append(e.tried, running.node)
+func (a *attempt) makeSingleCall(request requestCopy) {
+	e := a.execution
+	var reportProgress func(size int) bool
+	if request.mayHaveLargeResponse() {
+		reportProgress = func(size int) bool { return e.client.router.executor.RecordProgress(a.ticket, size) }
 	}
-	delay := max(time.Until(e.retryAt), 0) + e.backoff/2 + rand.N(e.backoff/2)
-	e.nextRoundAt = time.Now().Add(delay)
-	e.timer.Reset(delay)
-	e.backoff = min(2*e.backoff, maxBackoff)
+	a.err = e.client.sendWithProgress(e.ctx, request, reportProgress, &a.response)
+	a.ticket.Finish(a)
 }
 
-// finishAttempt reports whether the attempt's answer ends the call successfully.
-func (e *execution) finishAttempt(finished *attempt) bool {
-	e.running = slices.DeleteFunc(e.running, func(running *attempt) bool { return running == finished })
-	router, answer, err := e.client.router, finished.response, finished.err
+// ReceiveAnswer implements httppool.PaymentReceiver.
+func (a *attempt) ReceiveAnswer(answer *api.StreamAnswer, err error) {
+	if err != nil {
+		a.err = fmt.Errorf("%s: %w", a.response.node.url, err)
+	} else {
+		a.response.setStreamAnswer(answer)
+	}
+	a.ticket.Finish(a)
+}
+
+// Evaluate implements retry.Attempt.
+func (a *attempt) Evaluate() retry.Result {
+	e, answer, err := a.execution, &a.response, a.err
 	if err == nil {
 		if err = e.accept(answer); err == nil {
-			router.recordAnswer(finished.node)
-			e.addCredit(finished)
-			if len(e.request.ids) > 0 { // A call without a business has no fixed shard.
-				router.recordLeader(e.request.shard, cmp.Or(answer.leaderURL, finished.node.url))
-			}
-			return true
+			return retry.Result{Status: retry.StatusAnswered, Leader: e.client.router.findLeader(answer).index}
 		}
-		err = fmt.Errorf("%s: %w", finished.node.url, err)
+		err = fmt.Errorf("%s: %w", answer.node.url, err)
 	}
-	problem, _ := errors.AsType[*api.Problem](err)
-	if problem != nil {
-		e.client.clusterClock.recordTime(problem.ClusterTime)
-	}
-	switch {
-	case problem == nil || isNodeFailure(problem.Status):
-		if !errors.Is(err, context.Canceled) {
-			router.recordFailure(finished.node, time.Now())
-		}
-		if problem != nil {
-			e.setClass(classUnavailable)
-		}
-	case problem.Code == api.ProblemUnauthenticated && finished.isStaleRead():
-		router.recordAnswer(finished.node)
-		e.signedAt = time.Time{}
-	case problem.Status == http.StatusTooManyRequests && problem.Code != api.ProblemQuotaExceeded:
-		router.recordAnswer(finished.node)
-		e.isOverloaded, e.retryAt = true, time.Now().Add(answer.retryAfter)
-		e.setClass(classOverloaded)
-		e.stopWaitingForBudget()
-	default:
-		router.recordAnswer(finished.node)
-		if e.rejection == nil {
-			e.timer.Reset(rejectionTimeout)
-		}
-		e.rejection = problem
-		e.mayHaveApplied = e.mayHaveApplied || problem.IsExecuted || hasExpiredTimestamp(problem) // A proxy may have sent an earlier copy.
-		e.stopWaitingForBudget()
-		e.addCredit(finished)
-		return false
-	}
-	e.mayHaveApplied = e.mayHaveApplied || !errors.Is(err, httppool.ErrNotSent)
 	e.hasUnprovenVerdict = e.hasUnprovenVerdict || errors.Is(err, errInvalidReceipt)
-	e.lastErr = err
-	if e.rejection == nil && e.granted == nil {
-		e.timer.Reset(time.Until(e.nextRoundAt))
+	result := retry.Result{Status: retry.StatusFailed, MayHaveApplied: !errors.Is(err, httppool.ErrNotSent)}
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if e.lastErr = err; !isProblem {
+		return result
 	}
-	return false
+	e.client.clusterClock.recordTime(problem.ClusterTime)
+	switch {
+	case isNodeFailure(problem.Status):
+		result.Status = retry.StatusUnavailable
+	case problem.Code == api.ProblemUnauthenticated && a.isStaleRead():
+		result.Status, e.signedAt = retry.StatusUnavailable, time.Time{}
+	case problem.Status == http.StatusTooManyRequests && problem.Code != api.ProblemQuotaExceeded:
+		result.Status, result.RetryAfter = retry.StatusOverloaded, answer.retryAfter
+	default:
+		// A proxy may have sent an earlier copy.
+		result.Status, result.MayHaveApplied = retry.StatusRejected, problem.IsExecuted || hasExpiredTimestamp(problem)
+		if e.rejection = problem; e.isRejectionAmbiguous() {
+			result.Status = retry.StatusCopyRejected
+		}
+	}
+	return result
 }
 
 // isStaleRead reports whether a is a read whose timestamp is old by the wall clock, as after a suspend. A mutation
 // from before a suspend may no longer be intended.
 func (a *attempt) isStaleRead() bool {
-	timestamp, err := strconv.ParseInt(a.header.Get(api.HeaderTimestamp), 10, 64)
-	return err == nil && !a.request.isMutation && time.Since(time.UnixMilli(timestamp)) > resignInterval
+	request := a.execution.request
+	return !request.isPublic && !request.isMutation && time.Since(time.UnixMilli(a.response.credentials.timestamp)) > resignInterval
 }
 
 // isNodeFailure reports whether status says only that a node could not read or serve the request.
@@ -344,18 +168,30 @@ func (e *execution) isRejectionAmbiguous() bool {
 	return !isRemembered || e.rejection.IsExecuted || e.request.transaction != nil
 }
 
-func (e *execution) reportRejection() error {
-	if e.isRejectionAmbiguous() && (e.mayHaveApplied || len(e.running) > 0) {
+func (e *execution) convertOutcome(outcome retry.Outcome) error {
+	switch outcome {
+	case retry.OutcomeAnswered:
+		return nil
+	case retry.OutcomeRejected:
+		if e.rejection.Code == api.ProblemQuotaExceeded {
+			return &QuotaError{Problem: e.rejection, RetryAfter: e.rejection.RetryAfter}
+		}
+		return e.rejection
+	case retry.OutcomeAmbiguous:
 		cause := fmt.Errorf("another copy of the request may have taken effect before one got %w", e.rejection)
 		if hasExpiredTimestamp(e.rejection) {
 			cause = fmt.Errorf("%w; correct the client's clock if it is slow", cause)
 		}
 		return newUnknownOutcomeError(cause)
+	case retry.OutcomeExhausted:
+		return fmt.Errorf("%w: %w", ErrUnavailable, e.lastErr)
+	case retry.OutcomeQueueFull:
+		return e.abandon(fmt.Errorf("%w: %w", ErrUnavailable, retry.ErrQueueFull))
+	case retry.OutcomeCanceled:
+		return e.abandon(e.ctx.Err())
+	default:
+		return e.abandon(context.DeadlineExceeded)
 	}
-	if e.rejection.Code == api.ProblemQuotaExceeded {
-		return &QuotaError{Problem: e.rejection, RetryAfter: e.rejection.RetryAfter}
-	}
-	return e.rejection
 }
 
 func (e *execution) abandon(cause error) error {

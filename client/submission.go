@@ -188,7 +188,7 @@ func (w *Wallet) newSubmissionCall(s *submission) *call {
 		request.target += fmt.Sprintf("?%s=%d", api.ValidUntilParameter, s.validUntil)
 		request.resolvesConflict = true
 	}
-	request.latestTimestamp, request.transaction = s.latestTimestamp, s.Transaction
+	request.latestTimestamp, request.transaction, request.isMultiplexed = s.latestTimestamp, s.Transaction, s.withdrawal == nil
 	request.needsSealReceipt = !w.containsRequestID(s.Transaction, s.requestID)
 	return request
 }

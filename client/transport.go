@@ -2,62 +2,55 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"net/url"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/lib/httppool"
 )
 
+// node holds the connections to one node.
+type node struct {
+	url string
+	// index is the node's number in the router and its executor.
+	index int
+	// Large bodies have their own connections, so that no small call queues behind an upload.
+	connections, uploadConnections *httppool.Pool
+	payments                       *httppool.Multiplexer
+}
+
+// newNode returns nil unless nodeURL has the form https://host:port.
+func newNode(nodeURL string, tlsConfig *tls.Config, reportActivity func()) *node {
+	parsed, err := url.Parse(nodeURL)
+	if err != nil || parsed.Host == "" || nodeURL != "https://"+parsed.Host {
+		return nil
+	}
+	n := &node{url: nodeURL, connections: httppool.New(parsed, tlsConfig), uploadConnections: httppool.New(parsed, tlsConfig)}
+	n.payments = httppool.NewMultiplexer(n.connections, reportActivity)
+	return n
+}
+
+func (n *node) closeIdle() {
+	n.payments.CloseIdle()
+	n.uploadConnections.CloseIdle()
+}
+
 // maxHTTP1PollCount leaves an eighth of a pool's connections to other calls.
 const maxHTTP1PollCount = 896
 
-// transport holds the connections to each node.
-type transport struct {
-	tlsConfig *tls.Config
-	mutex     sync.Mutex
-	pools     map[poolKey]*httppool.Pool
+// pollLimiter bounds the long polls of payments while each needs its own connection.
+type pollLimiter struct {
 	// usesHTTP1 describes the latest response.
 	usesHTTP1 atomic.Bool
-	pollCount atomic.Int32
+	count     atomic.Int32
 }
 
-// poolKey gives large bodies their own connections, so that no small call queues behind an upload.
-type poolKey struct {
-	host     string
-	isUpload bool
-}
-
-func newTransport(roots *x509.CertPool) *transport {
-	return &transport{tlsConfig: &tls.Config{RootCAs: roots}, pools: map[poolKey]*httppool.Pool{}}
-}
-
-func (t *transport) getPool(nodeURL *url.URL, isUpload bool) *httppool.Pool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	key := poolKey{nodeURL.Host, isUpload}
-	if t.pools[key] == nil {
-		t.pools[key] = httppool.New(nodeURL, t.tlsConfig)
-	}
-	return t.pools[key]
-}
-
-// tryAcquirePoll reports whether there is room for a long poll of a payment. If so, the caller must call releasePoll.
-func (t *transport) tryAcquirePoll() bool {
-	if t.pollCount.Add(1) > maxHTTP1PollCount && t.usesHTTP1.Load() {
-		t.releasePoll()
+// tryAcquire reports whether there is room for a poll. If so, the caller must call release.
+func (l *pollLimiter) tryAcquire() bool {
+	if l.count.Add(1) > maxHTTP1PollCount && l.usesHTTP1.Load() {
+		l.release()
 		return false
 	}
 	return true
 }
 
-func (t *transport) releasePoll() { t.pollCount.Add(-1) }
-
-func (t *transport) closeIdle() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, pool := range t.pools {
-		pool.CloseIdle()
-	}
-}
+func (l *pollLimiter) release() { l.count.Add(-1) }

@@ -64,7 +64,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringVar(&options.ParentDirectory, "dir", "", "create the local cluster under `DIR` instead of the temporary directory")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
 	options.Transport = bench.TransportHTTP1
-	flags.Var(&options.Transport, "transport", "send calls over http1 or http2, or payments through the Go sdk")
+	flags.Var(&options.Transport, "transport", "send calls over http1 or http2, or payments on a multiplexed stream or through the Go sdk")
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients with their own connections, up to one for each business")
 	flags.IntVar(&options.MaxConnections, "connections", 4096, "most HTTP/1.1 connections from each client to each node")
 	flags.DurationVar(&options.HedgeDelay, "hedge-delay", 400*time.Millisecond, "wait for one node before also asking another")

@@ -36,8 +36,8 @@ var ErrNotSent = errors.New("no connection")
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	address   string
-	tlsConfig *tls.Config
+	origin, address string
+	tlsConfig       *tls.Config
 	// Calls without a connection queue for turn. Only its holder waits for changed.
 	turn, changed chan struct{}
 	waiterCount   atomic.Int32
@@ -61,6 +61,7 @@ func New(nodeURL *url.URL, tlsConfig *tls.Config) *Pool {
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	return &Pool{
+		origin:    "https://" + nodeURL.Host,
 		address:   net.JoinHostPort(nodeURL.Hostname(), cmp.Or(nodeURL.Port(), "443")),
 		tlsConfig: tlsConfig,
 		turn:      make(chan struct{}, 1),

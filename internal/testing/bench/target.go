@@ -78,8 +78,8 @@ func (t *target) connect(ctx context.Context, options Options) error {
 	}
 	config := loadclient.Config{
 		ClusterID: description.ClusterID, RootCAs: roots, MaxConnections: options.MaxConnections, HedgeDelay: options.HedgeDelay,
-		UsesHTTP2: options.Transport == TransportHTTP2 || options.Transport == TransportSDK, ClientCount: options.ClientCount,
-		ClockOffset: options.ClockOffset,
+		UsesHTTP2: cmp.Or(options.Transport, TransportHTTP1) != TransportHTTP1, UsesStream: options.Transport == TransportStream,
+		ClientCount: options.ClientCount, ClockOffset: options.ClockOffset,
 	}
 	for _, node := range description.Nodes {
 		config.Nodes = append(config.Nodes, api.Node{Operator: int(node.Operator), Number: int(node.Number), URL: node.URL})
@@ -92,7 +92,7 @@ func (t *target) connect(ctx context.Context, options Options) error {
 			return err
 		}
 	}
-	config.MaxConnections, config.ClientCount, config.UsesHTTP2 = probeConnectionCount, 1, false
+	config.MaxConnections, config.ClientCount, config.UsesHTTP2, config.UsesStream = probeConnectionCount, 1, false, false
 	t.probes, err = loadclient.Connect(ctx, config)
 	return err
 }

@@ -9,6 +9,8 @@ type Transport string
 const (
 	TransportHTTP1 Transport = "http1"
 	TransportHTTP2 Transport = "http2"
+	// TransportStream multiplexes payments, and sends other calls over HTTP/2.
+	TransportStream Transport = "stream"
 	// TransportSDK sends payments through the Go SDK, with all its checks and retries, and other calls over HTTP/2.
 	TransportSDK Transport = "sdk"
 )
@@ -20,8 +22,8 @@ func (*Transport) Type() string { return "NAME" }
 
 // Set implements pflag.Value.
 func (t *Transport) Set(name string) error {
-	if *t = Transport(name); *t != TransportHTTP1 && *t != TransportHTTP2 && *t != TransportSDK {
-		return fmt.Errorf("expected %s, %s or %s", TransportHTTP1, TransportHTTP2, TransportSDK)
+	if *t = Transport(name); *t != TransportHTTP1 && *t != TransportHTTP2 && *t != TransportStream && *t != TransportSDK {
+		return fmt.Errorf("expected %s, %s, %s or %s", TransportHTTP1, TransportHTTP2, TransportStream, TransportSDK)
 	}
 	return nil
 }

@@ -1,6 +1,5 @@
-// Package loadclient is the HTTP client of the load generator. Like the SDK, it sends a call to the
-// shard's leader, retries it and hedges it. Unlike the SDK, it shows the caller every response,
-// verifies nothing, and does not retry a 429.
+// Package loadclient is the HTTP client of the load generator. It routes, queues, retries and hedges calls with
+// the SDK's package retry. Unlike the SDK, it shows the caller every response, verifies nothing, and does not retry a 429.
 package loadclient
 
 import (
@@ -10,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +17,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 	"github.com/cuvane/cuvane/internal/lib/workergroup"
 )
 
@@ -29,6 +28,8 @@ type Config struct {
 	RootCAs   *x509.CertPool
 	// UsesHTTP2 selects the SDK's transport instead of HTTP/1.1.
 	UsesHTTP2 bool
+	// UsesStream multiplexes payments, as the SDK does. It requires UsesHTTP2.
+	UsesStream bool
 	// ClientCount is the number of separate connection pools; at least 1 is used.
 	ClientCount int
 	// MaxConnections bounds the connections of each pool to each node, and so the calls in flight there.
@@ -43,22 +44,42 @@ type Config struct {
 type Client struct {
 	config   Config
 	manifest *cluster.Manifest
-	// pools holds each client's connections to each node, and then those for calls with IsIsolated.
-	pools [][]*node
-
+	// senders holds each client, and then the one for calls with IsIsolated.
+	senders     []*sender
 	nodeIndexes map[string]int // by URL
-	// byOperator lists the indexes of each operator's nodes.
-	byOperator [cluster.OperatorCount][]int
-	leaders    []atomic.Int32 // a node index for each shard
-	attempts   *workergroup.Group
+	workers     *workergroup.Group
+	// lateAttempts counts the attempts that have outlived their calls.
+	lateAttempts sync.WaitGroup
 
 	hedgeCount, failureCount atomic.Int64
+}
+
+// sender is one client, with its own queues and connections.
+type sender struct {
+	executor *retry.Executor
+	nodes    []*node
+}
+
+func newSender(hedgeDelay time.Duration) *sender {
+	s := new(sender)
+	s.executor = retry.NewExecutor(hedgeDelay, func(index int) error { return s.nodes[index].getPublic("/healthz", retry.AttemptTimeout, nil) })
+	return s
+}
+
+func (s *sender) addNode(nodeURL string, parsed *url.URL, config Config) {
+	s.executor.Update(func(scheduler *retry.Scheduler, _ retry.Time) {
+		index := scheduler.AddNode()
+		s.nodes = append(s.nodes, newNode(nodeURL, parsed, config, func() { s.executor.RecordActivity(index) }))
+	})
 }
 
 // Connect returns a client that knows the cluster's manifest and leaders.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.ClientCount = max(config.ClientCount, 1)
-	c := &Client{config: config, pools: make([][]*node, config.ClientCount+1), nodeIndexes: map[string]int{}, attempts: workergroup.New()}
+	c := &Client{config: config, nodeIndexes: map[string]int{}, workers: workergroup.New()}
+	for range config.ClientCount + 1 {
+		c.senders = append(c.senders, newSender(config.HedgeDelay))
+	}
 	for i, description := range config.Nodes {
 		parsed, err := url.Parse(description.URL)
 		if err != nil || parsed.Scheme != "https" || parsed.Host == "" {
@@ -67,11 +88,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		if description.Operator < 1 || description.Operator > cluster.OperatorCount {
 			return nil, fmt.Errorf("nodes[%d].operator is %d, expected 1 to %d", i, description.Operator, cluster.OperatorCount)
 		}
-		for index := range c.pools {
-			c.pools[index] = append(c.pools[index], newNode(description.URL, parsed, config))
+		for _, s := range c.senders {
+			s.addNode(description.URL, parsed, config)
 		}
 		c.nodeIndexes[description.URL] = i
-		c.byOperator[description.Operator-1] = append(c.byOperator[description.Operator-1], i)
 	}
 	problems := []error{errors.New("no node answered GET /v1/cluster")}
 	for i := 0; i < len(config.Nodes) && ctx.Err() == nil; i++ {
@@ -97,26 +117,27 @@ func (c *Client) loadCluster(nodeIndex int) error {
 	if id := api.Hash(manifest.ComputeClusterID()); id != c.config.ClusterID {
 		return fmt.Errorf("%s has cluster_id %s, expected %s", c.config.Nodes[nodeIndex].URL, id, c.config.ClusterID)
 	}
-	c.manifest, c.leaders = manifest, make([]atomic.Int32, manifest.ShardCount)
-	for shard := range c.leaders {
-		c.leaders[shard].Store(int32(nodeIndex))
+	c.manifest = manifest
+	for shard := range int(manifest.ShardCount) {
+		leader := nodeIndex
 		if shard < len(description.Leaders) && uint(description.Leaders[shard]) < uint(len(description.Nodes)) {
-			c.recordLeader(cluster.Shard(shard), description.Nodes[description.Leaders[shard]].URL)
+			if index, isKnown := c.nodeIndexes[description.Nodes[description.Leaders[shard]].URL]; isKnown {
+				leader = index
+			}
+		}
+		for _, s := range c.senders {
+			s.executor.Update(func(scheduler *retry.Scheduler, _ retry.Time) { scheduler.SetLeader(shard, leader) })
 		}
 	}
 	return nil
 }
 
-func (c *Client) recordLeader(shard cluster.Shard, leaderURL string) {
-	// Reading first keeps the cache line shared between cores.
-	if index, isKnown := c.nodeIndexes[leaderURL]; isKnown && c.leaders[shard].Load() != int32(index) {
-		c.leaders[shard].Store(int32(index))
-	}
-}
-
 // GetPublic makes one unsigned GET on one node, expects a 200, and decodes its body unless body is nil.
 func (c *Client) GetPublic(nodeIndex int, path string, timeout time.Duration, body any) error {
-	n := c.pools[0][nodeIndex]
+	return c.senders[0].nodes[nodeIndex].getPublic(path, timeout, body)
+}
+
+func (n *node) getPublic(path string, timeout time.Duration, body any) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	response, _, err := n.exchange(&request{method: http.MethodGet, target: path, timeout: timeout}, nil, ctx.Done())
@@ -146,11 +167,11 @@ func (c *Client) OpenConnections(count, isolatedCount int) {
 	clientCount := c.config.ClientCount
 	for i := range c.config.Nodes {
 		group.Go(func() {
-			for _, pool := range c.pools[:clientCount] {
-				pool[i].openIdle((count + clientCount - 1) / clientCount)
+			for _, s := range c.senders[:clientCount] {
+				s.nodes[i].openIdle((count + clientCount - 1) / clientCount)
 			}
 		})
-		group.Go(func() { c.pools[clientCount][i].openIdle(isolatedCount) })
+		group.Go(func() { c.senders[clientCount].nodes[i].openIdle(isolatedCount) })
 	}
 	group.Wait()
 }
@@ -170,8 +191,8 @@ func (c *Client) GetStatistics() Statistics {
 	statistics := Statistics{HedgeCount: c.hedgeCount.Load(), FailureCount: c.failureCount.Load()}
 	for i := range c.config.Nodes {
 		count := 0
-		for _, pool := range c.pools {
-			count += pool[i].countConnections()
+		for _, s := range c.senders {
+			count += s.nodes[i].countConnections()
 		}
 		statistics.ConnectionCount = max(statistics.ConnectionCount, count)
 	}
@@ -179,12 +200,17 @@ func (c *Client) GetStatistics() Statistics {
 }
 
 // WaitForAttempts waits for the attempts that outlived their calls. No call may start meanwhile.
-func (c *Client) WaitForAttempts() { c.attempts.Wait() }
+func (c *Client) WaitForAttempts() {
+	c.lateAttempts.Wait()
+	c.workers.Wait()
+}
 
 // Close waits for all attempts and closes the connections. No call may start during or after it.
 func (c *Client) Close() {
 	c.WaitForAttempts()
-	for _, n := range slices.Concat(c.pools...) {
-		n.closeIdle()
+	for _, s := range c.senders {
+		for _, n := range s.nodes {
+			n.closeIdle()
+		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/retry"
 )
 
 func TestSignaturesVerifyAndNeverRepeatANonce(t *testing.T) {
@@ -118,7 +119,7 @@ func TestHedgesPastHangingNodesAndObservesLateAnswers(t *testing.T) {
 	release := make(chan struct{})
 	var arrivalCount, observedCount atomic.Int32
 	client := startCluster(t, time.Millisecond, func(http.ResponseWriter, int, []string) {
-		if arrivalCount.Add(1) < maxConcurrentAttempts {
+		if arrivalCount.Add(1) < retry.MaxConcurrentAttempts {
 			<-release
 		}
 	})
@@ -129,37 +130,6 @@ func TestHedgesPastHangingNodesAndObservesLateAnswers(t *testing.T) {
 	client.WaitForAttempts()
 	if observed := observedCount.Load(); observed != arrivalCount.Load() {
 		t.Errorf("observed %d responses of %d", observed, arrivalCount.Load())
-	}
-}
-
-func TestHedgeThatIsAnsweredFirstEarnsMoreHedges(t *testing.T) {
-	release := make(chan struct{})
-	defer close(release)
-	client := startCluster(t, time.Millisecond, func(_ http.ResponseWriter, index int, _ []string) {
-		if index == 0 {
-			<-release
-		}
-	})
-	credit := &client.pools[0][0].hedgeCredit
-	expected := credit.Load() + overtakenCredit
-	time.Sleep(time.Millisecond) // A hedge past a silent node is free.
-	requireStatus(t, client, newCall(), http.StatusOK)
-	if actual := credit.Load(); actual != expected {
-		t.Errorf("hedgeCredit of the hanging node is %d, expected %d", actual, expected)
-	}
-}
-
-func TestHedgesPastAResponsiveNodeUseUpItsCredit(t *testing.T) {
-	const hedgeCount = 3
-	responsive := new(node)
-	for range (hedgeCount+1)*callsPerHedge - 1 {
-		responsive.recordAnswer(Response{Status: http.StatusOK, Received: time.Now()})
-	}
-	e := &execution{client: &Client{config: Config{HedgeDelay: time.Hour}}, lastNode: responsive}
-	for i := range hedgeCount + 1 {
-		if actual, expected := e.mayHedge(), i < hedgeCount; actual != expected {
-			t.Errorf("mayHedge() = %t after %d hedges, expected %t", actual, i, expected)
-		}
 	}
 }
 

@@ -32,7 +32,5 @@ func (n *node) exchangeHTTP2(r *request) (response Response, leaderURL string, e
 	if err != nil {
 		return Response{}, "", fmt.Errorf("%s: %w", n.url, err)
 	}
-	response = Response{Status: incoming.StatusCode, Body: body, Sent: sent, Received: time.Now()}
-	n.recordAnswer(response)
-	return response, incoming.Header.Get(api.HeaderLeader), nil
+	return Response{Status: incoming.StatusCode, Body: body, Sent: sent, Received: time.Now()}, incoming.Header.Get(api.HeaderLeader), nil
 }

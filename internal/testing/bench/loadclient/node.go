@@ -43,6 +43,8 @@ type node struct {
 	address   string
 	tlsConfig *tls.Config
 	http2     *httppool.Pool
+	// payments is nil without Config.UsesStream.
+	payments *httppool.Multiplexer
 
 	openTokens chan struct{} // one for each open connection
 	dialTokens chan struct{} // one for each dial in progress
@@ -52,11 +54,9 @@ type node struct {
 	idle  []*connection // a stack, so that the connections in use stay warm in the node's caches
 
 	lastDialFailure atomic.Pointer[dialFailure]
-	// lastAnswerTime is in Unix nanoseconds, and hedgeCredit counts answers that no hedge has used.
-	lastAnswerTime, hedgeCredit atomic.Int64
 }
 
-func newNode(nodeURL string, parsed *url.URL, config Config) *node {
+func newNode(nodeURL string, parsed *url.URL, config Config, reportActivity func()) *node {
 	n := &node{
 		url:        nodeURL,
 		host:       parsed.Host,
@@ -68,6 +68,9 @@ func newNode(nodeURL string, parsed *url.URL, config Config) *node {
 	}
 	if config.UsesHTTP2 {
 		n.http2 = httppool.New(parsed, n.tlsConfig)
+	}
+	if config.UsesStream {
+		n.payments = httppool.NewMultiplexer(n.http2, reportActivity)
 	}
 	return n
 }
@@ -124,7 +127,6 @@ func (n *node) exchange(r *request, conn *connection, abandoned <-chan struct{})
 		}
 	}
 	response = Response{Status: conn.response.StatusCode(), Body: bytes.Clone(conn.response.Body()), Sent: conn.sentAt, Received: time.Now()}
-	n.recordAnswer(response)
 	leaderURL = string(conn.response.Header.Peek(api.HeaderLeader))
 	if conn.response.ConnectionClose() {
 		n.discard(conn)
@@ -149,21 +151,6 @@ func (n *node) sendOnIdle(r *request, wait time.Duration) (conn *connection, has
 	}
 	_, err := conn.reader.Peek(1) // A TLS connection survives the timeout of a read.
 	return conn, err == nil
-}
-
-// recordAnswer ignores a 503, which a node behind a partition keeps sending.
-func (n *node) recordAnswer(response Response) {
-	if response.Status >= http.StatusInternalServerError {
-		return
-	}
-	n.lastAnswerTime.Store(response.Received.UnixNano())
-	n.addHedgeCredit(1)
-}
-
-func (n *node) addHedgeCredit(credit int64) {
-	if n.hedgeCredit.Load() < maxHedgeCredit {
-		n.hedgeCredit.Add(credit)
-	}
 }
 
 func (c *connection) send(r *request, host string) error {
@@ -270,6 +257,9 @@ func (n *node) discard(conn *connection) {
 
 // openIdle makes sure that count connections exist, and stops at the first failure.
 func (n *node) openIdle(count int) {
+	if n.payments != nil {
+		n.payments.Open()
+	}
 	if n.http2 != nil {
 		_, _, _ = n.exchangeHTTP2(&request{method: http.MethodGet, target: "/readyz", timeout: dialTimeout})
 		return
@@ -304,6 +294,9 @@ func (n *node) countConnections() int {
 }
 
 func (n *node) closeIdle() {
+	if n.payments != nil {
+		n.payments.CloseIdle()
+	}
 	if n.http2 != nil {
 		n.http2.CloseIdle()
 	}

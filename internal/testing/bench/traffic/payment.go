@@ -139,13 +139,14 @@ func (g *Generator) newPutCall(id history.PaymentID) loadclient.Call {
 		query, validUntil = "?"+api.ValidUntilParameter+"="+strconv.FormatInt(milliseconds, 10), history.ConvertMilliseconds(milliseconds)
 	}
 	return loadclient.Call{
-		Method:  http.MethodPut,
-		Target:  w.path + "/payments/" + requestID + query,
-		Body:    encodePaymentBody(request, transaction),
-		Key:     &w.agent,
-		Shard:   w.business.shard,
-		Sender:  w.business.index,
-		Timeout: callTimeout,
+		Method:    http.MethodPut,
+		Target:    w.path + "/payments/" + requestID + query,
+		Body:      encodePaymentBody(request, transaction),
+		Key:       &w.agent,
+		Shard:     w.business.shard,
+		Sender:    w.business.index,
+		Timeout:   callTimeout,
+		IsPayment: true,
 		Observe: func(response loadclient.Response) {
 			if response.Status == http.StatusTooManyRequests {
 				return // The outcome is unknown, so there is nothing to record.

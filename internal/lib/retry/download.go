@@ -1,10 +1,6 @@
-package client
+package retry
 
-import (
-	"errors"
-	"sync"
-	"time"
-)
+import "time"
 
 const (
 	// comparisonInterval is how long downloads run side by side before the slower ones are canceled.
@@ -13,17 +9,15 @@ const (
 	projectedIntervalCount = 4
 )
 
-var errDownloadCanceled = errors.New("another node's response was faster")
-
 // download is the progress of one large response. comparedSize is its size at the start of the interval.
 type download struct {
 	size, comparedSize int
-	progressAt         time.Time
+	progressAt         Time
 	isCanceled         bool
 }
 
-func (d *download) isActive(now time.Time) bool {
-	return !d.isCanceled && now.Sub(d.progressAt) < stallTimeout
+func (d *download) isActive(now Time) bool {
+	return !d.isCanceled && now-d.progressAt < stallTimeout
 }
 
 func (d *download) projectSize() int { return d.size + projectedIntervalCount*(d.size-d.comparedSize) }
@@ -31,38 +25,37 @@ func (d *download) projectSize() int { return d.size + projectedIntervalCount*(d
 // downloadSet keeps the fastest of one call's large responses. A single rate does not show whether the client's
 // link is slow or the node's, or whether the bytes are padding, so a slow download is hedged like any attempt.
 type downloadSet struct {
-	mutex sync.Mutex
 	// downloads has a key for each node that has begun a large response. The value is nil once its attempt ends.
-	downloads  map[*node]*download
-	comparedAt time.Time
-	isClosed   bool
+	downloads  map[int]*download
+	comparedAt Time
 }
 
-// recordProgress notes that size bytes have arrived from source. It returns errDownloadCanceled if the attempt must end.
-func (s *downloadSet) recordProgress(source *node, size int, now time.Time) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// RecordProgress notes that size bytes of a large response to call have arrived from node. It returns false if the
+// attempt must end, because another one is faster or because it would slow the next call.
+func (s *Scheduler) RecordProgress(call *Call, node, size int, now Time) bool {
+	s.nodes[node].aliveAt = now
+	return call.outcome == "" && call.downloads.recordProgress(node, size, now)
+}
+
+func (s *downloadSet) recordProgress(source, size int, now Time) bool {
 	current := s.downloads[source]
 	if current == nil {
 		if s.downloads == nil {
-			s.downloads = make(map[*node]*download)
+			s.downloads = make(map[int]*download)
 		}
 		current = &download{size: size}
 		s.downloads[source] = current
-		s.startIntervalLocked(now)
+		s.startInterval(now)
 	}
 	current.size, current.progressAt = size, now
-	if !current.isCanceled && now.Sub(s.comparedAt) >= comparisonInterval {
-		s.cancelSlowerLocked(current, now)
-		s.startIntervalLocked(now)
+	if !current.isCanceled && now-s.comparedAt >= comparisonInterval {
+		s.cancelSlower(current, now)
+		s.startInterval(now)
 	}
-	if current.isCanceled || s.isClosed {
-		return errDownloadCanceled
-	}
-	return nil
+	return !current.isCanceled
 }
 
-func (s *downloadSet) startIntervalLocked(now time.Time) {
+func (s *downloadSet) startInterval(now Time) {
 	s.comparedAt = now
 	for _, d := range s.downloads {
 		if d != nil {
@@ -71,8 +64,8 @@ func (s *downloadSet) startIntervalLocked(now time.Time) {
 	}
 }
 
-// cancelSlowerLocked leaves one active download. A stalled one uses no bandwidth, and may still resume.
-func (s *downloadSet) cancelSlowerLocked(fastest *download, now time.Time) {
+// cancelSlower leaves one active download. A stalled one uses no bandwidth, and may still resume.
+func (s *downloadSet) cancelSlower(fastest *download, now Time) {
 	for _, other := range s.downloads {
 		if other == nil || other == fastest || !other.isActive(now) {
 			continue
@@ -86,24 +79,13 @@ func (s *downloadSet) cancelSlowerLocked(fastest *download, now time.Time) {
 
 // getState reports whether source's attempt has begun a large response, and whether that is selected: it keeps
 // arriving, and so many nodes have begun one that a healthy node is among them.
-func (s *downloadSet) getState(source *node, now time.Time) (hasBegun, isSelected bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *downloadSet) getState(source int, now Time) (hasBegun, isSelected bool) {
 	d := s.downloads[source]
-	return d != nil, d != nil && d.isActive(now) && len(s.downloads) >= maxConcurrentAttempts
+	return d != nil, d != nil && d.isActive(now) && len(s.downloads) >= MaxConcurrentAttempts
 }
 
-func (s *downloadSet) recordEnd(source *node) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *downloadSet) recordEnd(source int) {
 	if s.downloads[source] != nil {
 		s.downloads[source] = nil
 	}
-}
-
-// cancelAll also cancels the downloads that begin later, which would slow the next call.
-func (s *downloadSet) cancelAll() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isClosed = true
 }

@@ -1,0 +1,156 @@
+package retry
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+)
+
+// retryInterval is the time between the retries of a lane that gets no answers.
+const retryInterval = 100 * time.Millisecond
+
+type laneKey struct {
+	shard int
+	class Class
+}
+
+// A lane holds the calls of one class to one shard, because a shard can be without a quorum while the others work.
+type lane struct {
+	// inFlightCount is the number of calls with a running attempt.
+	inFlightCount, maxInFlight int
+	// ready calls wait until inFlightCount falls, and suspended ones for an answer to another call, or for resumeAt.
+	ready, suspended     callQueue
+	unansweredRetryCount int
+	resumeAt             Time
+}
+
+// callQueue is a heap whose first call is the oldest.
+type callQueue []*Call
+
+func (q callQueue) Len() int           { return len(q) }
+func (q callQueue) Less(i, j int) bool { return q[i].sequence < q[j].sequence }
+
+func (q callQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].queueIndex, q[j].queueIndex = i, j
+}
+
+func (q *callQueue) Push(value any) {
+	call := value.(*Call)
+	call.queue, call.queueIndex = q, len(*q)
+	*q = append(*q, call)
+}
+
+func (q *callQueue) Pop() any {
+	last := len(*q) - 1
+	call := (*q)[last]
+	call.queue, *q = nil, slices.Delete(*q, last, last+1)
+	return call
+}
+
+func (c *Call) leaveQueue() {
+	if c.queue != nil {
+		heap.Remove(c.queue, c.queueIndex)
+	}
+}
+
+func (s *Scheduler) getLane(key laneKey) *lane {
+	l := s.lanesByKey[key]
+	if l == nil {
+		l = &lane{maxInFlight: s.config.MaxInFlight, resumeAt: Never}
+		if key.class == ClassPoll { // A waiting poll is no work for a node.
+			l.maxInFlight += s.config.MaxQueued
+		}
+		s.lanesByKey[key], s.lanes = l, append(s.lanes, l)
+	}
+	return l
+}
+
+// enqueue moves call to one of its lane's queues, or ends it if they are full.
+func (s *Scheduler) enqueue(call *Call, queue *callQueue) {
+	call.leaveQueue()
+	if l := call.lane; len(call.running) == 0 && len(l.ready)+len(l.suspended) >= s.config.MaxQueued {
+		s.endCall(call, OutcomeQueueFull)
+		return
+	}
+	call.checkAt = Never
+	heap.Push(queue, call)
+}
+
+// startOrEnqueue starts an attempt, unless that would exceed the lane's calls in flight or overtake an older call.
+func (s *Scheduler) startOrEnqueue(call *Call) {
+	if l := call.lane; len(call.running) > 0 || l.inFlightCount < l.maxInFlight && (len(l.ready) == 0 || call.sequence < l.ready[0].sequence) {
+		s.startAttempt(call)
+	} else {
+		s.enqueue(call, &l.ready)
+	}
+}
+
+func (s *Scheduler) startReadyCalls(l *lane) {
+	for l.inFlightCount < l.maxInFlight && len(l.ready) > 0 {
+		s.startAttempt(heap.Pop(&l.ready).(*Call))
+	}
+	if l.inFlightCount == 0 && len(l.suspended) == 0 {
+		l.unansweredRetryCount = 0
+	}
+}
+
+// retryCall makes the next attempt of a call whose attempts have failed or stalled.
+func (s *Scheduler) retryCall(call *Call) {
+	isRoundComplete := call.countTriedNodes() == len(s.nodes)
+	switch l := call.lane; {
+	case call.Class == ClassPublic && !isRoundComplete:
+		s.startOrEnqueue(call)
+	case call.Class == ClassPublic:
+		if len(call.running) == 0 {
+			s.endCall(call, OutcomeExhausted)
+		}
+	case isRoundComplete || l.unansweredRetryCount >= s.config.RetriesPerAnswer:
+		s.suspendCall(call, retryInterval)
+	default:
+		l.unansweredRetryCount++
+		s.startOrEnqueue(call)
+	}
+}
+
+func (s *Scheduler) suspendCall(call *Call, delay time.Duration) {
+	l := call.lane
+	call.retryAt = s.now + max(delay, retryInterval)
+	l.resumeAt = min(l.resumeAt, call.retryAt)
+	s.wakeAt = min(s.wakeAt, l.resumeAt)
+	s.enqueue(call, &l.suspended)
+}
+
+// resumeOldestCalls follows an answer, which shows that the shard works and has room for another call.
+func (s *Scheduler) resumeOldestCalls(l *lane) {
+	for l.unansweredRetryCount = 0; l.unansweredRetryCount < s.config.RetriesPerAnswer && len(l.suspended) > 0; {
+		oldest, cost := l.suspended[0], 1
+		if oldest.isShed { // Two for each answer find spare capacity quickly, and cause at most one 429.
+			cost = s.config.RetriesPerAnswer / 2
+		}
+		l.unansweredRetryCount += cost
+		s.resumeCall(oldest)
+	}
+}
+
+// resumeDueCall takes the suspended calls in turn, so that one that always fails cannot starve the others.
+func (s *Scheduler) resumeDueCall(l *lane) {
+	if l.resumeAt = Never; len(l.suspended) == 0 {
+		return
+	}
+	due := slices.MinFunc(l.suspended, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), compareAges(a, b)) })
+	if l.resumeAt = due.retryAt; due.retryAt <= s.now {
+		l.resumeAt = s.now + retryInterval
+		s.resumeCall(due)
+	}
+}
+
+// resumeCall omits a hedge that has become needless during the suspension.
+func (s *Scheduler) resumeCall(call *Call) {
+	if call.leaveQueue(); s.checkStall(call) {
+		s.startOrEnqueue(call)
+	}
+}
+
+func compareAges(a, b *Call) int { return cmp.Compare(a.sequence, b.sequence) }
