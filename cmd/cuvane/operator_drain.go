@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -72,10 +71,10 @@ func newNodeClientConfig(nodeConfig *config.Node, caFile string) (client.Config,
 		return client.Config{}, err
 	}
 	if caFile = cmp.Or(caFile, nodeConfig.TLSCAFile); caFile == "" {
-		chainText, _ := os.ReadFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
+		chainText, _ := config.ReadTextFile(nodeConfig.TLSCertFile) // The node outlasts a failed renewal of this file.
 		roots.AppendCertsFromPEM(chainText)
 	} else {
-		certificates, err := os.ReadFile(caFile)
+		certificates, err := config.ReadTextFile(caFile)
 		if err != nil {
 			return client.Config{}, err
 		}

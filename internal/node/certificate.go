@@ -2,24 +2,34 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ecdsa"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"slices"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/node/config"
 )
 
 const certificatePollInterval = time.Second
+
+// Go's TLS signs with no smaller curve, and OpenSSL's default security level accepts no smaller RSA key.
+const (
+	minECDSAKeyBits = 256
+	minRSAKeyBits   = 2048
+)
 
 // chainRank says how far a certificate chain verifies. A renewal never lowers it.
 type chainRank int
 
 const (
-	// rankInvalid means that a certificate is malformed, outside its validity period or not for servers.
+	// rankInvalid means that a certificate is malformed, outside its validity period or not for servers, or that the leaf's key is too small.
 	rankInvalid chainRank = iota
 	// rankUnknownIssuer means that the leaf's issuer is neither in the chain nor a known root.
 	rankUnknownIssuer
@@ -69,15 +79,17 @@ func (n *Node) runCertificateTask(context.Context) error {
 
 // readCertificateFiles returns the chain with its key, and the roots of tls_ca_file or else of the system.
 func (n *Node) readCertificateFiles() (*tls.Certificate, *x509.CertPool, error) {
-	chain, err := tls.LoadX509KeyPair(n.settings.TLSCertFile, n.settings.TLSKeyFile)
-	if err != nil {
+	chainText, chainErr := config.ReadTextFile(n.settings.TLSCertFile)
+	keyText, keyErr := config.ReadTextFile(n.settings.TLSKeyFile)
+	chain, err := tls.X509KeyPair(chainText, keyText)
+	if err := cmp.Or(chainErr, keyErr, err); err != nil {
 		return nil, nil, fmt.Errorf("tls_cert_file = %q, tls_key_file = %q: %w", n.settings.TLSCertFile, n.settings.TLSKeyFile, err)
 	}
 	if n.settings.TLSCAFile == "" {
 		roots, err := x509.SystemCertPool()
 		return &chain, roots, err
 	}
-	text, err := os.ReadFile(n.settings.TLSCAFile)
+	text, err := config.ReadTextFile(n.settings.TLSCAFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("tls_ca_file: %w", err)
 	}
@@ -92,7 +104,7 @@ func (n *Node) readCertificateFiles() (*tls.Certificate, *x509.CertPool, error) 
 // self-signed certificates of chain are roots too. The error is nil only for rankVerified.
 func (n *Node) verifyChain(chain *tls.Certificate, roots *x509.CertPool) (chainRank, error) {
 	intermediates, err := parseIntermediates(chain)
-	if err != nil {
+	if err := cmp.Or(err, checkKeySize(chain.Leaf)); err != nil {
 		return rankInvalid, err
 	}
 	roots = roots.Clone()
@@ -125,6 +137,20 @@ func (n *Node) checkCertificateHost(chain *tls.Certificate) error {
 		return err
 	}
 	return chain.Leaf.VerifyHostname(apiURL.Hostname())
+}
+
+func checkKeySize(leaf *x509.Certificate) error {
+	var bitCount, minBitCount int
+	switch key := leaf.PublicKey.(type) {
+	case *ecdsa.PublicKey:
+		bitCount, minBitCount = key.Params().BitSize, minECDSAKeyBits
+	case *rsa.PublicKey:
+		bitCount, minBitCount = key.N.BitLen(), minRSAKeyBits
+	}
+	if bitCount < minBitCount {
+		return fmt.Errorf("the certificate's %s key has %d bits, and clients need at least %d", leaf.PublicKeyAlgorithm, bitCount, minBitCount)
+	}
+	return nil
 }
 
 func newCertPool(certificates ...*x509.Certificate) *x509.CertPool {

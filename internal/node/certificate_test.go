@@ -1,8 +1,12 @@
 package node
 
 import (
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -121,6 +125,53 @@ func (f *certificateFactory) checkRenewal(n *Node, chain *tls.Certificate, expec
 		if isAdopted != expectsAdoption || (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
 			f.t.Errorf("isAdopted = %t and error = %v, expected %t and %q", isAdopted, err, expectsAdoption, expectedError)
 		}
+	}
+}
+
+func TestRenewalNeedsAKeyThatClientsAccept(t *testing.T) {
+	for name, test := range map[string]struct {
+		generateKey   func() (crypto.Signer, error)
+		expectedError string
+	}{
+		"P-224":    {func() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P224(), rand.Reader) }, "224 bits"},
+		"P-256":    {func() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }, ""},
+		"RSA-1024": {func() (crypto.Signer, error) { return rsa.GenerateKey(rand.Reader, 1024) }, "1024 bits"},
+		"RSA-2048": {func() (crypto.Signer, error) { return rsa.GenerateKey(rand.Reader, 2048) }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			key, err := test.generateKey()
+			if err != nil {
+				t.Fatal(err)
+			}
+			f := newCertificateFactory(t)
+			root := f.issueCertificate("root", nil, nil)
+			served := f.makeChain(root)
+			data, createErr := x509.CreateCertificate(rand.Reader, served.Leaf, root, key.Public(), f.keys[root])
+			leaf, parseErr := x509.ParseCertificate(data)
+			if err := errors.Join(createErr, parseErr); err != nil {
+				t.Fatal(err)
+			}
+			renewed := &tls.Certificate{Leaf: leaf, Certificate: [][]byte{data}, PrivateKey: key}
+			f.checkRenewal(f.startNode(served, root), renewed, test.expectedError == "", test.expectedError)
+		})
+	}
+}
+
+func TestCertificateFilesMayHaveAByteOrderMark(t *testing.T) {
+	f := newCertificateFactory(t)
+	root := f.issueCertificate("root", nil, nil)
+	n, renewed := f.startNode(f.makeChain(root), root), f.makeChain(root)
+	n.settings.TLSKeyFile += ".key"
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(renewed.PrivateKey)
+	for path, block := range map[string]*pem.Block{
+		n.settings.TLSCertFile: {Type: "CERTIFICATE", Bytes: renewed.Leaf.Raw},
+		n.settings.TLSKeyFile:  {Type: "PRIVATE KEY", Bytes: encodedKey},
+		n.settings.TLSCAFile:   {Type: "CERTIFICATE", Bytes: root.Raw},
+	} {
+		err = errors.Join(err, os.WriteFile(path, append([]byte("\ufeff"), pem.EncodeToMemory(block)...), 0o600))
+	}
+	if err := errors.Join(err, n.runCertificateTask(t.Context())); err != nil || !n.certificate.Load().Leaf.Equal(renewed.Leaf) {
+		t.Errorf("the renewal is not adopted: %v", err)
 	}
 }
 
