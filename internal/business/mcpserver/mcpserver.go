@@ -63,10 +63,14 @@ type budgetOutput struct {
 
 const maxWaitSeconds = 30
 
+// resumingCall names both tools, because a payment does not record which one began it. If pay submitted a payment of
+// fetch_paid, the seller would get the money and deliver nothing.
+const resumingCall = "the call that began this purchase (pay or fetch_paid) with the same arguments"
+
 var nextSteps = map[api.Status]string{
-	api.StatusPendingApproval: "A person must approve. Wait with get_payment, then repeat pay with the same arguments.",
-	api.StatusApproved:        "Repeat pay with the same arguments to get the signature.",
-	api.StatusSigning:         "Repeat pay with the same arguments to get the result.",
+	api.StatusPendingApproval: "A person must approve. Wait with get_payment, then repeat " + resumingCall + ".",
+	api.StatusApproved:        "Repeat " + resumingCall + " to get the signature.",
+	api.StatusSigning:         "Repeat " + resumingCall + " to get the result.",
 	api.StatusSigned:          "The payment is signed, and the payee is paid once the chain executes it. Do not pay again under a new request_id.",
 	api.StatusRefused:         "Nothing was paid, and the refusal is final for this request_id. Report the reason; do not split the purchase to avoid a limit.",
 	api.StatusFailed:          "The payment may still reach the chain. Do not pay again; ask a person to run `cuvane settlement`.",
@@ -142,7 +146,7 @@ func describePayment(payment *api.Payment) paymentOutput {
 		return paymentOutput{payment, "The signed transaction has expired, and may have executed before that. Do not pay again; ask a person to run `cuvane settlement`."}
 	}
 	if payment.ExpectedRefusal != nil {
-		return paymentOutput{payment, display.FormatPaymentWarning(payment) + " Report that, and repeat pay only when get_payment shows no expected_refusal."}
+		return paymentOutput{payment, display.FormatPaymentWarning(payment) + " Report that, and repeat " + resumingCall + " only when get_payment shows no expected_refusal."}
 	}
 	return paymentOutput{payment, nextSteps[payment.Status]}
 }
@@ -179,7 +183,7 @@ func (w *Wallet) getPayment(ctx context.Context, input getPaymentInput) (any, er
 	}
 	output := describePayment(payment)
 	if payment.Status == api.StatusSigned && (w.Relay != nil || w.Submit != nil) {
-		output.NextStep += " Unless pay has said that it was submitted or has settled, repeat pay with the same arguments."
+		output.NextStep += " If pay, and not fetch_paid, began this purchase and has not said that it was submitted or has settled, repeat pay with the same arguments."
 	}
 	return output, nil
 }

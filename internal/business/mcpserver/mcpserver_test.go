@@ -62,3 +62,17 @@ func TestNextStepHeedsAnExpiryAndAnExpectedRefusal(t *testing.T) {
 		}
 	}
 }
+
+// With --submit, pay would send a payment of fetch_paid to the chain, and the seller would deliver nothing.
+func TestNextStepDoesNotAssumeThatPayBeganThePurchase(t *testing.T) {
+	for _, payment := range []*api.Payment{
+		{Status: api.StatusPendingApproval},
+		{Status: api.StatusApproved},
+		{Status: api.StatusSigning},
+		{Status: api.StatusApproved, ExpectedRefusal: &api.Reason{Message: "the wallet is frozen"}},
+	} {
+		if nextStep := describePayment(payment).NextStep; !strings.Contains(nextStep, "fetch_paid") {
+			t.Errorf("status %s: next_step = %q, expected it to name fetch_paid", payment.Status, nextStep)
+		}
+	}
+}
