@@ -59,6 +59,7 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 			return map[string]any{"request_id": id, "payee": payee, "amount": amount}
 		}
 		expectToolResult(t, session, "pay", newOrder("small", "12.50"), `^error: .*insufficient_funds`)
+		expectMatch(t, runCommand(1, "withdraw --yes --amount 1 --to", payee, chain, "unfunded"), "is authorized.*insufficient_funds")
 		runCommand(0, "wallet fund", chain, "600")
 		for range 2 {
 			expectToolResult(t, session, "pay", newOrder("small", "12.50"), `"settlement":"settled"`)
@@ -70,6 +71,7 @@ func TestMCPAndSettlementOnTestnet(t *testing.T) {
 		runCommand(0, "approve --key approver --yes --amount 300 --to", payee, chain, "large")
 		expectToolResult(t, session, "get_payment", map[string]any{"request_id": "large", "wait_seconds": 86400}, `"status":"approved"`)
 		expectToolResult(t, session, "pay", newOrder("large", "300"), `"settlement":"settled"`)
+		expectToolResult(t, session, "get_payment", map[string]any{"request_id": "large"}, `If pay, and not fetch_paid, began`)
 		expectToolResult(t, session, "get_budget", nil, `"remaining":"687.500000"`)
 	}
 

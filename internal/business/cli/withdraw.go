@@ -114,10 +114,10 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 		return err
 	}
 	payment, err := unwrapVerdict(wallet.Withdraw(s.ctx, requestID, options.withdrawal, builder))
-	if invalid, ok := errors.AsType[*client.InvalidTransactionError](err); ok {
+	if reason := describeFailedCheck(err); reason != "" {
 		return fmt.Errorf("withdrawal %s is authorized, and this command's transaction was not signed: %s. Repeat the command once that is resolved. "+
 			"The admins have signed --to, --asset, --max-fee and the quantity, so other values need a new request ID: "+
-			"first check with `cuvane show %s %[1]s` that this one is not signed", requestID, formatReason(&invalid.Reason), walletID)
+			"first check with `cuvane show %s %[1]s` that this one is not signed", requestID, reason, walletID)
 	}
 	if err != nil {
 		return s.printOutcome(err, nil, "")
@@ -140,6 +140,17 @@ func (s *session) withdraw(walletID, requestID string, options *withdrawOptions)
 	}
 	result := paymentResult{Payment: payment, TransactionID: transfer.TransactionID}
 	return cmp.Or(s.printResult(result, formatPayment(payment)+formatFields(field{"Chain tx ID", result.TransactionID})), verdict)
+}
+
+// describeFailedCheck returns why the cluster or the relay rejects a transfer until a person acts, or "" for any other err.
+func describeFailedCheck(err error) string {
+	if invalid, ok := errors.AsType[*client.InvalidTransactionError](err); ok {
+		return formatReason(&invalid.Reason)
+	}
+	if failure, ok := errors.AsType[*client.RelayError](err); ok && problemExitCodes[failure.Code] != exitUnavailable {
+		return failure.Error()
+	}
+	return ""
 }
 
 // getRPCURL returns the RPC server that the environment or the profile names for chain, or "".
