@@ -13,8 +13,10 @@ const (
 	// statusAuthorized means that an admin can still have it signed.
 	statusAuthorized api.Status = "authorized"
 	// statusUnused means that it expired, or that a policy change canceled it.
-	statusUnused  api.Status = "unused"
-	statusUnknown api.Status = "unknown"
+	statusUnused api.Status = "unused"
+	// statusUnsigned is either of those, which only an admin's key can distinguish.
+	statusUnsigned api.Status = "unsigned"
+	statusUnknown  api.Status = "unknown"
 )
 
 type withdrawalKey struct{ wallet, requestID string }
@@ -24,6 +26,10 @@ func (s *Server) fetchWithdrawalStatuses(ctx context.Context, changes []api.Chan
 	statuses := make([]api.Status, len(changes))
 	// A request ID can be authorized again only after an unused authorization, so only its latest can have a payment.
 	latestIndexes := make(map[withdrawalKey]int)
+	isAdmin := sync.OnceValue(func() bool {
+		keyRoles, err := s.fetchRoles(ctx)
+		return err == nil && keyRoles.IsAdmin
+	})
 	var calls sync.WaitGroup
 	for i, change := range changes {
 		key := withdrawalKey{change.Wallet, change.RequestID}
@@ -31,7 +37,7 @@ func (s *Server) fetchWithdrawalStatuses(ctx context.Context, changes []api.Chan
 			statuses[i] = statusUnused
 		} else if change.Kind == api.ChangeWithdrawal {
 			latestIndexes[key] = i
-			calls.Go(func() { statuses[i] = s.fetchWithdrawalStatus(ctx, key) })
+			calls.Go(func() { statuses[i] = s.fetchWithdrawalStatus(ctx, key, isAdmin()) })
 		}
 	}
 	calls.Wait()
@@ -55,12 +61,12 @@ func (s *Server) fetchWithdrawalStatuses(ctx context.Context, changes []api.Chan
 	return statuses
 }
 
-// markLostWithdrawals replaces statusUnused with statusUnknown if a recovery's freeze, the only business policy without a
+// markLostWithdrawals sets statusUnknown for an unused or unsigned one if a recovery's freeze, the only business policy without a
 // sender, came within the authorization's lifetime. The lost entries may have held its payment.
 func markLostWithdrawals(changes []api.Change, statuses []api.Status, businessPolicies iter.Seq2[api.Change, error]) {
 	var unusedIndexes []int
 	for i, status := range statuses {
-		if status == statusUnused {
+		if status == statusUnused || status == statusUnsigned {
 			unusedIndexes = append(unusedIndexes, i)
 		}
 	}
@@ -82,15 +88,18 @@ func markLostWithdrawals(changes []api.Change, statuses []api.Status, businessPo
 
 // fetchWithdrawalStatus returns the status of the latest authorization of a request ID. One dry run shows that it has
 // neither an authorization nor a payment, whereas two reads could miss a payment that is made between them.
-func (s *Server) fetchWithdrawalStatus(ctx context.Context, key withdrawalKey) api.Status {
+// The cluster denies that dry run to every key but an admin's.
+func (s *Server) fetchWithdrawalStatus(ctx context.Context, key withdrawalKey, isAdmin bool) api.Status {
 	_, err := s.Client.CheckWithdrawal(ctx, s.Business, key.wallet, key.requestID, []byte{0})
-	if isForbidden(err) {
+	if isAdmin && isForbidden(err) {
 		return statusUnused
 	}
 	payment, readErr := s.Client.GetPayment(ctx, s.Business, key.wallet, key.requestID, 0)
 	switch {
 	case err == nil && hasProblemCode(readErr, api.ProblemNotFound):
 		return statusAuthorized
+	case !isAdmin && hasProblemCode(readErr, api.ProblemNotFound):
+		return statusUnsigned
 	case readErr != nil:
 		return statusUnknown
 	case payment.Withdrawal == nil: // An agent's payment has taken the request ID.

@@ -14,6 +14,7 @@ const DIFF_TIMEOUT_MS = 60_000;
 /** @type {Record<string, [text: string, tone: string]>} */
 const WITHDRAWAL_BADGES = {
   authorized: ["Authorized, not signed yet", "warning"],
+  unsigned: ["Not signed", "warning"],
   unused: ["Authorization ended, never signed", ""],
   signing: ["Signing", "warning"],
   signed: ["Signed", "good"],
