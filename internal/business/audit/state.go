@@ -20,17 +20,16 @@ import (
 // VerifyState checks each business's events in a replica's state as Verify does, and that the policies, addresses, pending votes,
 // open payments, totals and indexes fit them. It cannot tell that payments or the latest changes are missing.
 func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, reader disk.Reader) error {
-	manifests, err := cluster.NewManifestChain(manifest)
-	if err != nil {
-		return err
-	}
 	chains, clusterID := newChains(manifest), api.Hash(manifest.ComputeClusterID())
-	environment := state.Environment{Manifest: manifest, ClusterID: cluster.ID(clusterID), Shard: shard, Chains: chains}
+	store := state.NewStore(reader, state.Environment{Manifest: manifest, ClusterID: cluster.ID(clusterID), Shard: shard, Chains: chains}, nil)
+	if store.LoadManifests(); store.Err != nil {
+		return store.Err
+	}
 	tasks := new(errgroup.Group)
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	return inspect.VisitState(environment, reader, tasks, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
+	return inspect.VisitState(store.Environment, reader, tasks, func(businessID string, lastUnverified uint64) inspect.BusinessVisitor {
 		v := newVerifier(manifest, chains, nil)
-		v.manifests, v.eventManifest = manifests, manifest
+		v.manifests, v.eventManifest = store.Manifests, manifest
 		v.header = Header{ClusterID: clusterID, Business: businessID}
 		v.records = inspect.NewRecordReader(manifest, chains, businessID)
 		var toleratedCount uint64
@@ -51,8 +50,9 @@ func VerifyState(manifest *cluster.Manifest, shard cluster.Shard, reader disk.Re
 // stateVerifier is the inspect.BusinessVisitor of VerifyState.
 type stateVerifier struct{ *verifier }
 
+// VisitAddress takes a proof of any epoch, because the wallet may not be reshared yet.
 func (v stateVerifier) VisitAddress(wallet *api.Wallet) error {
-	return v.readWallet(&walletLine{wallet.ID, wallet.Address, wallet.Proof})
+	return v.verifyAddress(&walletLine{wallet.ID, wallet.Address, wallet.Proof})
 }
 
 func (v stateVerifier) VisitEvent(event *record.Event) error {

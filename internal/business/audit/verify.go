@@ -234,11 +234,19 @@ func (v *verifier) readLine(data []byte) error {
 }
 
 func (v *verifier) readWallet(wallet *walletLine) error {
-	root := wallet.Proof.ComputeRoot(api.HashWalletLeaf(v.header.Business, wallet.ID, wallet.Address))
 	// The attested head does not cover the addresses, so a proof of an earlier epoch could be forged with leaked keys.
-	err := v.manifests.CheckNewestEpoch(wallet.Proof.Epoch)
+	if err := v.manifests.CheckNewestEpoch(wallet.Proof.Epoch); err != nil {
+		return fmt.Errorf("address_proof of wallet %.160q: %w", wallet.ID, err)
+	}
+	return v.verifyAddress(wallet)
+}
+
+// verifyAddress verifies a proof under the manifest of the epoch that it names.
+func (v *verifier) verifyAddress(wallet *walletLine) error {
+	root := wallet.Proof.ComputeRoot(api.HashWalletLeaf(v.header.Business, wallet.ID, wallet.Address))
+	manifest, err := v.manifests.GetManifest(wallet.Proof.Epoch)
 	if err == nil && !v.roots[root] {
-		_, err = checkQuorum(v.manifests.GetNewest(), api.AppendWalletsStatement(nil, v.header.ClusterID, root), wallet.Proof.Signatures)
+		_, err = checkQuorum(manifest, api.AppendWalletsStatement(nil, v.header.ClusterID, root), wallet.Proof.Signatures)
 	}
 	if err != nil {
 		return fmt.Errorf("address_proof of wallet %.160q: %w", wallet.ID, err)

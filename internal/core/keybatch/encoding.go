@@ -35,13 +35,47 @@ func (k *State) Append(data []byte) []byte {
 			data = codec.AppendBytes(data, contribution)
 		}
 	}
-	if k.CreationVersion.Has(rule.KeyAcceptances) || k.Accepted|k.Excluded != 0 {
+	hasEpochFields := k.KeyEpoch > 0 || len(k.Resharings) > 0
+	if k.CreationVersion.Has(rule.KeyAcceptances) || k.Accepted|k.Excluded != 0 || hasEpochFields {
 		data = append(data, byte(k.CreationVersion), byte(k.Accepted), byte(k.TimedOut), byte(k.Excluded))
+	}
+	if hasEpochFields {
+		data = k.appendEpochFields(data)
 	}
 	return data
 }
 
-// Read inverts Append. Of k.Batch, it sets only the context.
+func (k *State) appendEpochFields(data []byte) []byte {
+	data = codec.AppendUvarints(codec.AppendBool(append(data, byte(k.Batch.Purpose)), k.IsRemoved), uint64(k.KeyEpoch))
+	if k.IsGeneration() {
+		for _, resharing := range k.Resharings {
+			data = codec.AppendUvarints(data, uint64(resharing.Batch), uint64(resharing.Index))
+		}
+		return data
+	}
+	data = append(append(data, byte(k.Dealers), byte(k.Complainants), byte(k.ReferenceCount)), k.DealingsHash[:]...)
+	for _, m := range k.Members {
+		data = codec.AppendUvarints(data, uint64(m.Origin), uint64(m.Source.Batch), uint64(m.Source.Index), uint64(m.KeyCount))
+	}
+	return data
+}
+
+func (k *State) readEpochFields(d *codec.Decoder) {
+	readKeyRef := func() KeyRef { return KeyRef{logformat.KeyBatchID(d.ReadUvarint()), int(d.ReadUint8())} }
+	k.Batch.Purpose, k.IsRemoved, k.KeyEpoch = dkg.Purpose(d.ReadUint8()), d.ReadBool(), api.KeyEpoch(d.ReadUvarint())
+	if k.IsGeneration() {
+		for d.Len() > 0 {
+			k.Resharings = append(k.Resharings, readKeyRef())
+		}
+		return
+	}
+	k.Dealers, k.Complainants, k.ReferenceCount = cluster.OperatorSet(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8()), int(d.ReadUint8())
+	for d.ReadFixed(k.DealingsHash[:]); d.Len() > 0; {
+		k.Members = append(k.Members, Member{logformat.KeyBatchID(d.ReadUvarint()), readKeyRef(), int(d.ReadUint8())})
+	}
+}
+
+// Read inverts Append. Of k.Batch, it sets only the purpose and the context.
 func (k *State) Read(d *codec.Decoder) {
 	k.DealingAttempt, k.Business = d.ReadUvarint(), d.ReadString()
 	k.Chain, k.Confirmed = api.Chain(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
@@ -72,5 +106,8 @@ func (k *State) Read(d *codec.Decoder) {
 	if k.CreationVersion = logformat.EntryVersion1; d.Len() > 0 {
 		k.CreationVersion, k.Accepted = logformat.EntryVersion(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
 		k.TimedOut, k.Excluded = cluster.OperatorSet(d.ReadUint8()), cluster.OperatorSet(d.ReadUint8())
+	}
+	if d.Len() > 0 {
+		k.readEpochFields(d)
 	}
 }

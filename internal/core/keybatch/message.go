@@ -28,6 +28,8 @@ type Environment struct {
 	Version logformat.EntryVersion
 	// LoadDealings returns the batch's Dealings with their Data.
 	LoadDealings func() []dkg.Dealing
+	// LoadSourceKey returns a key of another batch. That of a removed batch has no dealings.
+	LoadSourceKey func(KeyRef) dkg.SourceKey
 }
 
 // SignMessage returns operator's message for this batch. By kind, data is:
@@ -39,13 +41,22 @@ type Environment struct {
 //   - logformat.KeyRepair: one byte, the target, and then the result of dkg.ContributeRepair.
 //
 // A message is bound to the dealing attempt, and a repair message to the target's attempt, as k has them.
+// The acceptance of a resharing gets a signature of the addresses as its data.
 func (k *State) SignMessage(
-	clusterID cluster.ID, shard cluster.Shard, identity ed25519.PrivateKey,
+	manifest *cluster.Manifest, shard cluster.Shard, identity ed25519.PrivateKey,
 	operator cluster.Operator, kind logformat.KeyMessageKind, data []byte,
 ) logformat.KeyMessage {
 	message := logformat.KeyMessage{Kind: kind, Batch: k.ID, Operator: operator, Data: data}
-	message.Signature = [64]byte(ed25519.Sign(identity, k.makeStatement(clusterID, shard, &message)))
+	clusterID := manifest.ComputeClusterID()
+	if kind == logformat.KeyAcceptance && k.Batch.Purpose == dkg.PurposeResharing {
+		message.Data = new(manifest.SignStatement(identity, k.makeAddressStatement(clusterID)))[:]
+	}
+	message.Signature = manifest.SignStatement(identity, k.makeStatement(clusterID, shard, &message))
 	return message
+}
+
+func (k *State) makeAddressStatement(clusterID cluster.ID) []byte {
+	return api.AppendWalletsStatement(nil, api.Hash(clusterID), k.Root)
 }
 
 func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message *logformat.KeyMessage) []byte {
@@ -53,7 +64,10 @@ func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message
 	content := message.Data
 	switch {
 	case message.Kind == logformat.KeyConfirmation:
-		return api.AppendWalletsStatement(nil, api.Hash(clusterID), k.Root)
+		return k.makeAddressStatement(clusterID)
+	case message.Kind == logformat.KeyAcceptance && !k.IsGeneration():
+		//guard:effect K6 ledger.TestFalseAndReplayedAcceptancesHaveNoEffect
+		content = slices.Concat(k.DealingsHash[:], content)
 	case message.Kind == logformat.KeyAcceptance || message.Kind == logformat.KeyTimeout:
 		content = k.Root[:]
 	case message.Kind == logformat.KeyRepairRequest:
@@ -73,6 +87,10 @@ func (k *State) makeStatement(clusterID cluster.ID, shard cluster.Shard, message
 // Apply returns the state after message, or nil if message is invalid or has no effect. It does not
 // keep the data of a dealing, which the caller stores.
 func (k *State) Apply(e *Environment, message *logformat.KeyMessage) *State {
+	//guard:reject K5 ledger.TestBatchOfAnEarlierEpochTakesNoMessage only=KeyEpoch
+	if k.KeyEpoch != e.Manifest.Epoch || k.IsRemoved {
+		return nil
+	}
 	sender, data := message.Operator, message.Data
 	//guard:reject I2 only=VerifyStatement ledger.TestUnexpectedKeyMessagesHaveNoEffect
 	if !sender.IsValid() || !k.expectsMessage(message, e.Version) ||
@@ -91,9 +109,16 @@ func (k *State) Apply(e *Environment, message *logformat.KeyMessage) *State {
 		if dkg.VerifyComplaint(k.Batch, e.LoadDealings()[k.FindDealing(dealer)], sender, data[1:]) != nil {
 			return nil
 		}
-		return k.startDealingAttemptWithout(dealer)
+		if k.IsGeneration() {
+			return k.startDealingAttempt(k.KeyEpoch, k.Excluded.With(dealer), []byte{byte(dealer)})
+		}
+		next.Excluded, next.Complainants = k.Excluded.With(dealer), k.Complainants.With(sender)
 	case logformat.KeyAcceptance:
-		next.Accepted = k.Accepted.With(sender)
+		if k.IsGeneration() {
+			next.Accepted = k.Accepted.With(sender)
+		} else if !next.addAcceptance(e, sender, data) {
+			return nil
+		}
 	case logformat.KeyTimeout:
 		next.TimedOut = k.TimedOut.With(sender)
 	case logformat.KeyConfirmation:
@@ -109,6 +134,9 @@ func (k *State) Apply(e *Environment, message *logformat.KeyMessage) *State {
 
 // expectsMessage makes the checks that need no cryptography, so that repeats cost nothing.
 func (k *State) expectsMessage(message *logformat.KeyMessage, version logformat.EntryVersion) bool {
+	if !k.IsGeneration() {
+		return k.expectsResharingMessage(message)
+	}
 	sender, data, hasKeys := message.Operator, message.Data, k.PublicKeys != nil
 	//guard:require I2 ledger.TestUnexpectedKeyMessagesHaveNoEffect ledger.TestNewKeyMessagesNeedEntryVersion2
 	awaitsVerdicts := version.Has(rule.KeyAcceptances) && hasKeys && !k.IsFinal()
@@ -160,7 +188,17 @@ func (k *State) addDealing(e *Environment, dealing dkg.Dealing) bool {
 		return false
 	}
 	k.Dealings = append(slices.Clip(k.Dealings), dkg.Dealing{Dealer: dealing.Dealer})
-	if len(k.Dealings) < cluster.Threshold {
+	if !k.IsGeneration() {
+		k.DealingsHash = sha256.Sum256(slices.Concat(k.DealingsHash[:], dealing.Data))
+	}
+	switch {
+	case !k.IsDealt() || k.Batch.Purpose == dkg.PurposeSeeds:
+		return true
+	case k.Batch.Purpose == dkg.PurposeResharing:
+		if k.Excluded = k.findWrongDealers(e, append(e.LoadDealings(), dealing)); k.Excluded != 0 {
+			//guard:effect K1 ledger.TestWrongConstantTermNamesItsDealer
+			k.Dealings = nil
+		}
 		return true
 	}
 	publicKeys, err := dkg.DerivePublicKeys(k.Batch, append(e.LoadDealings(), dealing))
@@ -180,12 +218,19 @@ func (k *State) addDealing(e *Environment, dealing dkg.Dealing) bool {
 	return true
 }
 
-// startDealingAttemptWithout discards the dealings and their keys. The new context invalidates all earlier messages.
-func (k *State) startDealingAttemptWithout(dealer cluster.Operator) *State {
+// RestartInEpoch returns the state in which a key generation continues that was not final when its key epoch ended. The
+// caller sets the new recipients.
+func (k *State) RestartInEpoch(manifests *cluster.ManifestChain) *State {
+	hash := manifests.GetNewestHash()
+	return k.startDealingAttempt(manifests.GetNewest().Epoch, k.Excluded&manifests.GetContinuingOperators(k.KeyEpoch), hash[:])
+}
+
+// startDealingAttempt discards the dealings and their keys. The new context, which covers cause, invalidates all earlier messages.
+func (k *State) startDealingAttempt(epoch api.KeyEpoch, excluded cluster.OperatorSet, cause []byte) *State {
 	next := &State{
-		ID: k.ID, Batch: k.Batch, Business: k.Business, Chain: k.Chain, Wallets: k.Wallets, CreationVersion: k.CreationVersion,
-		DealingAttempt: k.DealingAttempt + 1, Excluded: k.Excluded.With(dealer),
+		ID: k.ID, Batch: k.Batch, KeyEpoch: epoch, Business: k.Business, Chain: k.Chain, Wallets: k.Wallets, CreationVersion: k.CreationVersion,
+		DealingAttempt: k.DealingAttempt + 1, Excluded: excluded,
 	}
-	next.Batch.Context = sha256.Sum256(slices.Concat([]byte("cuvane-key-epoch-v1\n"), k.Batch.Context[:], []byte{byte(dealer)}))
+	next.Batch.Context = sha256.Sum256(slices.Concat([]byte("cuvane-key-epoch-v1\n"), k.Batch.Context[:], cause))
 	return next
 }

@@ -13,6 +13,8 @@
 // An honest operator signs addresses only when they are final. Clients accept an address that three
 // operators signed, so an acceptance must not be such a signature: a dishonest node could present a
 // discarded address with it. Three confirmations include an honest one, so they too prove finality.
+//
+// A batch takes messages only during its key epoch. resharing.go has the batches that carry keys into a later one.
 package keybatch
 
 import (
@@ -25,11 +27,12 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/merkle"
 )
 
-// State is the key generation of up to dkg.MaxKeys wallets of one business and chain. It is
-// immutable; a change makes a new value.
+// State is the key generation of up to dkg.MaxKeys wallets of one business and chain, a resharing or a
+// seed batch. It is immutable; a change makes a new value.
 type State struct {
 	ID       logformat.KeyBatchID
 	Batch    dkg.Batch
+	KeyEpoch api.KeyEpoch
 	Business string
 	Chain    api.Chain
 	// Wallets holds the ID of the wallet that has each key.
@@ -52,6 +55,19 @@ type State struct {
 	// Confirmed holds the operators that verified their shares and signed Root.
 	Confirmed cluster.OperatorSet
 
+	// Resharings locates the keys of a generated batch in the resharings that its wallets retain, oldest first.
+	Resharings []KeyRef
+	// IsRemoved says that no round may use this batch any more.
+	IsRemoved bool
+
+	// The fields of a resharing or a seed batch. Confirmed holds its acceptors, and Excluded its dealers that were proven wrong.
+	Dealers, Complainants cluster.OperatorSet
+	// DealingsHash covers the dealings so far.
+	DealingsHash [32]byte
+	Members      []Member
+	// ReferenceCount is the number of Members whose origins retain the resharing.
+	ReferenceCount int
+
 	tree          merkle.Tree
 	confirmations [cluster.OperatorCount][64]byte
 	repairs       [cluster.OperatorCount]Repair
@@ -64,11 +80,18 @@ func (k *State) FindDealing(dealer cluster.Operator) int {
 
 // AwaitsDealing reports whether the batch would take a valid dealing from dealer.
 func (k *State) AwaitsDealing(dealer cluster.Operator) bool {
+	if !k.IsGeneration() {
+		//guard:require K6 ledger.TestFalseAndReplayedAcceptancesHaveNoEffect only=Dealers
+		return !k.IsRemoved && k.Excluded == 0 && k.Dealers.Contains(dealer) && k.FindDealing(dealer) < 0
+	}
 	//guard:require I2 ledger.TestWalletsNeedThreeValidDealingsAndConfirmations ledger.TestComplaintStartsADealingAttemptWithoutTheDealer
 	return k.PublicKeys == nil && !k.Excluded.Contains(dealer) && k.FindDealing(dealer) < 0
 }
 
-// IsFinal reports whether no complaint can discard the keys any more.
+// IsDealt reports whether the batch has its three dealings.
+func (k *State) IsDealt() bool { return len(k.Dealings) == cluster.Threshold }
+
+// IsFinal reports whether no complaint can discard the batch any more.
 func (k *State) IsFinal() bool {
 	//guard:reject I2 ledger.TestComplaintDoesNotDiscardFinalKeys ledger.TestUnexpectedKeyMessagesHaveNoEffect
 	return k.Accepted == cluster.AllOperators || k.TimedOut.Len() >= cluster.Threshold || k.Confirmed.Len() >= cluster.Threshold
@@ -85,7 +108,10 @@ func (k *State) buildTree(leaves []api.Hash) {
 
 // MakeProof returns the proof of the address of the key at keyIndex.
 func (k *State) MakeProof(keyIndex int) api.AddressProof {
-	proof := api.AddressProof{Path: k.tree.MakePath(keyIndex)}
+	proof := api.AddressProof{Epoch: k.KeyEpoch, Path: k.tree.MakePath(keyIndex)}
+	if !k.IsGeneration() {
+		proof.Path = slices.Insert(proof.Path, 0, k.deriveSalt(keyIndex))
+	}
 	for operator := range k.Confirmed.All() {
 		signature := api.OperatorSignature{Operator: int(operator), Signature: k.confirmations[operator-1][:]}
 		proof.Signatures = append(proof.Signatures, signature)

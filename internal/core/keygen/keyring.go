@@ -7,36 +7,54 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
-// maxCachedBatches is room for 4 million wallets in full batches, in 128 MiB.
-const maxCachedBatches = 1 << 16
+const (
+	// maxCachedBatches is room for 4 million wallets in full batches, in 128 MiB.
+	maxCachedBatches = 1 << 16
+	// maxCachedSeedBatches is room for two epochs of every shard.
+	maxCachedSeedBatches = 2 * cluster.MaxShardCount
+)
 
-// sharingID identifies one sharing of one batch of keys. The root binds the wallets and their addresses.
+// sharingID identifies the dealings of one batch.
 type sharingID struct {
-	root           [32]byte
+	// hash is the root of a generated batch, which binds the wallets and their addresses. A resharing's root does not depend
+	// on its dealings, which a recovery may replace.
+	hash           [32]byte
 	dealingAttempt uint64
 }
 
-// Keyring decrypts this operator's key shares from the ledger's key batches and caches them. Shares
+func getSharingID(batch *keybatch.State) sharingID {
+	//guard:require K4 TestKeyringDistinguishesResharingsWithOneRoot
+	if batch.IsGeneration() {
+		return sharingID{batch.Root, batch.DealingAttempt}
+	}
+	return sharingID{hash: batch.DealingsHash}
+}
+
+// Keyring decrypts this operator's key shares and mask seeds from the ledger's batches and caches them. They
 // are never stored in any other form. It is safe for concurrent use.
 type Keyring struct {
 	files *secrets.Store
 	cache *lru.Cache[sharingID, []group.Scalar]
+	seeds *lru.Cache[sharingID, *mask.Seeds]
 }
 
 // NewKeyring returns an empty Keyring.
 func NewKeyring(files *secrets.Store) *Keyring {
 	cache, _ := lru.New[sharingID, []group.Scalar](maxCachedBatches) // fails only for a size below 1
-	return &Keyring{files: files, cache: cache}
+	seeds, _ := lru.New[sharingID, *mask.Seeds](maxCachedSeedBatches)
+	return &Keyring{files: files, cache: cache, seeds: seeds}
 }
 
 // GetCachedShares returns the shares of batch, or nil. batch need not hold its dealings.
 func (k *Keyring) GetCachedShares(batch *keybatch.State) []group.Scalar {
-	shares, _ := k.cache.Peek(sharingID{batch.Root, batch.DealingAttempt}) // Get would also rewrite four cold list nodes.
+	shares, _ := k.cache.Peek(getSharingID(batch)) // Get would also rewrite four cold list nodes.
 	return shares
 }
 
@@ -51,11 +69,10 @@ func (k *Keyring) LoadShares(batch *keybatch.State) ([]group.Scalar, error) {
 
 // decryptShares is LoadShares without the cache lookup, so it shows what a restart would find.
 func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
-	file, err := k.findKeyFile(&batch.Batch)
-	if err != nil {
-		return nil, err
+	operator, file := k.files.GetOperator(), k.findKeyFile(batch)
+	if file == nil {
+		return nil, fmt.Errorf("the key file of operator %d for key epoch %d is not loaded", operator, batch.KeyEpoch)
 	}
-	operator := k.files.GetOperator()
 	shares, err := dkg.OpenShares(batch.Batch, batch.Dealings, operator, file.DecryptionKey)
 	if repair := batch.GetRepair(operator); err != nil && repair != nil && repair.IsComplete() {
 		shares, err = dkg.OpenRepair(describeRepair(batch, operator), file.DecryptionKey, repair.Contributions)
@@ -63,17 +80,47 @@ func (k *Keyring) decryptShares(batch *keybatch.State) ([]group.Scalar, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.cache.Add(sharingID{batch.Root, batch.DealingAttempt}, shares)
+	k.cache.Add(getSharingID(batch), shares)
 	return shares, nil
 }
 
-// findKeyFile returns the file to which batch's dealings are encrypted.
-func (k *Keyring) findKeyFile(batch *dkg.Batch) (*secrets.KeyFile, error) {
-	key := batch.Recipients[k.files.GetOperator()-1]
-	if file := k.files.FindByEncryptionKey(key); file != nil {
-		return file, nil
+// findKeyFile returns the file to which batch's dealings are encrypted, or nil.
+func (k *Keyring) findKeyFile(batch *keybatch.State) *secrets.KeyFile {
+	return k.files.FindByEncryptionKey(batch.Batch.Recipients[k.files.GetOperator()-1])
+}
+
+// FindSeeds returns the mask seeds that a seal of state names, or that state.LocateKey has allowed. It returns nil if this
+// operator lacks them, or after a disk error. It runs on state's event loop, where a miss takes about a millisecond.
+func (k *Keyring) FindSeeds(state Ledger, name logformat.MaskSeeds) *mask.Seeds {
+	manifests, operator := state.GetManifests(), k.files.GetOperator()
+	// A departed operator may hand over its key file, but only for dealing.
+	//guard:reject K5 TestPredecessorsKeyFileOnlyDeals
+	if !manifests.GetContinuingOperators(name.Epoch).Contains(operator) {
+		return nil
 	}
-	return nil, fmt.Errorf("the key file with the encryption key %x is not loaded", key)
+	if name.SeedBatch == 0 {
+		if file := k.files.FindKeyFile(manifests.GetFirst()); file != nil {
+			return file.Seeds
+		}
+		return nil
+	}
+	batch := state.FindKeySummary(name.SeedBatch)
+	if batch == nil || k.findKeyFile(batch) == nil {
+		return nil
+	}
+	seeds, isCached := k.seeds.Peek(getSharingID(batch))
+	if isCached {
+		return seeds
+	}
+	batch, err := state.GetKeyBatch(batch.ID)
+	if err != nil {
+		return nil
+	}
+	if shares, err := k.LoadShares(batch); err == nil {
+		seeds, _ = mask.NewSeeds(operator, dkg.DeriveSeeds(batch.Batch, operator, shares)) // fails only for other sets of holders
+	}
+	k.seeds.Add(getSharingID(batch), seeds) // Wrong dealings stay wrong.
+	return seeds
 }
 
 // describeRepair returns the parameters of target's latest repair, which must exist.

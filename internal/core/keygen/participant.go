@@ -1,15 +1,16 @@
-// Package keygen is one operator's part in generating and repairing wallet keys.
+// Package keygen is one operator's part in generating, repairing and resharing wallet keys, and in dealing mask seeds.
 //
 // A [Participant] follows the key batches of one shard's ledger, and sends the leader the messages
-// that they need from this operator. The node's one [Keyring] decrypts the resulting shares.
+// that they need from this operator. The node's one [Keyring] decrypts the resulting shares. A leader's
+// [Planner] starts the batches that a new key epoch needs.
 package keygen
 
 import (
-	"crypto/ed25519"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
@@ -38,6 +39,7 @@ const (
 
 // Ledger is the part of a ledger.Ledger that a Participant reads.
 type Ledger interface {
+	GetManifests() *cluster.ManifestChain
 	GetKeyBatch(logformat.KeyBatchID) (*keybatch.State, error)
 	FindKeySummary(logformat.KeyBatchID) *keybatch.State
 	ListUnconfirmedBatches(operator cluster.Operator, after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error)
@@ -46,14 +48,11 @@ type Ledger interface {
 
 // Config holds all that a Participant uses.
 type Config struct {
-	Self      cluster.Operator
-	Manifest  *cluster.Manifest
-	ClusterID cluster.ID
-	Shard     cluster.Shard
-	Identity  ed25519.PrivateKey
-	Keyring   *Keyring
-	Ledger    Ledger
-	Network   peers.Network
+	Self    cluster.Operator
+	Shard   cluster.Shard
+	Keyring *Keyring
+	Ledger  Ledger
+	Network peers.Network
 	// GetResponsiveOperators returns the operators of those ListPeerNodes that this node itself hears from.
 	GetResponsiveOperators func() cluster.OperatorSet
 	// ListPeerNodes returns the other nodes that may hold a replica of the shard.
@@ -66,6 +65,8 @@ type Config struct {
 	// Background runs the cryptography, and Post schedules a call on the shard's event loop.
 	Background *work.Queue[func()]
 	Post       func(func())
+	// ReleaseWhenApplied calls release, or never, once the replica has stored its commit index and sees no fork.
+	ReleaseWhenApplied func(recipient cluster.Operator, release func())
 	// PrepareSigning is called on a background worker with the group of each batch that is processed.
 	PrepareSigning func(group.ID)
 }
@@ -76,6 +77,8 @@ type task struct {
 	step    step
 	// missingVerdicts holds the operators that have not accepted their shares.
 	missingVerdicts cluster.OperatorSet
+	// isFinal says that the batch is final.
+	isFinal bool
 	verdictWait
 	// isStarted says that the messages are being computed or have been.
 	isStarted bool
@@ -89,7 +92,7 @@ type task struct {
 // getRank puts last the batches that three other operators have confirmed. An operator that was absent has
 // many of those, and each new creation waits for its verdict.
 func (t *task) getRank() int {
-	if t.step.kind == 0 || t.step.kind == logformat.KeyConfirmation && t.step.helpers != 0 {
+	if t.step.kind == 0 || t.step.kind == logformat.KeyConfirmation && t.step.helpers != 0 || t.step.kind == logformat.KeyAcceptance && t.isFinal {
 		return 1
 	}
 	return 0
@@ -100,7 +103,9 @@ func (t *task) getRank() int {
 // operator that was down verifies its shares when it catches up. It runs on the shard's event loop.
 type Participant struct {
 	config Config
-	tasks  map[logformat.KeyBatchID]*task
+	// epoch is the key epoch for which the tasks were loaded.
+	epoch api.KeyEpoch
+	tasks map[logformat.KeyBatchID]*task
 	// ordered holds the tasks by rank, then oldest first. One that is not in tasks any more is obsolete.
 	ordered     []*task
 	nextProcess time.Duration
@@ -118,15 +123,22 @@ type Participant struct {
 
 // NewParticipant returns a Participant that has a task for each unfinished batch in config.Ledger.
 func NewParticipant(config Config) (*Participant, error) {
-	p := &Participant{config: config, tasks: make(map[logformat.KeyBatchID]*task), reviewID: 1, preloadID: 1}
+	p := &Participant{config: config, reviewID: 1, preloadID: 1}
+	return p, p.loadTasks()
+}
+
+// loadTasks replaces all tasks by those that the ledger's indexes list. The newest come first, because a creation may wait for them.
+func (p *Participant) loadTasks() error {
+	state := p.config.Ledger
+	p.epoch, p.tasks, p.ordered = p.getManifest().Epoch, make(map[logformat.KeyBatchID]*task), nil
 	listUnconfirmed := func(after logformat.KeyBatchID, limit int) ([]logformat.KeyBatchID, error) {
-		return config.Ledger.ListUnconfirmedBatches(config.Self, after, limit)
+		return state.ListUnconfirmedBatches(p.config.Self, after, limit)
 	}
-	for _, list := range []func(logformat.KeyBatchID, int) ([]logformat.KeyBatchID, error){listUnconfirmed, config.Ledger.ListRepairBatches} {
+	for _, list := range []func(logformat.KeyBatchID, int) ([]logformat.KeyBatchID, error){listUnconfirmed, state.ListRepairBatches} {
 		for after := logformat.KeyBatchID(0); ; {
 			ids, err := list(after, batchPageSize)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if len(ids) == 0 {
 				break
@@ -136,7 +148,18 @@ func NewParticipant(config Config) (*Participant, error) {
 			}
 		}
 	}
-	return p, nil
+	slices.Reverse(p.ordered)
+	return nil
+}
+
+func (p *Participant) getManifest() *cluster.Manifest {
+	return p.config.Ledger.GetManifests().GetNewest()
+}
+
+// getSender returns this operator in the manifest in force. Its file is nil if that is not loaded.
+func (p *Participant) getSender() sender {
+	manifest := p.getManifest()
+	return sender{&p.config, manifest, p.config.Keyring.files.FindKeyFile(manifest)}
 }
 
 func (p *Participant) addTask(added *task) {
@@ -145,15 +168,18 @@ func (p *Participant) addTask(added *task) {
 
 // HandleKeyBatch takes a key batch that the ledger has created or changed.
 func (p *Participant) HandleKeyBatch(batch *keybatch.State) {
-	next, missingVerdicts := findStep(batch, p.config.Self), cluster.AllOperators&^batch.Accepted
+	if batch.IsRemoved {
+		p.config.Keyring.cache.Remove(getSharingID(batch))
+	}
+	next, missingVerdicts := findStep(batch, p.config.Self, p.getManifest().Epoch), cluster.AllOperators&^batch.Accepted
 	switch current := p.tasks[batch.ID]; {
 	case next == step{}:
 		delete(p.tasks, batch.ID)
 	// The complaint of an operator that has since accepted is void, so the wait for the others starts again.
 	case current == nil || current.step != next || current.complainant != 0 && batch.Accepted.Contains(current.complainant):
-		p.addTask(&task{batchID: batch.ID, step: next, missingVerdicts: missingVerdicts})
+		p.addTask(&task{batchID: batch.ID, step: next, missingVerdicts: missingVerdicts, isFinal: batch.IsFinal()})
 	default:
-		current.missingVerdicts = missingVerdicts
+		current.missingVerdicts, current.isFinal = missingVerdicts, batch.IsFinal()
 	}
 	p.nextProcess = 0
 }
@@ -174,8 +200,13 @@ func (p *Participant) reviewOldBatches() {
 
 // Process starts to compute the messages that are due, and sends them to the leader.
 func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
-	if now < p.nextProcess || leader == 0 {
+	if now < p.nextProcess || leader == 0 || p.getSender().file == nil {
 		return nil
+	}
+	if p.epoch != p.getManifest().Epoch { // The switch has ended or restarted every batch, and reported none.
+		if err := p.loadTasks(); err != nil {
+			return err
+		}
 	}
 	if p.reviewID != 0 && now >= p.nextReview {
 		p.nextReview = now + processInterval
@@ -211,12 +242,25 @@ func (p *Participant) Process(now time.Duration, leader cluster.NodeID) error {
 		case t.messages != nil && (now >= t.sendAt || t.sendCount > 0 && t.sentTo != leader):
 			t.sendCount++
 			t.sendAt, t.sentTo = now+resendTimeout*time.Duration(min(t.sendCount, 4)), leader
-			for _, message := range t.messages {
-				p.config.Network.Send(leader, p.config.Shard, &peerproto.KeyProposal{KeyMessage: message})
-			}
+			p.sendMessages(leader, t)
 		}
 	}
 	return nil
+}
+
+func (p *Participant) sendMessages(leader cluster.NodeID, t *task) {
+	send := func() {
+		for _, message := range t.messages {
+			p.config.Network.Send(leader, p.config.Shard, &peerproto.KeyProposal{KeyMessage: message})
+		}
+	}
+	// The fifth acceptance removes the source, so no crash may make an acceptor's replica give up the dealings.
+	//guard:reject K6 TestAcceptanceWaitsForADurableCommitIndex
+	if t.step.needsDurableCommit {
+		p.config.ReleaseWhenApplied(leader.Operator(), send)
+	} else {
+		send()
+	}
 }
 
 func (p *Participant) startTask(now time.Duration, t *task) error {
@@ -225,7 +269,7 @@ func (p *Participant) startTask(now time.Duration, t *task) error {
 		return err
 	}
 	// A task from NewParticipant has no step yet. It may turn out to have nothing to do, or to have to wait.
-	next := findStep(batch, p.config.Self)
+	next := findStep(batch, p.config.Self, p.epoch)
 	if next == (step{}) || next != t.step && next.kind == logformat.KeyTimeout {
 		p.HandleKeyBatch(batch)
 		return nil
@@ -234,8 +278,15 @@ func (p *Participant) startTask(now time.Duration, t *task) error {
 	if next.ownAttempt > 0 && !next.isOwnRepairComplete {
 		t.sendAt = now + repairTimeout
 	}
+	var sources map[logformat.KeyBatchID]source
+	if next.kind == logformat.KeyDealing {
+		if sources, err = p.config.loadSources(batch); err != nil {
+			return err
+		}
+	}
+	self := p.getSender()
 	t.isStarted = p.config.Background.Push(func() {
-		messages := p.config.computeMessages(batch, next)
+		messages := self.computeMessages(batch, next, sources)
 		p.config.Post(func() {
 			if t.messages, p.nextProcess = messages, 0; messages == nil && p.tasks[t.batchID] == t {
 				delete(p.tasks, t.batchID)

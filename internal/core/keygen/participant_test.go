@@ -57,6 +57,7 @@ func newFixture() *fixture {
 		f.batch.Batch.Recipients[operator-1] = [32]byte(must(ecdh.X25519().NewPrivateKey(getSecret(operator))).PublicKey().Bytes())
 		manifest.Operators[operator-1].EncryptionKey = f.batch.Batch.Recipients[operator-1]
 	}
+	f.environment.ClusterID = manifest.ComputeClusterID()
 	random := rand.NewChaCha8([32]byte{})
 	for dealer := range cluster.NewOperatorSet(1, 2, 3).All() {
 		data := must(dkgtest.DealBadShares(random, f.batch.Batch, dealer, cluster.NewOperatorSet(5)))
@@ -71,7 +72,7 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) applyMessage(sender cluster.Operator, kind logformat.KeyMessageKind, data ...byte) {
-	f.Send(0, 0, &peerproto.KeyProposal{KeyMessage: f.batch.SignMessage(cluster.ID{}, 0, ed25519.NewKeyFromSeed(getSecret(sender)), sender, kind, data)})
+	f.Send(0, 0, &peerproto.KeyProposal{KeyMessage: f.batch.SignMessage(f.environment.Manifest, 0, ed25519.NewKeyFromSeed(getSecret(sender)), sender, kind, data)})
 }
 
 func (f *fixture) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
@@ -81,6 +82,10 @@ func (f *fixture) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Mess
 			participant.HandleKeyBatch(next)
 		}
 	}
+}
+
+func (f *fixture) GetManifests() *cluster.ManifestChain {
+	return must(cluster.NewManifestChain(f.environment.Manifest))
 }
 
 func (f *fixture) GetKeyBatch(logformat.KeyBatchID) (*keybatch.State, error) {
@@ -110,8 +115,8 @@ func (f *fixture) runUpgradedOperators(duration time.Duration) {
 	background := work.NewTaskQueue(cluster.OperatorCount, func() {})
 	for operator := range cluster.AllOperators.All() {
 		f.participants = append(f.participants, must(NewParticipant(Config{
-			Self: operator, Identity: ed25519.NewKeyFromSeed(getSecret(operator)), Keyring: newTestKeyring(operator),
-			Manifest: f.environment.Manifest, Ledger: f, Network: f, GetResponsiveOperators: func() cluster.OperatorSet { return cluster.AllOperators },
+			Self: operator, Keyring: newTestKeyring(operator),
+			Ledger: f, Network: f, GetResponsiveOperators: func() cluster.OperatorSet { return cluster.AllOperators },
 			Alarms: alarm.NewList(slog.New(slog.DiscardHandler)), Background: background, Post: func(call func()) { call() }, PrepareSigning: func(group.ID) {},
 		})))
 	}

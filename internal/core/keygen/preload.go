@@ -14,7 +14,7 @@ func (p *Participant) preloadShares() error {
 			p.preloadID = 0
 			return nil
 		}
-		if !summary.Confirmed.Contains(p.config.Self) || keyring.GetCachedShares(summary) != nil {
+		if summary.IsRemoved || !summary.Confirmed.Contains(p.config.Self) || keyring.findKeyFile(summary) == nil || keyring.GetCachedShares(summary) != nil {
 			p.preloadID++
 			continue
 		}

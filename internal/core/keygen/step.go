@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
@@ -16,6 +18,8 @@ import (
 type step struct {
 	// kind is the message that key generation needs from this operator, or zero.
 	kind logformat.KeyMessageKind
+	// needsDurableCommit is set for the verdict on a resharing or a seed batch.
+	needsDurableCommit bool
 	// helpers holds the operators that can repair this operator's shares, if there are enough of them.
 	// It stays empty for an operator that confirmed the shares that it was dealt.
 	helpers             cluster.OperatorSet
@@ -25,10 +29,19 @@ type step struct {
 	repairAttempts [cluster.OperatorCount]uint64
 }
 
-func findStep(batch *keybatch.State, self cluster.Operator) (next step) {
-	if batch.PublicKeys == nil {
+func findStep(batch *keybatch.State, self cluster.Operator, epoch api.KeyEpoch) (next step) {
+	if batch.KeyEpoch != epoch || batch.IsRemoved {
+		return next
+	}
+	if !batch.IsDealt() {
 		if batch.AwaitsDealing(self) {
 			next.kind = logformat.KeyDealing
+		}
+		return next
+	}
+	if !batch.IsGeneration() {
+		if batch.AwaitsVerdict(self) {
+			next = step{kind: logformat.KeyAcceptance, needsDurableCommit: true}
 		}
 		return next
 	}
@@ -60,18 +73,25 @@ func findStep(batch *keybatch.State, self cluster.Operator) (next step) {
 	return next
 }
 
+// sender is this operator in one key epoch. Any goroutine may use it.
+type sender struct {
+	*Config
+	manifest *cluster.Manifest
+	file     *secrets.KeyFile
+}
+
 // computeMessages runs on a background worker.
-func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []logformat.KeyMessage) {
+func (c sender) computeMessages(batch *keybatch.State, next step, sources map[logformat.KeyBatchID]source) (messages []logformat.KeyMessage) {
 	add := func(kind logformat.KeyMessageKind, data []byte, err error) {
 		if err != nil {
 			c.raiseAlarm(batch, err)
 			return
 		}
-		messages = append(messages, batch.SignMessage(c.ClusterID, c.Shard, c.Identity, c.Self, kind, data))
+		messages = append(messages, batch.SignMessage(c.manifest, c.Shard, c.file.Identity, c.Self, kind, data))
 	}
 	c.PrepareSigning(batch.Batch.Group)
 	if next.kind == logformat.KeyDealing {
-		dealing, err := dkg.Deal(c.Random, batch.Batch, c.Self)
+		dealing, err := c.makeDealing(batch, sources)
 		add(logformat.KeyDealing, dealing, err)
 		return messages
 	}
@@ -84,7 +104,7 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []l
 	switch {
 	case err != nil:
 		c.raiseAlarm(batch, err)
-		if fault, isDealerError := errors.AsType[*dkg.DealerError](err); isDealerError && !batch.IsFinal() {
+		if fault, isDealerError := errors.AsType[*dkg.DealerError](err); isDealerError && (!batch.IsFinal() || !batch.IsGeneration()) {
 			complaint, err := c.encodeComplaint(batch.Batch, batch.Dealings[batch.FindDealing(fault.Dealer)])
 			add(logformat.KeyComplaint, complaint, err)
 		} else if next.helpers != 0 {
@@ -95,7 +115,7 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []l
 	default:
 		for target := range cluster.AllOperators.All() {
 			if next.repairAttempts[target-1] != 0 {
-				contribution, err := dkg.ContributeRepair(describeRepair(batch, target), c.Self, c.Keyring.files.FindKeyFile(c.Manifest).DecryptionKey, shares)
+				contribution, err := dkg.ContributeRepair(describeRepair(batch, target), c.Self, c.file.DecryptionKey, shares)
 				add(logformat.KeyRepair, append([]byte{byte(target)}, contribution...), err)
 			}
 		}
@@ -104,8 +124,8 @@ func (c *Config) computeMessages(batch *keybatch.State, next step) (messages []l
 }
 
 // encodeComplaint returns the data of a logformat.KeyComplaint about a dealing that has passed dkg.VerifyDealing.
-func (c *Config) encodeComplaint(batch dkg.Batch, dealing dkg.Dealing) ([]byte, error) {
-	proof, err := dkg.Complain(batch, dealing, c.Self, c.Keyring.files.FindKeyFile(c.Manifest).DecryptionKey)
+func (c sender) encodeComplaint(batch dkg.Batch, dealing dkg.Dealing) ([]byte, error) {
+	proof, err := dkg.Complain(batch, dealing, c.Self, c.file.DecryptionKey)
 	return append([]byte{byte(dealing.Dealer)}, proof...), err
 }
 

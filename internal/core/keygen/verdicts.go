@@ -83,7 +83,10 @@ func (p *Participant) forwardDealings(id logformat.KeyBatchID, recipients cluste
 // does not use the ledger, so a replica that lags or is halted answers too. Nothing in message needs to
 // be authentic, because a complaint reveals only what the author of that very dealing knows.
 func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerproto.ForwardedDealing) {
-	c, queuedCount := &p.config, &p.forwardedCounts[from.Operator()-1]
+	c, queuedCount := p.getSender(), &p.forwardedCounts[from.Operator()-1]
+	if c.file == nil {
+		return
+	}
 	checkDealing := func() {
 		if complaint := c.makeComplaint(message); complaint != nil {
 			c.Network.Send(from, c.Shard, complaint)
@@ -97,8 +100,8 @@ func (p *Participant) HandleForwardedDealing(from cluster.NodeID, message *peerp
 }
 
 // makeComplaint returns nil if the dealing is invalid, or its shares are correct.
-func (c *Config) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.DealingComplaint {
-	batch := keybatch.State{ID: message.Batch, Batch: dkg.NewBatch(c.Manifest, message.Group, message.Context, int(message.KeyCount))}
+func (c sender) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.DealingComplaint {
+	batch := keybatch.State{ID: message.Batch, Batch: dkg.NewBatch(c.manifest, message.Group, message.Context, int(message.KeyCount))}
 	//guard:reject I2 TestAlteredDealingGetsNoComplaint
 	if dkg.VerifyDealing(batch.Batch, message.Dealer, message.Data) != nil {
 		return nil
@@ -107,7 +110,7 @@ func (c *Config) makeComplaint(message *peerproto.ForwardedDealing) *peerproto.D
 	if err != nil {
 		return nil
 	}
-	signed := batch.SignMessage(c.ClusterID, c.Shard, c.Identity, c.Self, logformat.KeyComplaint, data)
+	signed := batch.SignMessage(c.manifest, c.Shard, c.file.Identity, c.Self, logformat.KeyComplaint, data)
 	return &peerproto.DealingComplaint{KeyProposal: peerproto.KeyProposal{KeyMessage: signed}}
 }
 
@@ -122,7 +125,7 @@ func (p *Participant) HandleComplaint(complaint logformat.KeyMessage) error {
 		return err
 	}
 	environment := &keybatch.Environment{
-		Manifest: c.Manifest, ClusterID: c.ClusterID, Shard: c.Shard, Version: logformat.EntryVersion2,
+		Manifest: p.getManifest(), ClusterID: c.Ledger.GetManifests().GetClusterID(), Shard: c.Shard, Version: logformat.EntryVersion2,
 		LoadDealings: func() []dkg.Dealing { return batch.Dealings },
 	}
 	if batch.Apply(environment, &complaint) == nil {

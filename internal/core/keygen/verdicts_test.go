@@ -24,7 +24,7 @@ func newVerdictFixture() (*fixture, *peerproto.ForwardedDealing) {
 // Such a complaint would reveal the correct shares of the original dealing.
 func TestAlteredDealingGetsNoComplaint(t *testing.T) {
 	f, forwarded := newVerdictFixture()
-	recipient := &f.participants[3].config
+	recipient := f.participants[3].getSender()
 	if recipient.makeComplaint(forwarded) != nil {
 		t.Error("operator 4 complained about correct shares")
 	}
@@ -45,8 +45,8 @@ func TestComplaintReplacesTimeoutOnlyWhileItIsValid(t *testing.T) {
 			t.Errorf("after %s, the task is %+v, expected complainant %d", event, current, expected)
 		}
 	}
-	complaint := f.participants[4].config.makeComplaint(forwarded).KeyMessage
-	copied := f.batch.SignMessage(cluster.ID{}, 0, f.participants[3].config.Identity, 4, logformat.KeyComplaint, complaint.Data)
+	complaint := f.participants[4].getSender().makeComplaint(forwarded).KeyMessage
+	copied := f.batch.SignMessage(f.environment.Manifest, 0, f.participants[3].getSender().file.Identity, 4, logformat.KeyComplaint, complaint.Data)
 	must(0, f.participants[1].HandleComplaint(copied))
 	expectComplainant("a false complaint", 0)
 	must(0, f.participants[1].HandleComplaint(complaint))

@@ -75,6 +75,10 @@ func (l *Ledger) applyCommand(command logformat.Command) {
 		l.applyProposeEpoch(command)
 	case *logformat.SwitchEpoch:
 		l.applySwitchEpoch(command)
+	case *logformat.DealSeeds:
+		l.applyDealSeeds(command)
+	case *logformat.Reshare:
+		l.applyReshare(command)
 	case *logformat.Rejection:
 		l.applyRejection(command)
 	case *logformat.FreezeAll:

@@ -79,7 +79,7 @@ func (l *Ledger) createWallets(b *state.Business, wallets []record.CreatedWallet
 		batch := fillingBatches[w.Chain]
 		if batch == nil || len(batch.Wallets) == dkg.MaxKeys {
 			l.meta.LastKeyBatch++
-			batch = &KeyBatch{ID: l.meta.LastKeyBatch, Business: b.ID, Chain: w.Chain, CreationVersion: l.meta.Version}
+			batch = &KeyBatch{ID: l.meta.LastKeyBatch, KeyEpoch: l.store.Manifest.Epoch, Business: b.ID, Chain: w.Chain, CreationVersion: l.meta.Version}
 			batches, fillingBatches[w.Chain] = append(batches, batch), batch
 		}
 		stored := codec.NewDecoder(w.Content) // The cached policy must equal what a restart would load.

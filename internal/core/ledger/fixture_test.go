@@ -327,7 +327,7 @@ func (f *fixture) signKeyMessage(id logformat.KeyBatchID, operator cluster.Opera
 	if kind == logformat.KeyDealing && data == nil {
 		data = must(dkg.Deal(rand.NewChaCha8([32]byte{byte(id), byte(id >> 8), byte(operator)}), batch.Batch, operator))
 	}
-	return logformat.AppendKeyMessage(nil, batch.SignMessage(f.store.ClusterID, 0, newOperator(operator).private, operator, kind, data))
+	return logformat.AppendKeyMessage(nil, batch.SignMessage(f.GetManifest(), 0, newOperator(operator).private, operator, kind, data))
 }
 
 func (f *fixture) sendKeyMessages(id logformat.KeyBatchID, kind logformat.KeyMessageKind, operators ...cluster.Operator) {

@@ -75,6 +75,7 @@ func (l *Ledger) switchEpoch(manifests *cluster.ManifestChain, certificate []byt
 	//guard:effect K3 TestManifestInForceFollowsTheLog
 	l.store.SwitchManifest(manifests, certificate)
 	l.epoch.Proposal, l.epoch.ProposalIndex = nil, 0
+	l.epoch.LastOldBatch, l.epoch.PendingOriginCount = l.meta.LastKeyBatch, uint64(l.meta.LastKeyBatch)-l.epoch.AuxiliaryBatchCount
 	l.saveEpochProgress()
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 )
 
-// applyKeyMessage passes a message of key generation to package keybatch, and stores the batch if the
+// applyKeyMessage passes a message to package keybatch, and stores the batch if the
 // message was valid.
 func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 	current := l.FindKeySummary(message.Batch)
@@ -18,14 +18,38 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 	}
 	next := current.Apply(&keybatch.Environment{
 		Manifest: l.store.Manifest, ClusterID: l.store.ClusterID, Shard: l.store.Shard, Chain: l.store.Chains[current.Chain], Version: l.meta.Version,
-		LoadDealings: func() []dkg.Dealing { return l.store.LoadDealings(current) },
+		LoadDealings: func() []dkg.Dealing { return l.store.LoadDealings(current) }, LoadSourceKey: l.store.LoadSourceKey,
 	}, &message)
 	if next == nil {
 		return
 	}
-	switch message.Kind {
-	case logformat.KeyDealing:
+	if message.Kind == logformat.KeyDealing {
 		l.store.SetShared(l.store.MakeDealingKey(next.ID, message.Operator), codec.AppendBytes(nil, message.Data))
+	}
+	if next.IsGeneration() {
+		l.storeGenerationStep(message.Kind, current, next)
+	}
+	hasNewHolder := next.Confirmed&^current.Confirmed != 0
+	if hasNewHolder {
+		l.store.Delete(l.store.MakeUnconfirmedKey(message.Operator, next.ID))
+	}
+	l.verdicts = append(l.verdicts, verdictKeyBatch, byte(message.Kind))
+	l.saveKeyBatch(next)
+	switch {
+	case !hasNewHolder:
+	case next.Batch.Purpose == dkg.PurposeResharing:
+		l.handleResharingAcceptance(next)
+	case next.Batch.Purpose == dkg.PurposeSeeds:
+		l.handleSeedAcceptance(next)
+	case next.Confirmed == cluster.AllOperators:
+		l.countRefreshedOrigin(next.ID)
+	}
+}
+
+// storeGenerationStep makes the changes outside a generated batch that a message of the given kind causes.
+func (l *Ledger) storeGenerationStep(kind logformat.KeyMessageKind, current, next *KeyBatch) {
+	switch kind {
+	case logformat.KeyDealing:
 		if next.PublicKeys != nil {
 			l.verdicts = append(append(l.verdicts, verdictKeyRoot), next.Root[:]...)
 		}
@@ -36,7 +60,6 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 		l.store.MarkUnconfirmed(next.ID)
 	case logformat.KeyAcceptance, logformat.KeyTimeout: // These change only the batch itself.
 	case logformat.KeyConfirmation:
-		l.store.Delete(l.store.MakeUnconfirmedKey(message.Operator, next.ID))
 		//guard:require I2 TestWalletsNeedThreeValidDealingsAndConfirmations
 		if next.Confirmed.Len() == cluster.Threshold {
 			assignAddresses(&l.store, next)
@@ -48,8 +71,6 @@ func (l *Ledger) applyKeyMessage(message logformat.KeyMessage) {
 			l.store.Delete(key)
 		}
 	}
-	l.verdicts = append(l.verdicts, verdictKeyBatch, byte(message.Kind))
-	l.saveKeyBatch(next)
 }
 
 // assignAddresses makes the wallets of a batch ready.

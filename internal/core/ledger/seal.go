@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
-	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -20,11 +19,6 @@ func (l *Ledger) findSigningPayment(id logformat.PaymentID, digest [32]byte) *Pa
 		return nil
 	}
 	return p
-}
-
-// LocateKey returns the position of evaluation's key in the batch that keys names, and false unless a seal may use keys.
-func (l *Ledger) LocateKey(evaluation *Evaluation, keys logformat.SigningKeys) (state.KeyRef, bool) {
-	return evaluation.Key, keys == logformat.SigningKeys{}
 }
 
 func (l *Ledger) applySeal(seal *logformat.Seal) {

@@ -10,7 +10,7 @@ import (
 func (l *Ledger) markUnfinishedWallets() {
 	for id := range l.meta.LastKeyBatch {
 		batch := l.FindKeySummary(id + 1)
-		if batch == nil || batch.Confirmed.Len() >= cluster.Threshold {
+		if batch == nil || !batch.IsGeneration() || batch.Confirmed.Len() >= cluster.Threshold {
 			continue
 		}
 		b := l.store.LoadBusiness(batch.Business)
@@ -20,7 +20,7 @@ func (l *Ledger) markUnfinishedWallets() {
 		}
 		for _, walletID := range batch.Wallets {
 			key := state.WalletKey{BusinessNumber: b.Number, ID: walletID}
-			if record, found := l.store.LoadWalletRecord(key); found {
+			if record, found := l.store.LoadWalletRecord(key); found && !record.IsReady() {
 				record.AddressMayHaveChanged = true
 				l.store.SaveWalletRecord(key, record)
 			}

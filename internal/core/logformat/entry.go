@@ -199,7 +199,7 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		if version.Has(rule.CheckpointLogs) {
 			return &Checkpoint{HasLog: true, BaseIndex: d.ReadUvarint()}
 		}
-	case tagProposeEpoch, tagSwitchEpoch:
+	case tagProposeEpoch, tagSwitchEpoch, tagDealSeeds, tagReshare:
 		if version.Has(rule.KeyEpochs) {
 			return readKeyEpochCommand(d, tag)
 		}

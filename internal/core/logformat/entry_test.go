@@ -36,6 +36,10 @@ func encodeCommands(commands []Command) (encoded []byte) {
 			encoded = AppendProposeEpoch(encoded, *c)
 		case *SwitchEpoch:
 			encoded = AppendSwitchEpoch(encoded, c)
+		case *DealSeeds:
+			encoded = AppendDealSeeds(encoded, *c)
+		case *Reshare:
+			encoded = AppendReshare(encoded, c)
 		case *Checkpoint:
 			encoded = AppendCheckpoint(encoded, *c)
 		}
@@ -66,6 +70,7 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendKeyMessage(nil, KeyMessage{Kind: KeyDealing, Batch: 3, Operator: 4, Data: []byte{5}}),
 		AppendCheckpoint(AppendFreezeAll(nil, FreezeAll{Operator: 1, Nonce: 1 << 40}), Checkpoint{}),
 		AppendSwitchEpoch(AppendProposeEpoch(nil, ProposeEpoch{[]byte{1}}), &SwitchEpoch{Certificate: []byte{2}, Statement: SwitchStatement{Shard: 300, Index: 4}, Attesters: 7}),
+		AppendReshare(AppendDealSeeds(nil, DealSeeds{7}), &Reshare{7, []ResharingSource{{1, 300}, {2, 2}}}),
 		AppendCheckpoint(nil, Checkpoint{HasLog: true, BaseIndex: 300}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {

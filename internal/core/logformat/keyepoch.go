@@ -116,10 +116,54 @@ func readSwitchEpoch(d *codec.Decoder) *SwitchEpoch {
 	return s
 }
 
+// DealSeeds starts a seed batch in the key epoch in force.
+type DealSeeds struct{ Dealers cluster.OperatorSet }
+
+// Reshare starts a key batch that gives existing keys new shares in the key epoch in force.
+type Reshare struct {
+	Dealers cluster.OperatorSet
+	// Sources is not empty.
+	Sources []ResharingSource
+}
+
+// ResharingSource names all keys that the batch Origin generated, and the Batch whose shares of them are dealt.
+type ResharingSource struct{ Origin, Batch KeyBatchID }
+
+// AppendDealSeeds appends command.
+func AppendDealSeeds(commands []byte, command DealSeeds) []byte {
+	return append(commands, tagDealSeeds, byte(command.Dealers))
+}
+
+// AppendReshare appends command.
+func AppendReshare(commands []byte, command *Reshare) []byte {
+	commands = binary.AppendUvarint(append(commands, tagReshare, byte(command.Dealers)), uint64(len(command.Sources)))
+	for _, source := range command.Sources {
+		commands = codec.AppendUvarints(commands, uint64(source.Origin), uint64(source.Batch))
+	}
+	return commands
+}
+
+func readReshare(d *codec.Decoder) *Reshare {
+	command := &Reshare{Dealers: cluster.OperatorSet(d.ReadUint8())}
+	if command.Sources = make([]ResharingSource, d.ReadCount(2)); len(command.Sources) == 0 {
+		d.Fail("resharing has no source")
+	}
+	for i := range command.Sources {
+		command.Sources[i] = ResharingSource{KeyBatchID(d.ReadUvarint()), KeyBatchID(d.ReadUvarint())}
+	}
+	return command
+}
+
 // readKeyEpochCommand reads the fields of a command of rule.KeyEpochs.
 func readKeyEpochCommand(d *codec.Decoder, tag uint8) Command {
-	if tag == tagProposeEpoch {
+	switch tag {
+	case tagProposeEpoch:
 		return &ProposeEpoch{Data: d.ReadBytes()}
+	case tagSwitchEpoch:
+		return readSwitchEpoch(d)
+	case tagDealSeeds:
+		return &DealSeeds{Dealers: cluster.OperatorSet(d.ReadUint8())}
+	default:
+		return readReshare(d)
 	}
-	return readSwitchEpoch(d)
 }

@@ -121,6 +121,9 @@ func (o observer) HandleKeyBatch(batch *ledger.KeyBatch) {
 	o.keygen.HandleKeyBatch(batch)
 	if o.coordinator != nil {
 		o.coordinator.HandleKeyBatch(batch)
+		o.planner.HandleKeyBatch(batch)
+	} else if o.status.IsCaughtUp {
+		o.set.resharingPacer.HandleKeyBatch(o.now, batch)
 	}
 }
 

@@ -69,6 +69,8 @@ type member struct {
 	// coordinator is set while the replica leads in coordinatorTerm.
 	coordinator     *coordinator.Coordinator
 	coordinatorTerm uint64
+	// planner is set together with coordinator.
+	planner *keygen.Planner
 
 	now       time.Duration
 	status    Status
@@ -130,10 +132,10 @@ func openMember(shard *Shard, now time.Duration) (_ *member, err error) {
 	m.witness, m.collector = set.receipts.NewWitness(shard.id, receiptHost{m}), set.receipts.NewCollector(shard.id, receiptHost{m})
 	m.shardSigner = set.signer.NewShardSigner(shard.id, m.ledger)
 	m.keygen, err = keygen.NewParticipant(keygen.Config{
-		Self: config.Self.Operator(), ClusterID: set.clusterID, Shard: shard.id, Identity: config.getKeyFile().Identity,
+		Self: config.Self.Operator(), Shard: shard.id, ReleaseWhenApplied: m.releaseWhenApplied,
 		Keyring: set.signer.Keyring, Ledger: m.ledger, Network: set.network, Random: config.Random, Alarms: set.Alarms,
 		Background: set.background, Post: shard.post, PrepareSigning: set.signer.PrepareSigning,
-		Manifest: config.Manifest, ListPeerNodes: host{m}.ListPeerNodes, ForwardedChecks: set.forwardedChecks,
+		ListPeerNodes: host{m}.ListPeerNodes, ForwardedChecks: set.forwardedChecks,
 		GetResponsiveOperators: m.getResponsiveHolders,
 	})
 	return m, err
@@ -197,6 +199,7 @@ func (m *member) run(input *inbox) (hasMore bool, err error) {
 	} else {
 		m.coordinator.SubmitAll(input.submissions)
 		input.submissions = slices.Delete(input.submissions, 0, len(input.submissions)) // The coordinator answers them.
+		m.planner.Process(m.now)
 		m.recordError(m.coordinator.Process())
 		// This sends the proposal. It commits nothing, unless entries were left over above.
 		hadMore := hasMore
@@ -292,6 +295,10 @@ func (m *member) advance() (hasMore bool, err error) {
 			Shard: m.shard.id, Replica: m.replica, Ledger: m.ledger, Random: m.random, Post: m.shard.post,
 			FindObjection: m.shardSigner.FindObjection,
 		})
+		m.planner = keygen.NewPlanner(keygen.PlannerConfig{
+			Ledger: m.ledger, Pacer: &m.set.resharingPacer, ProposeCommands: m.coordinator.ProposeCommands,
+			GetResponsiveOperators: func() cluster.OperatorSet { return m.getResponsiveHolders().With(m.set.config.Self.Operator()) },
+		})
 		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
 		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
 		m.logger.Debug("leading", "term", m.status.Term)
@@ -302,7 +309,7 @@ func (m *member) advance() (hasMore bool, err error) {
 func (m *member) stopCoordinator() {
 	if m.coordinator != nil {
 		m.coordinator.Stop()
-		m.coordinator = nil
+		m.coordinator, m.planner = nil, nil
 		m.shard.watchers.wakeAll()
 	}
 }

@@ -78,6 +78,7 @@ type Set struct {
 	throttle    throttle
 	// forwardedChecks feeds background.
 	forwardedChecks *keygen.CheckQueues
+	resharingPacer  keygen.Pacer
 
 	isStopping, isDraining atomic.Bool
 	meter                  latencyMeter

@@ -62,11 +62,13 @@ func (b *Batch) getDealingSize(version byte) int {
 
 // Deal returns dealer's contribution to the keys of batch. The caller authenticates it.
 func Deal(random io.Reader, batch Batch, dealer cluster.Operator) ([]byte, error) {
-	return DealEdited(random, batch, dealer, func(cluster.Operator, []byte) {})
+	return DealEdited(random, batch, dealer, nil, func(cluster.Operator, []byte) {})
 }
 
-// DealEdited is Deal, except that edit may change each ciphertext before the proofs cover it.
-func DealEdited(random io.Reader, batch Batch, dealer cluster.Operator, edit func(recipient cluster.Operator, ciphertext []byte)) ([]byte, error) {
+// DealEdited deals constantTerms, or random ones if that is nil. edit may change each ciphertext before the proofs cover it.
+func DealEdited(
+	random io.Reader, batch Batch, dealer cluster.Operator, constantTerms []group.FieldElement, edit func(recipient cluster.Operator, ciphertext []byte),
+) ([]byte, error) {
 	if err := batch.validate(dealer); err != nil {
 		return nil, err
 	}
@@ -78,6 +80,9 @@ func DealEdited(random io.Reader, batch Batch, dealer cluster.Operator, edit fun
 			coefficient, err := batch.Group.GenerateScalar(random)
 			if err != nil {
 				return nil, fmt.Errorf("dkg: %w", err)
+			}
+			if constantTerms != nil && degree == 0 {
+				coefficient = constantTerms[keyIndex]
 			}
 			polynomials[keyIndex][degree] = coefficient
 			commitment := coefficient.Commit()
@@ -97,7 +102,22 @@ func DealEdited(random io.Reader, batch Batch, dealer cluster.Operator, edit fun
 	for recipient := range cluster.AllOperators.All() {
 		x := batch.Group.ConvertInteger(int(recipient))
 		for keyIndex := range shares {
-			shares[keyIndex] = polynomials[keyIndex].evaluateAt(x)
+			switch {
+			case batch.Purpose != PurposeSeeds:
+				shares[keyIndex] = polynomials[keyIndex].evaluateAt(x)
+			//guard:require K5 TestOnlyItsThreeHoldersLearnASeed
+			case seedHolders[keyIndex].Contains(recipient):
+				shares[keyIndex] = polynomials[keyIndex][0]
+			default:
+				shares[keyIndex] = batch.Group.Zero()
+			}
+		}
+		// After a fault in one share, the complaint would publish a third point of all the other polynomials.
+		if batch.Purpose == PurposeResharing {
+			verified, err := batch.sumAndVerifyShares([]Dealing{{dealer, data}}, recipient, [][]group.FieldElement{shares})
+			if clear(verified); err != nil {
+				return nil, fmt.Errorf("dkg: own shares for operator %d: %w", recipient, err)
+			}
 		}
 		ciphertext, err := batch.encryptShares(ephemeralKey, dealer, recipient, shares)
 		if err != nil {

@@ -38,9 +38,22 @@ const (
 // contributionVersion is the first byte of a repair contribution.
 const contributionVersion = 1
 
+// Purpose says what the dealings of a batch share. Its values are part of stored formats.
+type Purpose uint8
+
+const (
+	// PurposeGeneration makes new keys.
+	PurposeGeneration Purpose = iota
+	// PurposeResharing makes new shares of existing keys, with [DealResharing].
+	PurposeResharing
+	// PurposeSeeds makes the seeds of package mask, with [Deal] and [DeriveSeeds].
+	PurposeSeeds
+)
+
 // Batch holds the public parameters of one key generation. All operators must use equal values.
 type Batch struct {
-	Group group.ID
+	Purpose Purpose
+	Group   group.ID
 	// Context must be unique to the batch: a hash of the cluster, the shard and the commands that
 	// create the keys.
 	Context  [32]byte
@@ -92,6 +105,9 @@ func (b *Batch) validate(operators ...cluster.Operator) error {
 	if b.KeyCount < 1 || b.KeyCount > MaxKeys {
 		return fmt.Errorf("dkg: key count %d is not in the range 1 to %d", b.KeyCount, MaxKeys)
 	}
+	if b.Purpose == PurposeSeeds && b.KeyCount != SeedCount {
+		return fmt.Errorf("dkg: key count %d of a seed batch is not %d", b.KeyCount, SeedCount)
+	}
 	for _, operator := range operators {
 		if !operator.IsValid() {
 			return fmt.Errorf("dkg: operator %d is not in the range 1 to %d", operator, cluster.OperatorCount)
@@ -105,7 +121,11 @@ func (b *Batch) validate(operators ...cluster.Operator) error {
 func (b *Batch) deriveLabel(purpose string, values ...[]byte) []byte {
 	hash := sha256.New()
 	hash.Write([]byte("cuvane/dkg/v1/" + purpose))
-	hash.Write([]byte{0, byte(b.Group), byte(b.KeyCount)})
+	parameters := []byte{0, byte(b.Group), byte(b.KeyCount)}
+	// Otherwise a peer could present a seed dealing as a wrong one of keys, and the complaint would reveal the seeds.
+	//guard:effect K5 TestSeedDealingIsNoDealingOfKeys
+	parameters[0] = byte(b.Purpose)
+	hash.Write(parameters)
 	hash.Write(b.Context[:])
 	for i := range b.Recipients {
 		hash.Write(b.Recipients[i][:])

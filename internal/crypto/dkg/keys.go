@@ -96,9 +96,15 @@ func (b *Batch) sumAndVerifyShares(dealings []Dealing, operator cluster.Operator
 	return shares, nil
 }
 
-// evaluateCommitments evaluates the sum of the committed polynomials at operator, by Horner's rule.
+// evaluateCommitments returns the commitment to operator's share without the tweak. It evaluates polynomials by Horner's rule.
 func (b *Batch) evaluateCommitments(dealings []Dealing, keyIndex int, operator cluster.Operator) (group.Point, error) {
 	value := b.Group.Identity()
+	if b.Purpose == PurposeSeeds {
+		if seedHolders[keyIndex].Contains(operator) {
+			return b.sumCommitments(dealings, keyIndex, 0)
+		}
+		return value, nil
+	}
 	for degree := cluster.Threshold - 1; degree >= 0; degree-- {
 		coefficient, err := b.sumCommitments(dealings, keyIndex, degree)
 		if err != nil {

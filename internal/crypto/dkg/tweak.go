@@ -11,8 +11,10 @@ import (
 // commitments. ECDSA does not hash the public key, so that dealer could choose a key under which it
 // has a signature of one hash of its choice, such as a transaction that hands it the account. A hash
 // of all the constant terms takes that choice away. Ed25519 hashes the public key, so its tweak is 0.
+// So is that of a resharing, whose source shares include the tweak.
 func (b *Batch) deriveTweak(dealings []Dealing, keyIndex int) group.FieldElement {
-	if b.Group == group.Ed25519 {
+	//guard:reject K1 TestResharingKeepsTheKeys only=Purpose
+	if b.Group == group.Ed25519 || b.Purpose != PurposeGeneration {
 		return b.Group.Zero()
 	}
 	var constantTerms [cluster.OperatorCount * group.CommitmentSize]byte

@@ -51,5 +51,5 @@ func rewriteMessages[M peerproto.Message](edit func(to cluster.NodeID, id cluste
 // signBadDealing returns a dealing that passes all public checks, with wrong ciphertexts for victims.
 func (w *world) signBadDealing(id cluster.Shard, keys *ledger.KeyBatch, dealer cluster.Operator, victims cluster.OperatorSet) logformat.KeyMessage {
 	dealing := must(dkgtest.DealBadShares(w.source, keys.Batch, dealer, victims))
-	return keys.SignMessage(w.credentials.clusterID, id, w.credentials.secrets[dealer-1].Identity, dealer, logformat.KeyDealing, dealing)
+	return keys.SignMessage(w.credentials.manifest, id, w.credentials.secrets[dealer-1].Identity, dealer, logformat.KeyDealing, dealing)
 }

@@ -75,7 +75,7 @@ func TestLeaderCannotSkipTheVerdictsUnnoticed(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 		for _, n := range s.nodes[1:3] {
 			operator := n.id.Operator()
-			timeout := s.getAddedBatch().SignMessage(s.credentials.clusterID, 0, s.credentials.secrets[operator-1].Identity, operator, logformat.KeyTimeout, nil)
+			timeout := s.getAddedBatch().SignMessage(s.credentials.manifest, 0, s.credentials.secrets[operator-1].Identity, operator, logformat.KeyTimeout, nil)
 			n.process.Send(s.nodes[0].id, 0, &peerproto.KeyProposal{KeyMessage: timeout})
 		}
 		s.runFor(2 * time.Second)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -21,13 +22,38 @@ func (k cachedKeyBatch) getCacheKey() logformat.KeyBatchID { return k.ID }
 func (cachedKeyBatch) isPinned() bool { return false }
 
 // MakeDKGBatch returns the parameters of k's key generation under context.
-func (e *Environment) MakeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
-	return dkg.NewBatch(e.Manifest, e.Chains[k.Chain].Group(), context, len(k.Wallets))
+func (s *Store) MakeDKGBatch(k *KeyBatch, context [32]byte) dkg.Batch {
+	// The recipients enter the tweak of a Base key, so they must be those of the batch's own epoch.
+	manifest, err := s.Manifests.GetManifest(k.KeyEpoch)
+	if err != nil {
+		s.Fail(fmt.Errorf("key batch %d: %w", k.ID, err))
+		return dkg.Batch{}
+	}
+	batch := dkg.NewBatch(manifest, dkg.SeedGroup, context, dkg.SeedCount)
+	if batch.Purpose = k.Batch.Purpose; batch.Purpose != dkg.PurposeSeeds {
+		batch.Group, batch.KeyCount = s.Chains[k.Chain].Group(), len(k.Wallets)
+	}
+	for _, member := range k.Members {
+		batch.KeyCount += member.KeyCount
+	}
+	return batch
 }
 
 // LoadKeyBatch returns a batch that must exist, without the Data of its dealings, which is most of
 // its size. It returns nil only after an error.
 func (s *Store) LoadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
+	k := s.loadStoredKeyBatch(id)
+	// A switch visits no batch. A key generation that it interrupted is stored again with its next message.
+	//guard:require K1 ledger.TestKeyGenerationInFlightAtTheSwitch only=IsFinal
+	if k != nil && k.KeyEpoch < s.Manifest.Epoch && k.IsGeneration() && !k.IsFinal() {
+		k = k.RestartInEpoch(s.Manifests)
+		//guard:effect K5 ledger.TestKeyGenerationInFlightAtTheSwitch
+		k.Batch = s.MakeDKGBatch(k, k.Batch.Context)
+	}
+	return k
+}
+
+func (s *Store) loadStoredKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 	if k, found := s.KeyBatches.Get(id); found {
 		return k.KeyBatch
 	}
@@ -35,7 +61,7 @@ func (s *Store) LoadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 	if !s.DecodeRequired(s.MakeBatchKey(PrefixKeyBatch, id), k.Read) {
 		return nil
 	}
-	if s.Chains[k.Chain] == nil {
+	if s.Chains[k.Chain] == nil && k.Batch.Purpose != dkg.PurposeSeeds {
 		s.Fail(fmt.Errorf("key batch %d is on chain %s, which is not configured", id, k.Chain))
 		return nil
 	}
@@ -47,7 +73,7 @@ func (s *Store) LoadKeyBatch(id logformat.KeyBatchID) *KeyBatch {
 // CacheKeyBatch adds or replaces the cached form of k.
 func (s *Store) CacheKeyBatch(k *KeyBatch) {
 	const sizePerWallet = 256
-	s.KeyBatches.Put(cachedKeyBatch{k}, len(k.Wallets)*sizePerWallet)
+	s.KeyBatches.Put(cachedKeyBatch{k}, k.Batch.KeyCount*sizePerWallet)
 }
 
 // LoadDealings returns the dealings of k with their Data.
@@ -64,4 +90,45 @@ func (s *Store) MarkUnconfirmed(id logformat.KeyBatchID) {
 	for operator := range cluster.AllOperators.All() {
 		s.Set(s.MakeUnconfirmedKey(operator, id), nil)
 	}
+}
+
+// IterateRetainedBatches yields the batches that share the keys of the generated batch origin, oldest first, each with its
+// index of origin's first key. It ends early after an error.
+func (s *Store) IterateRetainedBatches(origin *KeyBatch) iter.Seq2[*KeyBatch, int] {
+	return func(yield func(*KeyBatch, int) bool) {
+		if origin == nil || !origin.IsRemoved && !yield(origin, 0) {
+			return
+		}
+		for _, resharing := range origin.Resharings {
+			if batch := s.LoadKeyBatch(resharing.Batch); batch == nil || !yield(batch, resharing.Index) {
+				return
+			}
+		}
+	}
+}
+
+// LoadSourceKey implements keybatch.Environment.LoadSourceKey.
+func (s *Store) LoadSourceKey(key KeyRef) dkg.SourceKey {
+	batch := s.LoadKeyBatch(key.Batch)
+	if batch == nil {
+		return dkg.SourceKey{}
+	}
+	return dkg.SourceKey{Batch: batch.Batch, Dealings: s.LoadDealings(batch), Index: key.Index}
+}
+
+// RemoveShares returns k.MarkRemoved, for the caller to save, and deletes the keys that it no longer needs.
+func (s *Store) RemoveShares(k *KeyBatch) *KeyBatch {
+	removed := k.MarkRemoved()
+	for operator := range cluster.AllOperators.All() {
+		if !removed.IsDealt() {
+			s.Delete(s.MakeDealingKey(k.ID, operator))
+		}
+		if !k.Confirmed.Contains(operator) {
+			s.Delete(s.MakeUnconfirmedKey(operator, k.ID))
+		}
+	}
+	if k.HasIncompleteRepair() {
+		s.Delete(s.MakeBatchKey(PrefixRepair, k.ID))
+	}
+	return removed
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 // EpochProgress is a shard's progress through the key epoch in force, and toward the next.
@@ -14,16 +15,36 @@ type EpochProgress struct {
 	// Proposal is the encoded cluster.Proposal of the selected successor, or nil. ProposalIndex is the log index of its selection.
 	Proposal      []byte
 	ProposalIndex uint64
+	// OldestEpoch is the earliest key epoch that is not retired.
+	OldestEpoch api.KeyEpoch
+	// AuxiliaryBatchCount is the number of batch IDs that resharings and seed batches have taken, in all epochs.
+	AuxiliaryBatchCount uint64
+	// LastOldBatch and PendingOriginCount are as in ledger.EpochStatus.
+	LastOldBatch       logformat.KeyBatchID
+	PendingOriginCount uint64
+	// SeedBatches holds those that are not removed, oldest first.
+	SeedBatches []logformat.KeyBatchID
 }
 
 // SaveEpochProgress stores p.
 func (s *Store) SaveEpochProgress(p *EpochProgress) {
-	s.SetShared(s.MakeKey(prefixKeyEpoch), codec.AppendUvarints(codec.AppendBytes(nil, p.Proposal), p.ProposalIndex))
+	data := codec.AppendUvarints(codec.AppendBytes(nil, p.Proposal),
+		p.ProposalIndex, uint64(p.OldestEpoch), p.AuxiliaryBatchCount, uint64(p.LastOldBatch), p.PendingOriginCount)
+	for _, id := range p.SeedBatches {
+		data = binary.AppendUvarint(data, uint64(id))
+	}
+	s.SetShared(s.MakeKey(prefixKeyEpoch), data)
 }
 
 // LoadEpochProgress returns the zero value if no successor was ever selected.
 func (s *Store) LoadEpochProgress() (p EpochProgress) {
-	s.Decode(s.MakeKey(prefixKeyEpoch), func(d *codec.Decoder) { p.Proposal, p.ProposalIndex = d.ReadBytes(), d.ReadUvarint() })
+	s.Decode(s.MakeKey(prefixKeyEpoch), func(d *codec.Decoder) {
+		p.Proposal, p.ProposalIndex, p.OldestEpoch = d.ReadBytes(), d.ReadUvarint(), api.KeyEpoch(d.ReadUvarint())
+		p.AuxiliaryBatchCount, p.LastOldBatch, p.PendingOriginCount = d.ReadUvarint(), logformat.KeyBatchID(d.ReadUvarint()), d.ReadUvarint()
+		for d.Len() > 0 {
+			p.SeedBatches = append(p.SeedBatches, logformat.KeyBatchID(d.ReadUvarint()))
+		}
+	})
 	return p
 }
 

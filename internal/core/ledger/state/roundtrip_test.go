@@ -40,7 +40,7 @@ func TestWalletsRoundTrip(t *testing.T) {
 	checkRoundTrips(t, func(random *rand.Rand, s *Store) (any, any) {
 		saved, loaded := &Wallet{LastPayment: random.Uint64N(300), CounterFields: drawFields(random)}, new(Wallet)
 		saved.WalletRecord = WalletRecord{
-			ChainID: api.ChainSolana, Chain: s.Chains[api.ChainSolana], Key: KeyRef{1, random.IntN(300)}, Fields: drawFields(random),
+			ChainID: api.ChainSolana, Chain: s.Chains[api.ChainSolana], Key: KeyRef{Batch: 1, Index: random.IntN(300)}, Fields: drawFields(random),
 			IsClosed: random.IntN(2) == 0, HasNoPayloadKeys: random.IntN(2) == 0, AddressMayHaveChanged: random.IntN(2) == 0,
 		}
 		if random.IntN(2) == 0 {

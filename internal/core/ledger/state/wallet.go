@@ -7,23 +7,23 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/chain"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
+	"github.com/cuvane/cuvane/internal/core/keybatch"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // KeyRef locates a wallet's key in a key batch.
-type KeyRef struct {
-	Batch logformat.KeyBatchID
-	Index int
-}
+type KeyRef = keybatch.KeyRef
 
 // WalletRecord is the part of a wallet that payments do not change.
 type WalletRecord struct {
 	ChainID api.Chain
 	Chain   chain.Chain
-	Key     KeyRef
+	// Key is in the batch that generated it, and never changes.
+	Key KeyRef
 	// address is zero until three operators have confirmed the key batch.
 	Address         api.Address
 	FirstPolicyHash api.Hash
@@ -101,7 +101,7 @@ func (s *Store) LoadWalletRecord(key WalletKey) (r WalletRecord, found bool) {
 	}
 	found = s.Decode(s.MakeWalletKey(PrefixWallet, key), func(d *codec.Decoder) {
 		r.ChainID, r.Address = api.Chain(d.ReadUint8()), d.ReadAddress()
-		r.Key, r.LastChange = KeyRef{logformat.KeyBatchID(d.ReadUvarint()), int(d.ReadUvarint())}, d.ReadUvarint()
+		r.Key, r.LastChange = KeyRef{Batch: logformat.KeyBatchID(d.ReadUvarint()), Index: int(d.ReadUvarint())}, d.ReadUvarint()
 		d.ReadFixed(r.FirstPolicyHash[:])
 		r.IsClosed = d.Len() > 0 && d.ReadBool()
 		r.HasNoPayloadKeys = d.Len() > 0 && d.ReadBool()
@@ -191,9 +191,16 @@ func (s *Store) DescribeWalletRecord(id string, record *WalletRecord) api.Wallet
 	if !record.IsReady() {
 		return description
 	}
-	if batch := s.LoadKeyBatch(record.Key.Batch); batch != nil {
-		description.Proof = batch.MakeProof(record.Key.Index)
-		description.UnconfirmedOperators = batch.Confirmed.ListMissingNumbers()
+	// The proof is the one with the most signatures in the latest epoch that has one.
+	var best *KeyBatch
+	var keyIndex int
+	for batch, offset := range s.IterateRetainedBatches(s.LoadKeyBatch(record.Key.Batch)) {
+		if count := batch.Confirmed.Len(); count >= cluster.Threshold && (best == nil || batch.KeyEpoch > best.KeyEpoch || count >= best.Confirmed.Len()) {
+			best, keyIndex = batch, offset+record.Key.Index
+		}
+	}
+	if best != nil {
+		description.Proof, description.UnconfirmedOperators = best.MakeProof(keyIndex), best.GetHolders(s.Manifests).ListMissingNumbers()
 	}
 	return description
 }

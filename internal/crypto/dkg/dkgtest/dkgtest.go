@@ -6,11 +6,13 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
-// DealBadShares returns a dealing that passes dkg.VerifyDealing, with wrong ciphertexts for victims.
-func DealBadShares(random io.Reader, batch dkg.Batch, dealer cluster.Operator, victims cluster.OperatorSet) ([]byte, error) {
-	return dkg.DealEdited(random, batch, dealer, func(recipient cluster.Operator, ciphertext []byte) {
+// DealBadShares returns a dealing that passes dkg.VerifyDealing, with wrong ciphertexts for victims. A resharing
+// takes the constantTerms of dkg.WeightShares.
+func DealBadShares(random io.Reader, batch dkg.Batch, dealer cluster.Operator, victims cluster.OperatorSet, constantTerms ...group.FieldElement) ([]byte, error) {
+	return dkg.DealEdited(random, batch, dealer, constantTerms, func(recipient cluster.Operator, ciphertext []byte) {
 		if victims.Contains(recipient) {
 			ciphertext[0] ^= 1
 		}

@@ -109,7 +109,7 @@ func (s *shard) applyEntry(entry []byte) {
 
 func (s *shard) generateKeys(batch *ledger.KeyBatch) {
 	send := func(operator cluster.Operator, kind logformat.KeyMessageKind, data []byte) {
-		s.apply(logformat.AppendKeyMessage(nil, batch.SignMessage(s.clusterID, 0, s.keys[operator-1].Identity, operator, kind, data)))
+		s.apply(logformat.AppendKeyMessage(nil, batch.SignMessage(s.ledger.GetManifest(), 0, s.keys[operator-1].Identity, operator, kind, data)))
 	}
 	for operator := range signers.All() {
 		send(operator, logformat.KeyDealing, must(dkg.Deal(rand.Reader, batch.Batch, operator)))

@@ -1,0 +1,57 @@
+package keygen
+
+import (
+	"fmt"
+
+	"github.com/cuvane/cuvane/internal/core/keybatch"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+// source holds this operator's cached shares of a resharing's source batch, or else that batch with its dealings.
+type source struct {
+	shares []group.Scalar
+	batch  *keybatch.State
+}
+
+// loadSources reads what makeDealing needs from the ledger.
+func (c *Config) loadSources(batch *keybatch.State) (_ map[logformat.KeyBatchID]source, err error) {
+	sources := make(map[logformat.KeyBatchID]source)
+	for _, member := range batch.Members {
+		id := member.Source.Batch
+		loaded, isLoaded := sources[id]
+		if isLoaded {
+			continue
+		}
+		if summary := c.Ledger.FindKeySummary(id); summary != nil {
+			loaded.shares = c.Keyring.GetCachedShares(summary)
+		}
+		if loaded.shares == nil {
+			if loaded.batch, err = c.Ledger.GetKeyBatch(id); err != nil {
+				return nil, err
+			}
+		}
+		sources[id] = loaded
+	}
+	return sources, nil
+}
+
+// makeDealing runs on a background worker.
+func (c *Config) makeDealing(batch *keybatch.State, sources map[logformat.KeyBatchID]source) (_ []byte, err error) {
+	if batch.Batch.Purpose != dkg.PurposeResharing {
+		return dkg.Deal(c.Random, batch.Batch, c.Self)
+	}
+	shares := make([]group.Scalar, 0, batch.Batch.KeyCount)
+	defer clear(shares[:cap(shares)])
+	for _, member := range batch.Members {
+		loaded := sources[member.Source.Batch]
+		if loaded.shares == nil {
+			if loaded.shares, err = c.Keyring.LoadShares(loaded.batch); err != nil {
+				return nil, fmt.Errorf("source batch %d: %w", member.Source.Batch, err)
+			}
+		}
+		shares = append(shares, loaded.shares[member.Source.Index:][:member.KeyCount]...)
+	}
+	return dkg.DealResharing(c.Random, batch.Batch, batch.Dealers, c.Self, shares)
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"iter"
+
+	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+)
+
+// rankHolders is higher for more holders, and highest if three of them are available.
+func rankHolders(holders, available cluster.OperatorSet) int {
+	if (holders & available).Len() >= cluster.Threshold {
+		return cluster.OperatorCount + holders.Len()
+	}
+	return holders.Len()
+}
+
+// iterateSeeds yields the seed batches that a seal of epoch may name, oldest first, each with its holders.
+func (l *Ledger) iterateSeeds(epoch api.KeyEpoch) iter.Seq2[logformat.KeyBatchID, cluster.OperatorSet] {
+	return func(yield func(logformat.KeyBatchID, cluster.OperatorSet) bool) {
+		if epoch == 0 {
+			yield(0, l.store.Manifests.GetContinuingOperators(0))
+			return
+		}
+		for _, id := range l.epoch.SeedBatches {
+			batch := l.store.LoadKeyBatch(id)
+			//guard:require K4 TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch only=batch.
+			if isUsable := batch != nil && batch.KeyEpoch == epoch && batch.IsFinal(); isUsable && !yield(id, batch.GetHolders(l.store.Manifests)) {
+				return
+			}
+		}
+	}
+}
+
+// selectSeeds returns the best seed batch of epoch for keyHolders, and those of them that hold it.
+func (l *Ledger) selectSeeds(epoch api.KeyEpoch, keyHolders, available cluster.OperatorSet) (best logformat.KeyBatchID, bestHolders cluster.OperatorSet) {
+	for id, holders := range l.iterateSeeds(epoch) {
+		if holders &= keyHolders; rankHolders(holders, available) >= rankHolders(bestHolders, available) {
+			best, bestHolders = id, holders
+		}
+	}
+	return best, bestHolders
+}
+
+// SelectKeys returns the keys for a round with the wallet key at origin, and the operators that hold both their shares and
+// their seeds. It prefers keys that three of available hold, then those with the most holders, then the newest.
+func (l *Ledger) SelectKeys(origin state.KeyRef, available cluster.OperatorSet) (best logformat.SigningKeys, bestHolders cluster.OperatorSet) {
+	for batch := range l.store.IterateRetainedBatches(l.store.LoadKeyBatch(origin.Batch)) {
+		seedBatch, holders := l.selectSeeds(batch.KeyEpoch, batch.GetHolders(l.store.Manifests), available)
+		if rankHolders(holders, available) >= rankHolders(bestHolders, available) {
+			best, bestHolders = logformat.SigningKeys{Seeds: logformat.MaskSeeds{Epoch: batch.KeyEpoch, SeedBatch: seedBatch}, KeyBatch: getNameInSeal(batch)}, holders
+		}
+	}
+	return best, bestHolders
+}
+
+func getNameInSeal(batch *KeyBatch) logformat.KeyBatchID {
+	if batch.IsGeneration() {
+		return 0
+	}
+	return batch.ID
+}
+
+// LocateKey returns where the batch that keys names has evaluation's key. isUsable is false unless the wallet retains that
+// batch, the shard retains the seed batch, and both are final and of the named epoch (K4). A retired epoch has no key batch left.
+func (l *Ledger) LocateKey(evaluation *Evaluation, keys logformat.SigningKeys) (key state.KeyRef, isUsable bool) {
+	for batch, offset := range l.store.IterateRetainedBatches(l.store.LoadKeyBatch(evaluation.Key.Batch)) {
+		//guard:reject K4 TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch
+		if getNameInSeal(batch) != keys.KeyBatch || batch.KeyEpoch != keys.Seeds.Epoch || !batch.IsFinal() {
+			continue
+		}
+		for seedBatch := range l.iterateSeeds(keys.Seeds.Epoch) {
+			//guard:require K4 TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch
+			if seedBatch == keys.Seeds.SeedBatch {
+				return state.KeyRef{Batch: batch.ID, Index: offset + evaluation.Key.Index}, true
+			}
+		}
+	}
+	return key, false
+}
