@@ -27,7 +27,8 @@ func (l *Ledger) iterateSeeds(epoch api.KeyEpoch) iter.Seq2[logformat.KeyBatchID
 		for _, id := range l.epoch.SeedBatches {
 			batch := l.store.LoadKeyBatch(id)
 			//guard:require K4 TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch only=batch.
-			if isUsable := batch != nil && batch.KeyEpoch == epoch && batch.IsFinal(); isUsable && !yield(id, batch.GetHolders(l.store.Manifests)) {
+			isUsable := batch != nil && batch.KeyEpoch == epoch && batch.IsFinal()
+			if isUsable && !yield(id, batch.GetHolders(l.store.Manifests)) {
 				return
 			}
 		}
