@@ -34,7 +34,7 @@ A follower that catches up stores entries and their commit index in one record, 
 | Take the membership from the checkpoint | Not built. The replica votes before it has one, and a replay has none. |
 | **Keep the index of the last membership entry in the catalog** | Outlines have each entry's type. The replica is set aside only if its metadata is behind that index. `inspect` marks such a log incomplete. |
 
-A catalog of an earlier release lacks that index until the log's next change. The simulator's disk does not have this rule.
+A catalog of an earlier release lacks that index, so its last entry counts as a change. The simulator's disk does not have this rule.
 
 ## Scrubbing across restarts
 
@@ -52,3 +52,18 @@ About 60% of the remaining CPU time is ext4's search for free inodes, probably b
 
 Pebble kept an empty write-ahead log open for each state, although that log is disabled. At 4,096 shards, those and the manifests would have taken the whole reserve of 8,192 descriptors. That file is now in memory.
 A cluster of the last release with 4,096 shards then upgraded under the documented limit of 16,384. It was ready in 61 s, with about 1,400 descriptors and a peak of 3.2 GiB for a node.
+
+## An unreadable sector in the tail
+
+`EIO` in the unsaved tail refused every start. The replay now reads that tail again by blocks, and takes an unreadable one as zeros, which the outlines cover.
+
+## A power loss while Pebble replaces its manifest
+
+`TestPowerLossAtAnyWrite` failed once in CI, with a marker that named a missing manifest. Pebble v2.1.7 creates the manifest, creates its marker and removes the previous marker before one sync of the directory.
+A journaling file system keeps that order, but POSIX does not promise it, and the test's file system keeps a random subset. The state would have been repaired from peers, but a power loss can hit all five.
+
+| Option | Result |
+| --- | --- |
+| Make the test keep the order of a directory's entries | Not built. It weakens the test for our own files too. |
+| Fall back to the previous manifest | Not built. A deleted manifest would then open an old state. |
+| **Sync the directory before a marker is created or removed** | Two more syncs for each shard and start. A test that crashes 16 times at each write failed at once without them. |

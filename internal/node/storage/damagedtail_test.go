@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"reflect"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -124,5 +128,30 @@ func TestUnknownTermsKeepNoEntryThatALostRecordReplaced(t *testing.T) {
 	restoreOutlines()
 	mustSucceed(t, f.openStore(OpenAndRepair))
 	f.readLog(0)
+	mustSucceed(t, f.store.Close())
+}
+
+// wrapUnreadableStart fails each read of a segment's first block.
+func wrapUnreadableStart(fileSystem vfs.FS) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && filepath.Ext(operation.Path) == segmentSuffix && operation.Offset < 4096 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestUnreadableSectorOfTheTailCostsOnlyItsShard(t *testing.T) {
+	f := newRepairFixture(t)
+	f.appendEntry(0, disk.Entry{Index: 1, Term: 1, Data: slices.Repeat([]byte{1}, 8192)}, 1)
+	f.appendEntry(1, newEntry(1), 1)
+	expected := f.loadLogs()
+	f.stopAndDamage(true, slices.Clone)
+	f.fileSystem = wrapUnreadableStart(f.fileSystem)
+	mustSucceed(t, f.openStore(OpenOrReplace))
+	if actual := f.loadLogs(); !reflect.DeepEqual(actual, expected) || f.store.shards[0].log.GetDamage() == nil {
+		t.Errorf("the logs are %+v, expected %+v with damage in the first", actual, expected)
+	}
+	f.readLog(1)
 	mustSucceed(t, f.store.Close())
 }

@@ -100,7 +100,7 @@ func (w *workload) getAcknowledged() [2]uint64 {
 // wrapWrites calls inject before each write operation, with its number.
 func wrapWrites(fileSystem vfs.FS, inject func(number int64) error) vfs.FS {
 	var writeCount atomic.Int64
-	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return errorfs.Wrap(cloneSafeFileSystem{fileSystem}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}

@@ -60,7 +60,20 @@ func mustOpenShard(t testing.TB, store *Store, shard cluster.Shard) (disk.Log, d
 
 // cloneAfterCrash returns what a power loss leaves: the synced data and a random part of the rest.
 func cloneAfterCrash(fileSystem *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
 	return fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+}
+
+// cloneMutex separates links from clones. MemFS.Link takes a read lock twice, so it deadlocks with a CrashClone in between.
+var cloneMutex sync.Mutex
+
+type cloneSafeFileSystem struct{ vfs.FS }
+
+func (f cloneSafeFileSystem) Link(source, target string) error {
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
+	return f.FS.Link(source, target)
 }
 
 // A testReplica writes entries whose contents, and the state after them, follow from their indexes.

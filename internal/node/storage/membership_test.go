@@ -63,3 +63,13 @@ func TestOfflineRepairThatSkipsAMembershipChangeLeavesNoVoter(t *testing.T) {
 		mustSucceed(t, f.store.Close())
 	}
 }
+
+func TestUpgradedLogMayHoldAMembershipChangeAnywhere(t *testing.T) {
+	store := mustOpen(t, createVersion1Store(t), "boot")
+	for appliedIndex, expected := range map[uint64]bool{9: true, 10: false} {
+		if actual := store.maySkipMembershipChange(store.shards[0].log, appliedIndex, 10); actual != expected {
+			t.Errorf("appliedIndex = %d: maySkipMembershipChange = %t, expected %t", appliedIndex, actual, expected)
+		}
+	}
+	mustSucceed(t, store.Close())
+}

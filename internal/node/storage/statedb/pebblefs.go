@@ -17,7 +17,7 @@ const (
 	walCategory vfs.DiskWriteCategory = "pebble-wal"
 )
 
-const optionsPrefix = "OPTIONS-"
+const optionsPrefix, markerPrefix = "OPTIONS-", "marker."
 
 // pebbleFileSystem fails the store and halts the calling goroutine when the creation, a write, a sync or the close
 // of a written file fails. Pebble v2.1.7 panics on some of these errors, such as a failed sync of a
@@ -46,12 +46,26 @@ func (f pebbleFileSystem) Create(name string, category vfs.DiskWriteCategory) (v
 			return nil, err
 		}
 	}
+	f.syncBeforeMarkerChange(name)
 	file, err := f.FS.Create(name, category)
 	_ = f.state.haltOnError(err)
 	if file = (pebbleFile{file, f.state}); category == compactionCategory {
 		file = f.state.engine.compactionPacer.PaceFile(f.state.lifetime, file)
 	}
 	return file, nil
+}
+
+func (f pebbleFileSystem) Remove(name string) error {
+	f.syncBeforeMarkerChange(name)
+	return f.FS.Remove(name)
+}
+
+// syncBeforeMarkerChange orders the steps of a manifest's replacement. Pebble v2.1.7 creates the manifest, creates the marker
+// that names it and removes the previous marker before one sync of the directory, and a power loss may keep any of the three.
+func (f pebbleFileSystem) syncBeforeMarkerChange(name string) {
+	if strings.HasPrefix(filepath.Base(name), markerPrefix) {
+		_ = pebbleDirectory{state: f.state, path: filepath.Dir(name)}.Sync() // An error halts.
+	}
 }
 
 // Lock does nothing, because the store's lock covers all its databases.

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
 // This file repairs the logs of a stopped node for a recovery. A repair changes only the catalog, so it is atomic.
@@ -24,7 +23,7 @@ func (l *Store) ReplayPastDamage() (hasGap bool, err error) {
 	replay := damagedReplay{Store: l}
 	for i := max(findSegment(l.segmentStarts, l.Catalog.EndPosition), 0); i < len(l.segmentStarts); i++ {
 		start := l.segmentStarts[i]
-		data, err := storefs.ReadFile(l.fileSystem, l.formatPath(start, segmentSuffix))
+		data, _, err := l.readSegmentTail(l.formatPath(start, segmentSuffix), 0)
 		if err != nil {
 			return false, err
 		}

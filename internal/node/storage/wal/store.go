@@ -174,6 +174,9 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 	}
 	for _, log := range loaded.Logs {
 		log.staged = log.LogState
+		if loaded.Version < FormatVersion { // It does not say which entries are membership changes.
+			log.LastChangeIndex = log.LastIndex
+		}
 	}
 	return &loaded, nil
 }
@@ -182,16 +185,17 @@ func (l *Store) readCatalogFile(name string) (*Catalog, error) {
 // Whether that is an interrupted write or damage shows in the next segment's start, or in the anchor.
 func (l *Store) replaySegment(start uint64) error {
 	c, path := l.Catalog, l.formatPath(start, segmentSuffix)
-	data, isTruncated, readErr := l.readSegmentTail(path, int64(c.EndPosition-start))
+	data, damageEnd, readErr := l.readSegmentTail(path, int64(c.EndPosition-start))
 	outlines, err := l.readOutlines(start)
 	if err := errors.Join(readErr, err); err != nil {
 		return err
 	}
-	for l.hasDamagedEnd = isTruncated; ; {
+	for l.hasDamagedEnd = false; ; {
 		replayed, size := decodeRecord(data, c.EndPosition)
 		isDamaged := size == 0
 		if isDamaged {
 			if replayed, size = outlines.findRecord(c.EndPosition); size == 0 {
+				l.hasDamagedEnd = l.hasDamagedEnd || damageEnd > int64(c.EndPosition-start)
 				return nil
 			}
 		}
@@ -209,20 +213,39 @@ func (l *Store) replaySegment(start uint64) error {
 // HasDamagedEnd reports whether the last record that Load knows of is damaged. The damage may then hide further ones.
 func (l *Store) HasDamagedEnd() bool { return l.hasDamagedEnd }
 
-// readSegmentTail reads nothing before offset, so that an unreadable sector there costs only the logs that it touches.
-func (l *Store) readSegmentTail(path string, offset int64) (data []byte, isTruncated bool, err error) {
+// readSegmentTail returns the bytes from offset on, with zeros for each unreadable block. damageEnd is the offset after the
+// last such block. It exceeds offset if the file ends before that.
+func (l *Store) readSegmentTail(path string, offset int64) (data []byte, damageEnd int64, err error) {
 	file, err := l.fileSystem.Open(path)
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
-	data = make([]byte, max(info.Size()-offset, 0))
-	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(data))), data)
-	return data, info.Size() < offset, err
+	if info.Size() < offset {
+		return nil, offset + 1, nil
+	}
+	data = make([]byte, info.Size()-offset)
+	if size, err := file.ReadAt(data, offset); size == len(data) {
+		return data, 0, nil
+	} else if !storefs.IsDamage(err) {
+		return nil, 0, err
+	}
+	for start := offset; start < info.Size(); {
+		end := min(start-start%directBlockSize+directBlockSize, info.Size())
+		block := data[start-offset : end-offset]
+		if _, err := file.ReadAt(block, start); storefs.IsDamage(err) {
+			clear(block)
+			damageEnd = end
+		} else if err != nil {
+			return nil, 0, err
+		}
+		start = end
+	}
+	return data, damageEnd, nil
 }
 
 // SyncTail makes the replayed records after syncedPosition durable. It writes them again, because
