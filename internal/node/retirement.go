@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
 const (
@@ -31,6 +33,8 @@ type archivingStore interface {
 	ListShards() []cluster.Shard
 	GetLog(cluster.Shard) (disk.Log, error)
 	ArchiveLog(log disk.Log, throughIndex uint64, directory string, readAppliedIndex func(disk.Reader) (uint64, error)) (uint64, error)
+	ListCommittedRanges(cluster.Shard) ([]wal.EntryRange, error)
+	ArchiveRanges(log disk.Log, ranges []wal.EntryRange, directory string) error
 	GetArchiveStall(directory string) time.Duration
 	MeasureArchive(log disk.Log, throughIndex uint64) (uint64, error)
 	DeleteShard(cluster.Shard) error
@@ -81,17 +85,34 @@ func (r *retirements) retireShard(shard cluster.Shard) error {
 		return err
 	}
 	for ; ; time.Sleep(retirementRetryInterval) {
-		switch err := r.writeToAnyDirectory(shard, archiveLog, measureArchive); {
+		removeShard, err := r.store.DeleteShard, r.writeToAnyDirectory(shard, archiveLog, measureArchive)
+		if errors.Is(err, disk.ErrCorrupt) {
+			removeShard, err = r.store.SetAsideShard, r.archiveRanges(shard, r.store.ListCommittedRanges)
+		}
+		switch {
 		case err == nil:
-			return r.store.DeleteShard(shard)
-		case errors.Is(err, disk.ErrCorrupt):
-			return r.store.SetAsideShard(shard)
+			return removeShard(shard)
 		case errors.Is(err, disk.ErrClosed):
 			return err
 		default:
 			r.failures.Store(shard, fmt.Errorf("archive the log of shard %d, which has left this node: %w", shard, err))
 		}
 	}
+}
+
+// archiveRanges archives the entries that listRanges selects from a damaged replica's log.
+func (r *retirements) archiveRanges(shard cluster.Shard, listRanges func(cluster.Shard) ([]wal.EntryRange, error)) error {
+	log, logErr := r.store.GetLog(shard)
+	ranges, err := listRanges(shard)
+	if err := cmp.Or(logErr, err); err != nil || len(ranges) == 0 {
+		return err
+	}
+	var size uint64
+	for _, selected := range ranges {
+		size += selected.Size
+	}
+	return r.writeToAnyDirectory(shard,
+		func(directory string) error { return r.store.ArchiveRanges(log, ranges, directory) }, func() (uint64, error) { return size, nil })
 }
 
 // getFailure returns the error of one shard that waits for a retry, or nil.

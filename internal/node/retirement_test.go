@@ -2,6 +2,8 @@ package node
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -14,6 +16,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/disk/memorydisk"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
 )
 
 // recordingStore lists the operations that have succeeded. accessArchive gives the result of those in /archive.
@@ -130,4 +134,34 @@ func TestLeavingReplicaRetriesAFailedMeasurement(t *testing.T) {
 			t.Errorf("operations = %v, error = %v, expected %v", store.operations, err, expected)
 		}
 	})
+}
+
+func TestLeavingReplicaWithADamagedStateArchivesItsLog(t *testing.T) {
+	const entryCount = 3
+	mustSucceed, archiveDirectory := storagetest.MustSucceed, t.TempDir()
+	options := storage.Options{DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor"), ArchiveDirectories: []string{archiveDirectory}}
+	store, err := storage.Open(options)
+	mustSucceed(t, err)
+	log, _, err := store.OpenShard(0)
+	mustSucceed(t, err)
+	write, results := disk.LogWrite{HardState: disk.HardState{Term: 1, Commit: entryCount}}, make(chan error, 1)
+	for index := range uint64(entryCount + 1) {
+		write.Entries = append(write.Entries, disk.Entry{Index: index + 1, Term: 1})
+	}
+	log.Append(write, func(err error) { results <- err })
+	mustSucceed(t, <-results)
+	mustSucceed(t, store.Close())
+	mustSucceed(t, os.RemoveAll(filepath.Join(options.DataDir, "store", "states")))
+
+	store, err = storage.Open(options)
+	mustSucceed(t, err)
+	mustSucceed(t, newTestRetirements(store, archiveDirectory, func() uint64 { return 900 }).retireShard(0))
+	archivedCount := 0
+	for _, err := range store.ReadArchives(0) {
+		mustSucceed(t, err)
+		archivedCount++
+	}
+	if mustSucceed(t, store.Close()); archivedCount != entryCount {
+		t.Errorf("the archives hold %d entries, expected the %d committed ones", archivedCount, entryCount)
+	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"iter"
 	"path/filepath"
 
@@ -34,25 +33,11 @@ func (s coreStorage) RepairShard(shard cluster.Shard, done func(error)) {
 			done(err)
 			return
 		}
-		if err := s.archiveDroppedEntries(shard); err != nil {
+		if err := s.retirements.archiveRanges(shard, s.ListDroppedRanges); err != nil {
 			s.retirements.logger.Error("could not archive the intact entries of a damaged log", "shard", shard, "error", err)
 		}
 		done(s.Store.RepairShard(shard))
 	}()
-}
-
-func (s coreStorage) archiveDroppedEntries(shard cluster.Shard) error {
-	log, logErr := s.GetLog(shard)
-	ranges, err := s.ListDroppedRanges(shard)
-	if err := cmp.Or(logErr, err); err != nil || len(ranges) == 0 {
-		return err
-	}
-	var size uint64
-	for _, dropped := range ranges {
-		size += dropped.Size
-	}
-	return s.retirements.writeToAnyDirectory(shard,
-		func(directory string) error { return s.ArchiveRanges(log, ranges, directory) }, func() (uint64, error) { return size, nil })
 }
 
 // ReadArchives has a goroutine of its own for the same reason.

@@ -86,9 +86,22 @@ func (s *Store) ListDroppedRanges(shard cluster.Shard) ([]wal.EntryRange, error)
 		return nil, err
 	}
 	if !plan.keepsReplica {
-		return opened.log.ListIntactRanges(min(plan.stored.HardState.Commit, plan.stored.LastIndex))
+		return s.ListCommittedRanges(shard)
 	}
 	return opened.log.ListIntactRanges(plan.baseIndex)
+}
+
+// ListCommittedRanges returns the intact, committed entries of a stopped replica's log. It does not need the state.
+func (s *Store) ListCommittedRanges(shard cluster.Shard) ([]wal.EntryRange, error) {
+	opened, err := s.getShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.planRepair(opened)
+	if err != nil {
+		return nil, err
+	}
+	return opened.log.ListIntactRanges(min(max(plan.stored.HardState.Commit, plan.appliedIndex), plan.stored.LastIndex))
 }
 
 // discardEntries keeps a copy of the shard, and drops its entries up to baseIndex.
