@@ -1,0 +1,173 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+)
+
+const (
+	// maxConcurrentCalls bounds the threads and descriptors that a hung mount can hold.
+	maxConcurrentCalls = 64
+	// temporaryDirectoryName holds the unfinished objects.
+	temporaryDirectoryName = ".incoming"
+	writeSize              = 256 << 10
+)
+
+// A directory is a Store that one process writes.
+type directory struct {
+	fileSystem vfs.FS
+	root       string
+	calls      *semaphore.Weighted
+
+	// creationMutex keeps a Put from relying on a directory that another has created but not synced.
+	creationMutex sync.Mutex
+	// isClean says that the unfinished objects of earlier processes are removed. creationMutex guards it.
+	isClean bool
+}
+
+func openDirectory(root string) *directory {
+	return &directory{fileSystem: vfs.Default, root: root, calls: semaphore.NewWeighted(maxConcurrentCalls)}
+}
+
+func (d *directory) formatPath(name string) string {
+	return filepath.Join(d.root, filepath.FromSlash(name))
+}
+
+// runCall abandons call when ctx ends, because a system call on a hung mount cannot be canceled.
+func (d *directory) runCall(ctx context.Context, call func() error) error {
+	if d.calls.Acquire(ctx, 1) == nil {
+		results := make(chan error, 1)
+		go func() {
+			defer d.calls.Release(1)
+			results <- call()
+		}()
+		select {
+		case err := <-results:
+			return err
+		case <-ctx.Done():
+		}
+	}
+	return fmt.Errorf("directory %s did not answer: %w", d.root, ctx.Err())
+}
+
+func (d *directory) Put(ctx context.Context, name string, data []byte) error {
+	return d.runCall(ctx, func() error {
+		target := d.formatPath(name)
+		if err := d.createDirectories(filepath.Dir(target)); err != nil {
+			return err
+		}
+		return storefs.PublishFile(d.fileSystem, filepath.Join(d.root, temporaryDirectoryName, rand.Text()), func(file io.Writer) (string, error) {
+			var buffer []byte
+			for chunk := range slices.Chunk(data, writeSize) {
+				buffer = append(buffer[:0], chunk...) // A vfs.File may modify the argument of Write.
+				if _, err := file.Write(buffer); err != nil {
+					return "", err
+				}
+			}
+			return target, nil
+		})
+	})
+}
+
+func (d *directory) createDirectories(parent string) error {
+	d.creationMutex.Lock()
+	defer d.creationMutex.Unlock()
+	temporary := d.formatPath(temporaryDirectoryName)
+	if !d.isClean {
+		if err := d.fileSystem.RemoveAll(temporary); err != nil {
+			return err
+		}
+		d.isClean = true
+	}
+	return errors.Join(storefs.CreateDirectory(d.fileSystem, temporary), storefs.CreateDirectory(d.fileSystem, parent))
+}
+
+func (d *directory) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	var data []byte
+	if err := d.runCall(ctx, func() error {
+		file, err := d.fileSystem.Open(d.formatPath(name))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		data, err = readExactly(io.NewSectionReader(file, offset, length), length)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", length, offset, name, err)
+	}
+	return data, nil
+}
+
+func readExactly(reader io.Reader, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	_, err := io.ReadFull(reader, data)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, err
+}
+
+type listedObject struct {
+	name string
+	size int64
+}
+
+func (d *directory) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	var objects []listedObject
+	if err := d.runCall(ctx, func() (err error) {
+		parent, _ := path.Split(prefix)
+		objects, err = d.appendObjects(nil, parent, prefix)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, object := range objects {
+		if err := visit(object.name, object.size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendObjects appends those below parent, which is empty or ends with a slash, whose names start with prefix.
+func (d *directory) appendObjects(objects []listedObject, parent, prefix string) ([]listedObject, error) {
+	children, err := storefs.ListDirectory(d.fileSystem, d.formatPath(parent))
+	for i := 0; i < len(children) && err == nil; i++ {
+		name := parent + children[i]
+		if !strings.HasPrefix(name, prefix) || name == temporaryDirectoryName {
+			continue
+		}
+		switch info, statErr := d.fileSystem.Stat(d.formatPath(name)); {
+		case errors.Is(statErr, fs.ErrNotExist): // A concurrent Delete has removed it.
+		case statErr != nil:
+			err = statErr
+		case info.IsDir():
+			objects, err = d.appendObjects(objects, name+"/", prefix)
+		default:
+			objects = append(objects, listedObject{name, info.Size()})
+		}
+	}
+	return objects, err
+}
+
+func (d *directory) Delete(ctx context.Context, name string) error {
+	err := d.runCall(ctx, func() error { return d.fileSystem.Remove(d.formatPath(name)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
