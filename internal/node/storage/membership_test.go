@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,4 +74,33 @@ func TestUpgradedLogMayHoldAMembershipChangeAnywhere(t *testing.T) {
 		}
 	}
 	mustSucceed(t, store.Close())
+}
+
+func TestCrashInAnOfflineRepairLeavesNoVoterPastAMembershipChange(t *testing.T) {
+	other, f := newRepairFixture(t), newRepairFixture(t)
+	other.damageAndRepair(false, flipBitAt(other.writeLogsWithChange(27)[30]))
+	mustSucceed(t, other.store.Close())
+	_, err := vfs.Clone(other.fileSystem, f.fileSystem, repairArchiveDirectory, repairArchiveDirectory)
+	mustSucceed(t, err)
+	f.stopAndDamage(false, flipBitAt(f.writeLogsWithChange(1)[27]))
+	f.removeOutlines()
+	var mutex sync.Mutex
+	var crashes []*vfs.MemFS
+	running := f.fileSystem.(*vfs.MemFS)
+	f.fileSystem = wrapWrites(running, func(int64) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes = append(crashes, running.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
+		return nil
+	})
+	mustSucceed(t, f.openStore(OpenAndRepair))
+	mustSucceed(t, f.store.Close())
+	for number, crashed := range crashes {
+		f.fileSystem = crashed
+		mustSucceed(t, f.openStore(OpenAndRepair))
+		if state := f.readLog(0); state.LastIndex != 30 || !state.IsIncomplete {
+			t.Errorf("after a crash at write %d, the log is %+v, expected last index 30 and IsIncomplete", number, state)
+		}
+		mustSucceed(t, f.store.Close())
+	}
 }

@@ -17,10 +17,13 @@ import (
 func (s *Store) repairLogs() error {
 	isChanged := s.hasLostRecords
 	var truncated []*wal.CatalogLog
+	replayedBases := make(map[cluster.Shard]disk.LogState)
 	for _, log := range s.logs.Catalog.Logs {
 		previous := log.LogState
-		if err := s.repairLog(log); err != nil {
+		if replayed, err := s.repairLog(log); err != nil {
 			return err
+		} else if replayed.BaseIndex != 0 {
+			replayedBases[log.Shard] = replayed
 		}
 		isChanged = isChanged || log.BaseIndex != previous.BaseIndex || log.LastIndex != previous.LastIndex || log.IsIncomplete != previous.IsIncomplete
 		if log.Untruncated != nil && log.LastIndex != previous.LastIndex {
@@ -45,6 +48,13 @@ func (s *Store) repairLogs() error {
 	if err := cmp.Or(err, s.logs.SaveCatalog(), s.openStates()); err != nil {
 		return err
 	}
+	// A state that has passed the damage hides what its replica skipped, so it follows the catalog with IsIncomplete. After
+	// a crash, the earlier state precedes the log's base. That is damage, and is repaired again.
+	for shard, replayed := range replayedBases {
+		if err := s.resetState(shard, replayed); err != nil {
+			return err
+		}
+	}
 	for _, log := range truncated {
 		if err := s.archiveCommittedEntries(log); err != nil {
 			s.options.Logger.Warn("could not archive the intact entries of a damaged log", "shard", log.Shard, "error", err)
@@ -66,43 +76,48 @@ func (s *Store) archiveCommittedEntries(log *wal.CatalogLog) error {
 	return s.ArchiveRanges(handle, ranges, s.options.ArchiveDirectories[0])
 }
 
-// replayPastDamage takes the state past the log's damaged committed entries, as far as the archives have them.
-// It returns the new applied index.
-func (s *Store) replayPastDamage(shard cluster.Shard, appliedIndex uint64) (uint64, error) {
+// replayPastDamage returns the last base after damaged, unapplied entries whose state the archives give, or the zero
+// value. It leaves the shard's state unchanged.
+func (s *Store) replayPastDamage(shard cluster.Shard, appliedIndex uint64) (replayed disk.LogState, _ error) {
 	for {
 		index, term, err := s.logs.NewLog(s.shards[shard].log.Generation).FindBaseAfterUnappliedDamage(appliedIndex)
 		if err != nil || index <= appliedIndex {
-			return appliedIndex, err
+			return replayed, err
 		}
-		if err := s.resetState(shard, disk.LogState{BaseIndex: index, BaseTerm: term}); err != nil {
+		next := disk.LogState{BaseIndex: index, BaseTerm: term}
+		if err := s.replayState(shard, next, func(disk.StagedState) error { return nil }); err != nil {
 			s.options.Logger.Warn("to keep the entries after a damaged one, add another node's archives and run inspect again",
 				"shard", shard, "through_index", index, "reason", err)
-			return appliedIndex, nil
+			return replayed, nil
 		}
 		//guard:reject I8 TestOfflineRepairThatSkipsAMembershipChangeLeavesNoVoter
 		if s.maySkipMembershipChange(s.shards[shard].log, appliedIndex, index) {
 			s.logs.Catalog.Logs[s.shards[shard].log.Generation].MarkIncomplete()
 		}
-		appliedIndex = index
+		replayed, appliedIndex = next, index
 	}
 }
 
-func (s *Store) repairLog(log *wal.CatalogLog) error {
+// repairLog returns the result of replayPastDamage.
+func (s *Store) repairLog(log *wal.CatalogLog) (replayed disk.LogState, _ error) {
 	opened, previousBase := s.shards[log.Shard], log.BaseIndex
 	verifyErr := opened.state.Verify(storefs.Pass{Pace: func(int) error { return nil }})
 	appliedIndex, err := s.readAppliedIndex(opened.state)
 	log.UndoTruncation()
 	if err = cmp.Or(verifyErr, err); err == nil {
-		appliedIndex, err = s.replayPastDamage(log.Shard, appliedIndex)
+		replayed, err = s.replayPastDamage(log.Shard, appliedIndex)
 	}
-	if opened = s.shards[log.Shard]; err == nil {
-		err = s.logs.RepairLog(opened.log.Generation, appliedIndex, s.hasLostRecords)
+	if err == nil {
+		err = s.logs.RepairLog(opened.log.Generation, max(appliedIndex, replayed.BaseIndex), s.hasLostRecords)
 	}
+	keepsState := replayed.BaseIndex == 0
 	if err == nil && log.BaseIndex != previousBase {
-		err = opened.state.PinBaseIndex(log.BaseIndex)
+		if keepsState {
+			err = opened.state.PinBaseIndex(log.BaseIndex)
+		}
 		s.options.Logger.Warn(discardedStartMessage, "shard", log.Shard, "first_index", previousBase+1, "last_index", log.BaseIndex)
 	}
-	if damage := opened.state.GetDamage(); err == nil && damage != nil {
+	if damage := opened.state.GetDamage(); err == nil && keepsState && damage != nil {
 		s.options.Logger.Warn("computing a damaged state again from the archives and the log", "shard", log.Shard, "error", damage)
 		if err := s.resetState(log.Shard, log.LogState); err != nil {
 			s.options.Logger.Warn("could not replace a damaged state", "shard", log.Shard, "reason", err)
@@ -113,11 +128,16 @@ func (s *Store) repairLog(log *wal.CatalogLog) error {
 		s.options.Logger.Warn("a damaged replica may have lost its last entries; it is no voter, and the node does not start before recover apply",
 			"shard", log.Shard, "last_index", log.LastIndex)
 	}
-	return err
+	return replayed, err
 }
 
 // resetState sets the shard's state aside for the one at the base of log.
 func (s *Store) resetState(shard cluster.Shard, log disk.LogState) error {
+	return s.replayState(shard, log, func(staged disk.StagedState) error { return staged.Commit(log.BaseIndex) })
+}
+
+// replayState passes the state at the base of log to use, and discards it unless use commits it.
+func (s *Store) replayState(shard cluster.Shard, log disk.LogState, use func(disk.StagedState) error) error {
 	staged, err := s.StageState(shard)
 	if err != nil {
 		return err
@@ -128,7 +148,7 @@ func (s *Store) resetState(shard cluster.Shard, log disk.LogState) error {
 			return err
 		}
 	}
-	return staged.Commit(log.BaseIndex)
+	return use(staged)
 }
 
 // checkLogsAreComplete keeps a node from running with a log that may lack an acknowledged entry, a vote or a membership change.

@@ -34,7 +34,7 @@ type repairFixture struct {
 }
 
 func newRepairFixture(t *testing.T) *repairFixture {
-	f := &repairFixture{T: t, fileSystem: vfs.NewMem()}
+	f := &repairFixture{T: t, fileSystem: vfs.NewCrashableMem()}
 	mustSucceed(t, f.openStore(OpenOrReplace))
 	var err error
 	f.initialCatalog, err = storefs.ReadFile(f.fileSystem, testCatalogPath)
