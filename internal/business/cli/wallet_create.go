@@ -49,15 +49,18 @@ wallets, so it also resumes an interrupted run.`,
 	flags.StringVar(&options.payeeRows.Column, "payees-column", "", "the `header` of the addresses in --payees-file")
 	flags.StringArrayVar(&options.conditions, "payees-where", nil, "allow only the rows of --payees-file with this `COLUMN=VALUE`; repeatable")
 	flags.BoolVar(&options.payeeRows.AcceptsAll, "payees-accept-all", false, "allow the rows of --payees-file whatever their other columns say")
+	flags.BoolVar(&options.payeeRows.HasNoSections, "payees-no-sections", false, "read a row of --payees-file with only a name as a payee without an address")
 	addTextFlag(command, &options.policy.PerPaymentLimit, "per-payment-limit", "the largest payment in `dollars`")
 	addTextFlag(command, &options.policy.DailyCap, "daily-cap", "the cap for each UTC day in `dollars`")
 	addOptionalAmountFlag(command, &options.approvalAbove, "approval-above", "require one approver above this many `dollars`")
 	command.MarkFlagsOneRequired("file", "agent")
 	command.MarkFlagsRequiredTogether("agent", "per-payment-limit", "daily-cap")
-	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "approval-above")
+	excludeFlags(command, "file", "agent", "payee", "payees-file", "payees-column", "payees-where", "payees-accept-all", "payees-no-sections", "approval-above")
 	registerCompletion(command, "chain", completeWords(api.ChainSolana.String(), api.ChainBase.String()))
 	return defineRemote(command, func(s *session, ids []string) error {
-		for name, fileFlag := range map[string]string{"payees-column": "payees-file", "payees-where": "payees-file", "payees-accept-all": "payees-file", "ids-header": "ids-file"} {
+		for name, fileFlag := range map[string]string{
+			"payees-column": "payees-file", "payees-where": "payees-file", "payees-accept-all": "payees-file", "payees-no-sections": "payees-file", "ids-header": "ids-file",
+		} {
 			if flags.Changed(name) && !flags.Changed(fileFlag) {
 				return fmt.Errorf("--%s needs --%s", name, fileFlag)
 			}
@@ -92,6 +95,8 @@ func (o *walletOptions) buildPolicy(s *session) (_ *api.WalletPolicy, err error)
 		payees, err := policyfile.ReadPayees(o.payeesFile, o.payeeRows, s.printMessage)
 		if errors.Is(err, policyfile.ErrAmbiguousRows) {
 			return nil, fmt.Errorf("%w: select rows with --payees-where COLUMN=VALUE, or pass --payees-accept-all to ignore that text", err)
+		} else if errors.Is(err, policyfile.ErrAmbiguousSection) {
+			return nil, fmt.Errorf("%w: delete each title and the rows that it excludes; if these are payees without an address, pass --payees-no-sections", err)
 		} else if errors.Is(err, policyfile.ErrAmbiguousColumn) {
 			return nil, fmt.Errorf("%w: correct the file, or name the column with --payees-column HEADER", err)
 		} else if err != nil {

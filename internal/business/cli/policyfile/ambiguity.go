@@ -23,6 +23,9 @@ const (
 // ErrAmbiguousRows matches the error for a table that needs a RowSelection.
 var ErrAmbiguousRows = errors.New("some rows might not be meant as allowed payees")
 
+// ErrAmbiguousSection matches the error for a table that needs RowSelection.HasNoSections.
+var ErrAmbiguousSection = errors.New("the rows below may be a section with that title")
+
 var (
 	// plainName matches words with the punctuation of a name or a postal address. It excludes whatever can
 	// separate a remark in any language from the name: brackets, a colon, a dash between spaces, a symbol.
@@ -66,7 +69,7 @@ func (p *payeeRows) checkUnambiguous(selected, skipped []row, conditions map[int
 			causes.add(ambiguityKind{reason: "no address"}, "line %d is %.80q, which has no address", r.line, r.getText())
 		}
 	}
-	return causes.buildError()
+	return causes.buildError(ErrAmbiguousRows)
 }
 
 type ambiguityKind struct {
@@ -91,7 +94,7 @@ func (a *ambiguityList) add(kind ambiguityKind, format string, arguments ...any)
 	a.causesByRank[rank] = append(a.causesByRank[rank], fmt.Sprintf(format, arguments...))
 }
 
-func (a *ambiguityList) buildError() error {
+func (a *ambiguityList) buildError(sentinel error) error {
 	causes := slices.Concat(a.causesByRank...)
 	if len(causes) == 0 {
 		return nil
@@ -99,7 +102,7 @@ func (a *ambiguityList) buildError() error {
 	if omittedCount := len(causes) - maxReportedAmbiguities; omittedCount > 0 {
 		causes = append(causes[:maxReportedAmbiguities], fmt.Sprintf("%d more values are ambiguous", omittedCount))
 	}
-	return fmt.Errorf("%s, so %w", strings.Join(causes, "; "), ErrAmbiguousRows)
+	return fmt.Errorf("%s, so %w", strings.Join(causes, "; "), sentinel)
 }
 
 // listAmbiguousCells describes the first cell of each unknown column, and each label that has unexpected text.

@@ -107,10 +107,11 @@ func ParseTime(text string) (time.Time, error) {
 
 // payeeFile is the long form of a file name that replaces a list of addresses.
 type payeeFile struct {
-	File       string            `json:"file" yaml:"file"`
-	Column     string            `json:"column" yaml:"column"`
-	Where      map[string]string `json:"where" yaml:"where"`
-	AcceptsAll bool              `json:"accept_all" yaml:"accept_all"`
+	File          string            `json:"file" yaml:"file"`
+	Column        string            `json:"column" yaml:"column"`
+	Where         map[string]string `json:"where" yaml:"where"`
+	AcceptsAll    bool              `json:"accept_all" yaml:"accept_all"`
+	HasNoSections bool              `json:"no_sections" yaml:"no_sections"`
 }
 
 func (c *converter) convertPayeeFile(node *yaml.Node, path string) ([]api.Address, error) {
@@ -123,9 +124,11 @@ func (c *converter) convertPayeeFile(node *yaml.Node, path string) ([]api.Addres
 			return nil, newNodeError(node, path, errors.New(`expected a list, a file name, or a mapping with the key "file"`))
 		}
 	}
-	payees, err := c.readPayees(source.File, RowSelection{source.Column, source.Where, source.AcceptsAll})
+	payees, err := c.readPayees(source.File, RowSelection{source.Column, source.Where, source.AcceptsAll, source.HasNoSections})
 	if errors.Is(err, ErrAmbiguousRows) {
 		err = fmt.Errorf("%w: select rows with {file: %q, where: {COLUMN: VALUE}}, or set accept_all: true there to ignore that text", err, source.File)
+	} else if errors.Is(err, ErrAmbiguousSection) {
+		err = fmt.Errorf("%w: delete each title and the rows that it excludes; if these are payees without an address, set no_sections: true beside file: %q", err, source.File)
 	} else if errors.Is(err, ErrAmbiguousColumn) {
 		err = fmt.Errorf("%w: correct the file, or name the column with {file: %q, column: HEADER}", err, source.File)
 	}

@@ -20,7 +20,7 @@ func newSelection(header, value string) policyfile.RowSelection {
 }
 
 func TestExportsImportWithTheDocumentedOptions(t *testing.T) {
-	acceptAll := policyfile.RowSelection{AcceptsAll: true}
+	acceptAll := policyfile.RowSelection{AcceptsAll: true, HasNoSections: true}
 	for name, test := range map[string]struct {
 		selection policyfile.RowSelection
 		text      string
@@ -73,12 +73,13 @@ Vendor,15,No,Cloud,Accounts Payable,$B,`},
 
 func TestNoSelectionAllowsAnExcludedPayee(t *testing.T) {
 	for _, rows := range []string{
-		"Blocked suppliers,,\nOld,$X,", "Gesperrt:,,\nOld,$X,", "/*\nOld,$X,\n*/", "\nGesperrt,,\nOld,$X,", ",Gesperrt,\nOld,$X,",
+		"Gesperrt,,\nOld,$X,", "Blocked suppliers,,\nOld,$X,", "Gesperrt:,,\nOld,$X,", "/*\nOld,$X,\n*/", "\nGesperrt,,\nOld,$X,", ",Gesperrt,\nOld,$X,",
 		"Firma,Konto,Grund\nOld,$X,", "#Old,$X,", "// Old,$X,", ";Old,$X,", "Old,#$X,", "Old,$X,\nStolen: $X,,",
 	} {
 		text := "Name,Address,Do Not Pay\nAcme,$A,\n" + rows
 		for _, layout := range []string{text, "," + strings.ReplaceAll(text, "\n", "\n,"), strings.ReplaceAll(text, ",", ";")} {
 			for _, selection := range []policyfile.RowSelection{{}, {AcceptsAll: true}, {Column: "Address", AcceptsAll: true}, newSelection("Do Not Pay", "")} {
+				selection.HasNoSections = !strings.HasPrefix(rows, "Gesperrt,,") // That declaration excuses none of the others.
 				if payees, err := parsePayees(expandPayees(layout), selection); err == nil {
 					t.Errorf("%q with %+v: got %v, expected an error", layout, selection, payees)
 				}
@@ -107,7 +108,7 @@ func TestDeclaredColumnMustHoldAddresses(t *testing.T) {
 
 func TestNotesShowEachNameAndEachRowWithoutAnAddress(t *testing.T) {
 	text := expandPayees("Lieferanten\nName,Address,Status\nAcme,$A,active\nBakery,TBD,active\nNew vendor,,\nOld,$X,closed\nCloud gesperrt,$B,active")
-	_, notes, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}})
+	_, notes, err := policyfile.ParsePayees(text, policyfile.RowSelection{Where: map[string]string{"Status": "active"}, HasNoSections: true})
 	expected := expandPayees(`line 1 is skipped, having no address: "Lieferanten"
 line 3 allows $A: "Acme"
 line 4 is skipped, having no address: "Bakery TBD active"
@@ -155,6 +156,7 @@ func TestRandomTablesGiveExactlyTheSelectedPayees(t *testing.T) {
 			}
 		}
 		selection := policyfile.RowSelection{Column: pickOne("", "Address"), Where: map[string]string{"Do Not Pay": selectedValue}, AcceptsAll: random.IntN(2) == 0}
+		selection.HasNoSections = selectedValue == "" // Only then can a row have a name alone.
 		if payees, err := parsePayees(strings.Join(lines, "\n"), selection); !slices.Equal(payees, expected) {
 			t.Fatalf("%q with %+v: got %v and error %v, expected %v", lines, selection, payees, err, expected)
 		}

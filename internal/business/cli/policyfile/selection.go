@@ -27,6 +27,8 @@ type RowSelection struct {
 	Where map[string]string
 	// AcceptsAll allows every row that matches Where, whatever its other columns say.
 	AcceptsAll bool
+	// HasNoSections declares that a row with only a name is a payee without an address, and no title of the rows below it.
+	HasNoSections bool
 }
 
 // payeeRows is a table whose layout is known. header has no cells if the table has no header.
@@ -52,6 +54,9 @@ func (p *payeeRows) selectPayees(selection RowSelection) (payees []api.Address, 
 	err = cmp.Or(p.checkLeadingDelimiters(selected), p.checkSkippedRows(skipped, selected, conditions), p.checkRowAlignment(selected, conditions))
 	if err == nil && !selection.AcceptsAll {
 		err = p.checkUnambiguous(selected, skipped, conditions)
+	}
+	if err == nil && !selection.HasNoSections {
+		err = checkNoLoneNames(skipped, selected)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -187,6 +192,17 @@ func (p *payeeRows) checkSkippedRows(skipped, selected []row, conditions map[int
 		}
 	}
 	return nil
+}
+
+// checkNoLoneNames returns ErrAmbiguousSection if a skipped row with one value precedes a selected row.
+func checkNoLoneNames(skipped, selected []row) error {
+	causes := &ambiguityList{counts: make(map[ambiguityKind]int)}
+	for _, r := range skipped {
+		if r.line < selected[len(selected)-1].line && len(r.listValues()) == 1 {
+			causes.add(ambiguityKind{}, "line %d has only %.80q", r.line, r.getText())
+		}
+	}
+	return causes.buildError(ErrAmbiguousSection)
 }
 
 // checkRowAlignment returns an error if a row with an address may be omitted only because its cells are in
