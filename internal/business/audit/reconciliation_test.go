@@ -11,7 +11,7 @@ func TestVerifyRejectsASealOfAListedRequestID(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	document := *must(f.admin.FreezeBusiness(ctx, business))
 	list := api.Reconciliation{PolicyVersion: document.Version, Payments: []api.LostPayment{
-		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1}, {Wallet: "missing", RequestID: "lost", Payee: payee, Amount: 1},
+		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1}, {Wallet: walletID, RequestID: "other", Payee: payee, Amount: 1},
 	}}
 	_, _ = f.admin.Reconcile(ctx, business, list)
 	must(f.secondAdmin.Reconcile(ctx, business, list))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,7 @@ func newReconcileCommand() *cobra.Command {
 		Use: "reconcile [FILE...]", Short: "After a recovery, list the payments that it has lost; it needs the admin quorum",
 		Long: `After a recovery, list the payments and withdrawals that it has lost. Each counts against the caps, and
 its request ID is never signed again. The freeze can be lifted once the admin quorum has sent a list,
-which may be empty. Further lists can follow while the business is frozen.
+which may be empty. Further lists can follow while the business is frozen, and replace earlier amounts.
 
 A FILE is an operator's dropped-payments file, or has one JSON object for each transaction:
 
@@ -98,7 +99,8 @@ func (s *session) checkWalletsExist(payments []api.LostPayment) error {
 func (s *session) sendReconciliation(list api.Reconciliation) error {
 	slices.SortFunc(list.Payments, api.CompareLostPayments)
 	for len(list.Payments) > api.MaxLostPayments {
-		part := api.Reconciliation{PolicyVersion: list.PolicyVersion, Payments: list.Payments[:api.MaxLostPayments], HasMore: true, Previous: list.Previous}
+		count := countLinesOfPart(list.Payments)
+		part := api.Reconciliation{PolicyVersion: list.PolicyVersion, Payments: list.Payments[:count], HasMore: true, Previous: list.Previous}
 		id, err := s.client.Reconcile(s.ctx, s.business, part)
 		if pending, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
 			id = pending.Change.ID
@@ -106,10 +108,18 @@ func (s *session) sendReconciliation(list api.Reconciliation) error {
 		} else if err != nil {
 			return err
 		}
-		list.Payments, list.Previous = list.Payments[api.MaxLostPayments:], id
+		list.Payments, list.Previous = list.Payments[count:], id
 	}
 	_, err := s.client.Reconcile(s.ctx, s.business, list)
 	return err
+}
+
+// countLinesOfPart keeps the lines of a request ID in one part if they fit, because a later part replaces a transaction's
+// amount. payments is sorted, and longer than api.MaxLostPayments.
+func countLinesOfPart(payments []api.LostPayment) int {
+	next := &payments[api.MaxLostPayments]
+	start := slices.IndexFunc(payments, func(p api.LostPayment) bool { return p.Wallet == next.Wallet && p.RequestID == next.RequestID })
+	return cmp.Or(start, api.MaxLostPayments)
 }
 
 // warnOfRecovery prints a warning if the business is frozen because its operators lost data.

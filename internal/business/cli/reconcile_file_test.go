@@ -102,6 +102,16 @@ func TestTransactionOfALineGivesItsPayloadHash(t *testing.T) {
 	}
 }
 
+func TestLinesOfARequestIDStayInOnePart(t *testing.T) {
+	payments := make([]api.LostPayment, api.MaxLostPayments+1)
+	for _, expected := range []int{api.MaxLostPayments, api.MaxLostPayments - 1} {
+		payments[expected].RequestID = "last"
+		if actual := countLinesOfPart(payments); actual != expected {
+			t.Errorf("the first part has %d lines, expected %d", actual, expected)
+		}
+	}
+}
+
 func FuzzLostPayments(f *testing.F) {
 	f.Add("[" + strings.Replace(lostPaymentLine, `}`, `, "fee": 1, "transaction_id": "`+strings.Repeat("1", 64)+`"}`, 1) + "]" + lostPaymentLine)
 	f.Fuzz(func(t *testing.T, text string) {

@@ -54,19 +54,38 @@ func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
 		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
 }
 
-// addLine keeps the longest ID and the largest cost of each transaction, so that a later list can correct an amount upward.
+// hasOwnBytes reports whether line has the bytes that this log has sealed and charged, and shows no other signature of them.
+func (r *lostRequest) hasOwnBytes(line *api.LostPayment) bool {
+	p := r.payment
+	return p != nil && p.Record.Signers != 0 && !line.IsDropped && len(line.TransactionID) <= len(api.Hash{}) && line.PayloadHash == hashPayload(p)
+}
+
+// addLine keeps each transaction's first payee, its longest ID, and its largest cost in the latest list that names it.
 func (r *lostRequest) addLine(line *api.LostPayment) {
-	id, cost := line.TransactionID, record.Cost{Amount: uint64(line.Amount), Fee: line.Fee}
-	switch index := slices.IndexFunc(r.Listed, func(listed record.ListedTransaction) bool { return listed.HasID(id) }); {
+	added := record.ListedTransaction{
+		ID: line.TransactionID, Payee: line.Payee, ListSequence: r.business.GetLastChange(api.ChangeReconciliation), IsDropped: line.IsDropped,
+	}
+	if !r.hasOwnBytes(line) {
+		added.Cost = record.GetLineCost(line)
+	}
+	index := slices.IndexFunc(r.Listed, func(listed record.ListedTransaction) bool {
+		return listed.HasID(added.ID) && (len(added.ID) > 0 || listed.IsDropped == added.IsDropped)
+	})
+	switch {
 	case index >= 0:
 		known := &r.Listed[index]
-		if known.Cost = known.Max(cost); len(id) > len(known.ID) {
-			known.ID = id
+		if known.ListSequence == added.ListSequence {
+			added.Cost = added.Max(known.Cost)
 		}
+		if len(known.ID) > len(added.ID) {
+			added.ID = known.ID
+		}
+		added.Payee, added.IsDropped = known.Payee, added.IsDropped || known.IsDropped
+		*known, r.payee = added, added.Payee
 	case len(r.Listed) < maxIDsPerLostRequest:
-		r.Listed = append(r.Listed, record.ListedTransaction{ID: id, Cost: cost})
+		r.Listed = append(r.Listed, added)
 	default:
-		r.Overflow = r.Overflow.Add(cost)
+		r.Overflow = r.Overflow.Add(added.Cost)
 	}
 }
 
@@ -161,9 +180,34 @@ func (l *Ledger) chargeLostRequest(r *lostRequest) {
 	default:
 		p := &Payment{Business: b, Wallet: w}
 		p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
+		r.Charges = appendWithinLimit(r.Charges, record.Charge{Cost: cost, Payee: r.payee, Time: now, HasPayeeTotal: w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)})
 		//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
 		l.chargePayment(p)
 	}
 	r.Charged, r.SealedAt = r.Charged.Add(r.ComputeUncharged()), 0
 	l.saveLostRequest(r)
+}
+
+// refundLostRequest removes up to excess of r's charges to its payee from the totals, latest first.
+func (l *Ledger) refundLostRequest(r *lostRequest, excess record.Cost) {
+	b, w := r.business, r.wallet
+	for i, charge := range slices.Backward(r.Charges) {
+		refund := excess.Subtract(excess.Subtract(charge.Cost))
+		if charge.Payee != r.payee || refund == (record.Cost{}) {
+			continue
+		}
+		amount := api.Amount(refund.Amount)
+		if charge.HasPayeeTotal {
+			total, key := l.store.LoadPayeeTotal(w, charge.Payee)
+			total.Refund(amount, charge.Time)
+			l.store.SetShared(key[:], total.Append(nil))
+		}
+		w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
+		w.Fees.Refund(refund.Fee, charge.Time)
+		b.Signed.Refund(amount, charge.Time)
+		l.markWalletDirty(w)
+		l.markBusinessDirty(b)
+		r.Charges[i].Cost, r.Charged, excess = charge.Subtract(refund), r.Charged.Subtract(refund), excess.Subtract(refund)
+	}
+	r.Charges = slices.DeleteFunc(r.Charges, func(charge record.Charge) bool { return charge.Cost == record.Cost{} })
 }

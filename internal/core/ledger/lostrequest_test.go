@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -49,16 +52,67 @@ func TestDroppedSealAndTheAdminsLineForItCountOnce(t *testing.T) {
 	}
 }
 
-func TestTransactionCountsWithItsLargestListedAmountAndFee(t *testing.T) {
+func TestLinesOfADroppedFileCountOnceBesideTheAdminsLines(t *testing.T) {
+	signature := newTransactionID("order")
+	for name, ids := range map[string][2]api.TransactionID{
+		"a seal that the plan lacks, and the chain's ID": {signature[:32], signature[32:]},
+		"no seal, and the signature":                     {nil, signature},
+		"no seal, and the chain's ID":                    {nil, signature[32:]},
+		"no IDs":                                         {nil, nil},
+	} {
+		f, dropped, listed := newFixture(t), newLostPayment("order", 100), newLostPayment("order", 100)
+		dropped.IsDropped, dropped.TransactionID, listed.TransactionID = true, ids[0], ids[1]
+		f.recoverShard(logformat.Recovery{})
+		f.expect(f.reconcile(dropped, listed), "ok")
+		expectEqual(t, "the total for "+name, f.getWallet("w").Budget.Signed, 100)
+	}
+}
+
+// A chain's ID of 32 bytes cannot be compared with a seal, so only the bytes show that the line names the same transaction.
+func TestLineWithTheBytesOfAHeldSealDoesNotCountAgain(t *testing.T) {
+	for hasBytes, expected := range map[bool]api.Amount{true: 100, false: 200} {
+		f, line := newFixture(t), newLostPayment("held", 100)
+		held := f.sealPayment("held", 100)
+		if line.TransactionID = line.TransactionID[:32]; hasBytes {
+			line.PayloadHash = sha256.Sum256(f.getPayment("held").Payment.Transaction)
+		}
+		f.recoverShard(logformat.Recovery{HoldsSeals: true, CommittedSeals: listSealIDs(held)})
+		f.expect(f.reconcile(line), "ok")
+		f.expectUnknownOutcome(f.getPayment("held"))
+		f.expectBudget(expected, 0)
+		line.Amount = 0
+		f.expect(f.reconcile(line), "ok")
+		f.expectBudget(100, 0)
+	}
+}
+
+func TestTransactionCountsWithItsLargestLineInTheLatestList(t *testing.T) {
 	f := newFixture(t)
 	f.recoverShard(logformat.Recovery{})
-	for _, cost := range [][2]uint64{{5, 7000}, {500, 0}, {50, 9000}} {
+	for _, cost := range [][2]uint64{{5, 7000}, {500, 0}, {50, 9000}, {2, 1}} {
 		line := newLostPayment("order", api.Amount(cost[0]))
 		line.Fee = cost[1]
-		f.expect(f.reconcile(line), "ok")
+		f.expect(f.reconcile(line, newLostPayment("order", 1)), "ok")
+		f.expectBudget(line.Amount, 0)
+		f.expectBusinessTotal(line.Amount)
+		expectEqual(t, "signed fees", f.getWallet("w").Budget.Fees.Signed, line.Fee)
 	}
-	f.expectBudget(500, 0)
-	expectEqual(t, "signed fees", f.getWallet("w").Budget.Fees.Signed, 9000)
+}
+
+func TestLoweredLineLeavesOtherPaymentsCounted(t *testing.T) {
+	f := newFixture(t)
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("dropped", 10)}})
+	f.expect(f.reconcile(newLostPayment("dropped", 50), newLostPayment("yesterday", 100)), "ok")
+	f.expect(f.reconcile(newLostPayment("dropped", 0)), "ok")
+	f.expectBudget(110, 0)
+	f.advance(24 * time.Hour)
+	f.expect(f.reconcile(newLostPayment("today", 70), newLostPayment("yesterday", 1)), "ok")
+	f.expectBudget(70, 0)
+	f.expectBusinessTotal(70)
+	// A saturated total has lost its other terms.
+	f.expect(f.reconcile(newLostPayment("largest", math.MaxUint64)), "ok")
+	f.expect(f.reconcile(newLostPayment("largest", 0)), "ok")
+	f.expectBudget(math.MaxUint64, 0)
 }
 
 func TestTransactionsBeyondTheStoredIDsCount(t *testing.T) {

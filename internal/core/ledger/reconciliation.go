@@ -135,7 +135,9 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment) {
 		l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 	}
 	l.reserveLostBytes(r, listed.PayloadHash)
+	previousCost := r.ComputeCost()
 	r.addLine(listed)
+	l.refundLostRequest(r, previousCost.Subtract(r.ComputeCost()))
 	l.chargeLostRequest(r)
 }
 

@@ -105,6 +105,13 @@ func TestListedPaymentsCountAgainstEveryCap(t *testing.T) {
 		payments[0].Fee, payments[1].Fee = 200_000, 200_000
 		f.reconcileAndUnfreeze(payments...)
 		f.expect(f.reserve("new", 1), expected)
+
+		f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+		f.reconcileAndUnfreeze(newLostPayment("second", 99))
+		f.expect(f.reserve("after-lowering", 1), "signing")
+		if expected != "fee_cap_exceeded" {
+			f.expect(f.reserve("beyond-lowering", 1), expected)
+		}
 	}
 }
 

@@ -14,6 +14,14 @@ import (
 
 type requestName struct{ wallet, requestID string }
 
+// A lostCharge is one that a later list may refund. walletID is empty if the wallet did not exist.
+type lostCharge struct {
+	walletID string
+	intent   api.Intent
+	fee      uint64
+	logTime  int64
+}
+
 // totals recomputes a business's totals at the state's log time.
 type totals struct {
 	businessTotals policy.Totals
@@ -22,6 +30,9 @@ type totals struct {
 	// doubtful holds the intents that the next reconciliation charges, and listed the request IDs of the latest one.
 	doubtful map[requestName]api.Intent
 	listed   map[requestName]bool
+	// largestLines holds each request ID's largest listed cost, and lostCharges its charges that no smaller line has followed.
+	largestLines map[requestName]record.Cost
+	lostCharges  map[requestName][]lostCharge
 	// isLowerBound is set after a recovery or a reconciliation, which can charge second signatures that no event has.
 	isLowerBound bool
 	// The fees of the payments that were evaluated up to feeStartTime may be uncounted, as in entry version 1. That is the
@@ -33,6 +44,7 @@ type totals struct {
 func newTotals(lastUnverified uint64) totals {
 	t := totals{
 		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]api.Intent), listed: make(map[requestName]bool), lastUnverified: lastUnverified,
+		largestLines: make(map[requestName]record.Cost), lostCharges: make(map[requestName][]lostCharge),
 	}
 	if lastUnverified != 0 {
 		t.feeStartTime = math.MaxInt64
@@ -62,19 +74,24 @@ func (c *businessCheck) countChange(event *record.Event) {
 func (c *businessCheck) countReconciliation(list *api.Reconciliation, logTime int64) {
 	clear(c.listed)
 	for _, line := range list.Payments {
+		if name := (requestName{line.Wallet, line.RequestID}); c.largestLines[name].Subtract(record.GetLineCost(&line)) != (record.Cost{}) {
+			delete(c.lostCharges, name)
+		}
+	}
+	for _, line := range list.Payments {
 		name := requestName{line.Wallet, line.RequestID}
 		if _, isDoubtful := c.doubtful[name]; isDoubtful {
-			c.addCharge(line.Wallet, &api.Intent{Payee: line.Payee, Amount: line.Amount}, line.Fee, logTime)
+			c.deferCharge(name, api.Intent{Payee: line.Payee, Amount: line.Amount}, line.Fee, logTime)
 			delete(c.doubtful, name)
 		}
-		c.listed[name] = true
+		c.listed[name], c.largestLines[name] = true, c.largestLines[name].Max(record.GetLineCost(&line))
 	}
 	if list.HasMore {
 		return
 	}
 	for name, intent := range c.doubtful {
 		if !list.CountsOnlyListed {
-			c.addCharge(name.wallet, &intent, 0, logTime)
+			c.deferCharge(name, intent, 0, logTime)
 		}
 	}
 	clear(c.doubtful)
@@ -94,7 +111,24 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 	case r.Fields.GetUint(record.TagIsChargedLater) != 0:
 		c.doubtful[name] = r.Intent
 	case r.IsLost() || !c.listed[name]: // A reservation that a line ends is charged with the line's amount instead.
-		c.addCharge(r.Wallet, &r.Intent, 0, r.DecidedAt)
+		c.deferCharge(name, r.Intent, 0, r.DecidedAt)
+	}
+}
+
+func (c *businessCheck) deferCharge(name requestName, intent api.Intent, fee uint64, logTime int64) {
+	charge := lostCharge{intent: intent, fee: fee, logTime: logTime}
+	if _, exists := c.wallets[name.wallet]; exists {
+		charge.walletID = name.wallet
+	}
+	c.lostCharges[name] = append(c.lostCharges[name], charge)
+}
+
+// addLostCharges follows the last event.
+func (c *businessCheck) addLostCharges() {
+	for _, charges := range c.lostCharges {
+		for _, charge := range charges {
+			c.addCharge(charge.walletID, &charge.intent, charge.fee, charge.logTime)
+		}
 	}
 }
 

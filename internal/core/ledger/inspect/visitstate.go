@@ -214,6 +214,7 @@ func (c *businessCheck) visitEvents() error {
 		}
 		return nil
 	})
+	c.addLostCharges()
 	if err == nil && head != b.GetAuditHead() {
 		return fmt.Errorf("its %d events have hash %s, expected %d events and hash %s", head.Count, head.Hash, b.EventCount, b.EventHead)
 	}

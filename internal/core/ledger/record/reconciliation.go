@@ -44,6 +44,9 @@ func (r *Payment) IsLost() bool { return len(r.CompactTransaction) == 0 && r.Has
 // Cost is what payments count against the caps.
 type Cost struct{ Amount, Fee uint64 }
 
+// GetLineCost returns the amount and the fee of line.
+func GetLineCost(line *api.LostPayment) Cost { return Cost{uint64(line.Amount), line.Fee} }
+
 // Add saturates.
 func (c Cost) Add(other Cost) Cost {
 	return Cost{c.Amount + min(other.Amount, math.MaxUint64-c.Amount), c.Fee + min(other.Fee, math.MaxUint64-c.Fee)}
@@ -71,13 +74,29 @@ type LostRequest struct {
 	// OwnSealID is that of a committed seal that this log has charged and then ended.
 	OwnSealID api.Hash
 	SealIDs   []api.Hash
-	Listed    []ListedTransaction
+	// Charges holds the parts of Charged that a lowered line can refund.
+	Charges []Charge
+	Listed  []ListedTransaction
+}
+
+// Charge is one addition to the totals of a wallet and its business.
+type Charge struct {
+	Cost
+	Payee api.Address
+	Time  int64
+	// HasPayeeTotal is that of policy.Spending.Refund.
+	HasPayeeTotal bool
 }
 
 // ListedTransaction merges the lines that name one transaction. Its ID is empty for those without one.
 type ListedTransaction struct {
 	ID api.TransactionID
 	Cost
+	Payee api.Address
+	// ListSequence is that of the event of the latest list with such a line.
+	ListSequence uint64
+	// IsDropped says that one of them has api.LostPayment.IsDropped.
+	IsDropped bool
 }
 
 // HasID reports whether id equals t.ID, or one of them is a signature and the other the ID of its seal.
@@ -87,26 +106,29 @@ func (t *ListedTransaction) HasID(id api.TransactionID) bool {
 }
 
 // sumListed counts only the larger of two sums that may describe the same transactions: that of the seals, and that of
-// the IDs which cannot be compared with a seal's, such as a Base transaction's hash.
+// the IDs which cannot be compared with a seal's, such as a Base transaction's hash. A seal without an ID may be any of them.
 func (r *LostRequest) sumListed() Cost {
-	var signatures, seals, others Cost
+	var signatures, seals, others, unidentifiedSeal Cost
 	for _, listed := range r.Listed {
 		switch {
 		case len(listed.ID) > len(api.Hash{}):
 			signatures = signatures.Add(listed.Cost)
-		case slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) }):
+		case listed.IsDropped && len(listed.ID) == 0:
+			unidentifiedSeal = listed.Cost
+		case listed.IsDropped || slices.ContainsFunc(r.SealIDs, func(id api.Hash) bool { return listed.HasID(id[:]) }):
 			seals = seals.Add(listed.Cost)
 		default:
 			others = others.Add(listed.Cost)
 		}
 	}
-	return signatures.Add(seals.Max(others)).Add(r.Overflow)
+	return signatures.Add(seals.Max(others)).Add(r.Overflow).Max(unidentifiedSeal)
 }
 
+// ComputeCost returns what the request ID counts.
+func (r *LostRequest) ComputeCost() Cost { return r.Open.Max(r.Dropped).Max(r.sumListed()) }
+
 // ComputeUncharged returns what the totals lack.
-func (r *LostRequest) ComputeUncharged() Cost {
-	return r.Open.Max(r.Dropped).Max(r.sumListed()).Subtract(r.Charged)
-}
+func (r *LostRequest) ComputeUncharged() Cost { return r.ComputeCost().Subtract(r.Charged) }
 
 // Append appends the stored form of r.
 func (r *LostRequest) Append(data []byte) []byte {
@@ -117,8 +139,14 @@ func (r *LostRequest) Append(data []byte) []byte {
 	for _, id := range r.SealIDs {
 		data = append(data, id[:]...)
 	}
+	data = codec.AppendUvarints(data, uint64(len(r.Charges)))
+	for _, charge := range r.Charges {
+		data = codec.AppendAddress(codec.AppendUvarints(data, charge.Amount, charge.Fee), charge.Payee)
+		data = codec.AppendBool(codec.AppendUvarints(data, uint64(charge.Time)), charge.HasPayeeTotal)
+	}
 	for _, listed := range r.Listed {
-		data = codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee)
+		data = codec.AppendAddress(codec.AppendUvarints(codec.AppendBytes(data, listed.ID), listed.Amount, listed.Fee), listed.Payee)
+		data = codec.AppendBool(codec.AppendUvarints(data, listed.ListSequence), listed.IsDropped)
 	}
 	return data
 }
@@ -133,7 +161,13 @@ func (r *LostRequest) Read(d *codec.Decoder) {
 	for i := range r.SealIDs {
 		d.ReadFixed(r.SealIDs[i][:])
 	}
+	const minChargeSize = 24
+	for range d.ReadCount(minChargeSize) {
+		r.Charges = append(r.Charges, Charge{Cost{d.ReadUvarint(), d.ReadUvarint()}, d.ReadAddress(), int64(d.ReadUvarint()), d.ReadBool()})
+	}
 	for d.Len() > 0 {
-		r.Listed = append(r.Listed, ListedTransaction{slices.Clone(d.ReadAliasedBytes()), Cost{d.ReadUvarint(), d.ReadUvarint()}})
+		r.Listed = append(r.Listed, ListedTransaction{
+			slices.Clone(d.ReadAliasedBytes()), Cost{d.ReadUvarint(), d.ReadUvarint()}, d.ReadAddress(), d.ReadUvarint(), d.ReadBool(),
+		})
 	}
 }
