@@ -207,7 +207,7 @@ func newRecoverApplyCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "Send each business its lines of %s, for `cuvane business reconcile`.\n", path)
 		}
 		if len(result.PartlyListedShards) > 0 {
-			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v is damaged or has too many payments, so the plan lacks some that were signed. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
+			fmt.Fprintf(command.OutOrStdout(), "A log of shards %v is damaged, so the plan may lack payments that were signed. Tell the businesses to compare with the chain from lost_since on.\n", result.PartlyListedShards)
 		}
 		return nil
 	})

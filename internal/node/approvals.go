@@ -22,8 +22,8 @@ import (
 const (
 	// AppliedApprovalInfix follows the name of the key file or the anchor file in that of an applied recovery's approval.
 	AppliedApprovalInfix = ".applied-"
-	// MaxRecoveryFileSize bounds a report or an approval. The heads of a log with 10^12 entries take about 70 KiB.
-	MaxRecoveryFileSize = cluster.MaxShardCount * (128 << 10)
+	// MaxRecoveryFileSize bounds a report or an approval. It allows for about four million dropped payments, which fit one log write.
+	MaxRecoveryFileSize = 1<<31 - 1
 )
 
 // StoredApproval is the part of a recovery.SignedPlan that a node needs.

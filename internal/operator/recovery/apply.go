@@ -149,9 +149,9 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 			break
 		}
 		result.SourceCount++
-		var freeze disk.Entry
-		freeze, err = p.buildFreezeEntry(store, plan)
-		write.Entries = append(write.Entries, freeze)
+		var entries []disk.Entry
+		entries, err = p.buildEntries(store, plan)
+		write.Entries = append(write.Entries, entries...)
 	}
 	return func() error { return appendDurably(log, write) }, err
 }
@@ -191,25 +191,27 @@ func appendDurably(log disk.Log, write disk.LogWrite) error {
 	return <-done
 }
 
-// buildFreezeEntry returns the entry after the recovery's. Its stamp of zero leaves log time unchanged,
+// buildEntries returns the entries after the recovery's. Their stamp of zero leaves log time unchanged,
 // so the time of each business's freeze is that of the last surviving entry. If no payment can be lost,
-// the entry only renumbers the events.
-func (p *Participant) buildFreezeEntry(store Store, plan *approvedPlan) (disk.Entry, error) {
+// one entry renumbers the events.
+func (p *Participant) buildEntries(store Store, plan *approvedPlan) ([]disk.Entry, error) {
 	applied, err := p.openLedger(store, plan.Shard)
 	if err != nil {
-		return disk.Entry{}, err
+		return nil, err
 	}
 	freeze := logformat.FreezeAll{Operator: p.keys.Operator, Nonce: applied.ChooseFreezeNonce(p.keys.Operator, p.now())}
 	var commands []byte
 	if plan.MayLosePayments() {
 		copy(freeze.Signature[:], ed25519.Sign(p.keys.Identity, freeze.AppendStatement(nil, p.clusterID, plan.Shard)))
-		recovery := plan.buildCommand()
-		recovery.Signatures = plan.commandSignatures
-		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(nil, freeze), recovery)
+		commands = logformat.AppendRecovery(logformat.AppendFreezeAll(nil, freeze), plan.commands[0])
 	} else {
 		renumbering := logformat.Renumbering(freeze)
 		copy(renumbering.Signature[:], ed25519.Sign(p.keys.Identity, renumbering.AppendStatement(nil, p.clusterID, plan.Shard)))
 		commands = logformat.AppendRenumbering(nil, renumbering)
 	}
-	return disk.Entry{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, commands)}, nil
+	entries := []disk.Entry{{Index: plan.Index + 1, Term: plan.Term, Data: logformat.EncodeEntry(0, commands)}}
+	for _, command := range plan.commands[1:] {
+		entries = append(entries, disk.Entry{Index: command.Index, Term: plan.Term, Data: logformat.EncodeEntry(0, logformat.AppendRecovery(nil, command))})
+	}
+	return entries, nil
 }

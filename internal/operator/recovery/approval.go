@@ -25,7 +25,7 @@ type SignedPlan struct {
 	Operator   cluster.Operator `json:"operator"`
 	Plans      []Plan           `json:"plans"`
 	Signatures [][]byte         `json:"signatures"`
-	// CommandSignatures holds a signature on the logformat.Recovery of each plan.
+	// CommandSignatures holds the concatenated signatures on the logformat.Recovery commands of each plan.
 	CommandSignatures [][]byte `json:"command_signatures"`
 	// LostShards lists the shards of which no report has a log. They cannot be recovered.
 	LostShards []cluster.Shard `json:"lost_shards,omitempty"`
@@ -60,7 +60,7 @@ type Plan struct {
 	LossTime   uint64 `json:"loss_time,omitempty"`
 	HoldsSeals bool   `json:"hold_seals,omitempty"`
 	Seals      Seals  `json:"seals,omitzero"`
-	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or has too many.
+	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or was not compared.
 	HasUnlistedSeals bool `json:"unlisted_seals,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
@@ -101,9 +101,19 @@ func (p Plan) convert() replica.RecoveryPlan {
 	return replica.RecoveryPlan{Source: replica.ID(p.Source), Index: p.Index, Term: p.Term, Time: p.Time}
 }
 
-// buildCommand returns the command without its signatures.
-func (p Plan) buildCommand() *logformat.Recovery {
-	return &logformat.Recovery{Index: p.Index + 1, LossTime: p.LossTime, HoldsSeals: p.HoldsSeals, CommittedSeals: p.Seals.Committed, DroppedSeals: p.Seals.Dropped}
+// buildCommands returns the commands without their signatures. Each takes an entry.
+func (p Plan) buildCommands() []*logformat.Recovery {
+	last := &logformat.Recovery{Index: p.Index + 1, LossTime: p.LossTime, HoldsSeals: p.HoldsSeals, CommittedSeals: p.Seals.Committed}
+	commands, start, size := []*logformat.Recovery{last}, 0, 0
+	for i := range p.Seals.Dropped {
+		sealSize := p.Seals.Dropped[i].Measure()
+		if size += sealSize; size > logformat.MaxDroppedSealsSize {
+			last, start, size = &logformat.Recovery{Index: last.Index + 1, IsContinuation: true}, i, sealSize
+			commands = append(commands, last)
+		}
+		last.DroppedSeals = p.Seals.Dropped[start : i+1]
+	}
+	return commands
 }
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
@@ -152,8 +162,11 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 			}
 		}
 		approval.Signatures = append(approval.Signatures, ed25519.Sign(p.keys.Identity, plan.convert().BuildStatement(p.getScope(shard))))
-		approval.CommandSignatures = append(approval.CommandSignatures,
-			ed25519.Sign(p.keys.Identity, plan.buildCommand().AppendStatement(nil, p.clusterID, shard)))
+		var signatures []byte
+		for _, command := range plan.buildCommands() {
+			signatures = append(signatures, ed25519.Sign(p.keys.Identity, command.AppendStatement(nil, p.clusterID, shard))...)
+		}
+		approval.CommandSignatures = append(approval.CommandSignatures, signatures)
 	}
 	approval.Signature = ed25519.Sign(p.keys.Identity, approval.buildStatement())
 	switch age := p.now().Sub(time.UnixMilli(int64(reportTime))); {
@@ -281,7 +294,9 @@ func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluste
 		plan.LossTime = earliestLogTime
 	}
 	if plan.MayLosePayments() {
-		plan.addSeals(source, logs, missed, hasUnknownLog)
+		if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
+			return Plan{}, err
+		}
 	}
 	for _, log := range logs {
 		if plan.BaseIndex > 0 && !plan.needsCopy(log) && (!isForked || slices.Contains(plan.Fork.Kept, log.getNode().String())) {
@@ -318,7 +333,8 @@ func countVoters(logs []Log, newest *Log) int {
 // A approvedPlan has the valid signatures of at least three operators.
 type approvedPlan struct {
 	Plan
-	signatures, commandSignatures replica.RecoverySignatures
+	signatures replica.RecoverySignatures
+	commands   []*logformat.Recovery
 }
 
 // combineApprovals checks that three operators signed the same plans.
@@ -334,9 +350,11 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 		}
 		operators = operators.With(approval.Operator)
 		for i, plan := range approval.Plans {
-			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan})
+			plans[plan.Shard] = cmp.Or(plans[plan.Shard], &approvedPlan{Plan: plan, commands: plan.buildCommands()})
 			copy(plans[plan.Shard].signatures[approval.Operator-1][:], approval.Signatures[i])
-			copy(plans[plan.Shard].commandSignatures[approval.Operator-1][:], approval.CommandSignatures[i])
+			for j, command := range plans[plan.Shard].commands {
+				copy(command.Signatures[approval.Operator-1][:], approval.CommandSignatures[i][j*ed25519.SignatureSize:])
+			}
 		}
 	}
 	if operators.Len() < cluster.Threshold {
@@ -369,11 +387,17 @@ func (p *Participant) checkApproval(approval *SignedPlan) error {
 	}
 	for i, plan := range approval.Plans {
 		if !p.verifySignature(approval.Operator, plan.convert().BuildStatement(p.getScope(plan.Shard)), approval.Signatures[i]) ||
-			!p.verifySignature(approval.Operator, plan.buildCommand().AppendStatement(nil, p.clusterID, plan.Shard), approval.CommandSignatures[i]) {
+			!p.verifyCommandSignatures(approval.Operator, plan, approval.CommandSignatures[i]) {
 			return fmt.Errorf("the signature on the plan of shard %d is invalid", plan.Shard)
 		}
 	}
 	return p.checkApprovalFile(approval)
+}
+
+func (p *Participant) verifyCommandSignatures(operator cluster.Operator, plan Plan, signatures []byte) bool {
+	return slices.EqualFunc(plan.buildCommands(), slices.Collect(slices.Chunk(signatures, ed25519.SignatureSize)), func(command *logformat.Recovery, signature []byte) bool {
+		return p.verifySignature(operator, command.AppendStatement(nil, p.clusterID, plan.Shard), signature)
+	})
 }
 
 func (p *Participant) verifySignature(operator cluster.Operator, statement, signature []byte) bool {

@@ -67,6 +67,17 @@ func (l *Log) selectMissedPlans(previous []PreviousPlan) (missed []PreviousPlan)
 	return missed
 }
 
+// selectUnappliedPlans adds to selectMissedPlans the plan of an unfinished recovery, whose later entries l may lack.
+func (l *Log) selectUnappliedPlans(previous []PreviousPlan) []PreviousPlan {
+	plans := l.selectMissedPlans(previous)
+	for _, plan := range previous {
+		if plan.Shard == l.Shard && plan.Time == l.RecoveryTime && l.IsRecoveryUnfinished {
+			plans = append(plans, plan)
+		}
+	}
+	return plans
+}
+
 // findLossTime returns Plan.LossTime for a plan that continues from l. forkPlan may be nil.
 func (l *Log) findLossTime(forkPlan *ForkPlan, missed []PreviousPlan) uint64 {
 	lossTime := l.CommitTime

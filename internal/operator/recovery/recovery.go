@@ -167,6 +167,10 @@ func WriteFile[T Report | SignedPlan](path string, value *T) error {
 	if err != nil {
 		return err
 	}
+	if len(data) >= node.MaxRecoveryFileSize {
+		return fmt.Errorf("%s would have %d bytes, expected less than %d: approve without the reports of the dropped logs, "+
+			"and have the businesses list the dropped-payments files", path, len(data), node.MaxRecoveryFileSize)
+	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o644)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -132,7 +133,11 @@ func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*S
 	}
 	sealBudget := maxForkSealsPerReport
 	for _, shard := range store.ListShards() {
-		described, err := p.inspectShard(store, shard, others[shard], min(sealBudget, maxForkSealsPerLog))
+		maxSealCount := min(max(sealBudget, 0), maxForkSealsPerLog)
+		if mayDropLog(p.node, others[shard]) {
+			maxSealCount = math.MaxInt
+		}
+		described, err := p.inspectShard(store, shard, others[shard], maxSealCount)
 		// The other shards' recovery must not wait for this one, which then has no log here.
 		if errors.Is(err, disk.ErrCorrupt) {
 			p.logger.Warn("a damaged replica cannot be described", "shard", shard, "error", err)

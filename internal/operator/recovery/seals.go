@@ -6,10 +6,12 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// The limits on Log.ForkSeals. A node does not know whether its side will be dropped, and the kept side may have run for months.
+// The limits on Log.ForkSeals. They hold until the reports show that a plan can drop the log, because the kept side may
+// have run for months.
 const (
 	maxForkSealsPerLog    = 50_000
 	maxForkSealsPerReport = 250_000
@@ -31,6 +33,17 @@ func (a *appliedLog) inspectForkSeals(described *Log, commonIndex uint64, maxCou
 	return err
 }
 
+// mayDropLog reports whether the plan for logs drops that of node, with any number of bans.
+func mayDropLog(node cluster.NodeID, logs []Log) bool {
+	var banned cluster.OperatorSet // planFork uses only its size.
+	for ; len(logs) > 0 && banned.Len() <= maxDishonestOperators; banned = banned.With(cluster.Operator(banned.Len() + 1)) {
+		if _, plan, err := planFork(logs, banned); err == nil && !slices.Contains(plan.Kept, node.String()) {
+			return true
+		}
+	}
+	return false
+}
+
 func checkDroppedSeals(seals []logformat.DroppedSeal) error {
 	for _, seal := range seals {
 		if err := cmp.Or(api.CheckID("business", seal.Business), api.CheckID("wallet", seal.Wallet), api.CheckID("request_id", seal.RequestID)); err != nil {
@@ -47,10 +60,17 @@ func checkDroppedSeals(seals []logformat.DroppedSeal) error {
 //
 // A committed seal gives a second signature only if a log without it has sealed its request ID too. It opens at once if no
 // report shows such a log, or if Seals.Dropped holds all that such logs have opened. A backup may precede any number of them.
-func (p *Plan) addSeals(source *Log, logs []Log, missed []PreviousPlan, hasUnknownLog bool) {
-	dropped := p.Fork.selectDroppedLogs(logs)
+func (p *Plan) addSeals(source *Log, logs []Log, previous []PreviousPlan, hasUnknownLog bool) error {
+	dropped, missed := p.Fork.selectDroppedLogs(logs), source.selectMissedPlans(previous)
+	for _, log := range dropped {
+		//guard:reject I3 TestPlanNeedsEverySealOfADroppedLog
+		if log.HasMoreForkSeals {
+			return fmt.Errorf("the plan of shard %d drops the log of node %s, whose report has only %d of its payments: "+
+				"run inspect again on that node, with all these reports as its arguments", log.Shard, log.getNode(), len(log.ForkSeals))
+		}
+	}
 	p.Seals.Committed = collectCommittedSeals(source, logs, missed)
-	p.Seals.Dropped, p.HasUnlistedSeals = collectDroppedSeals(dropped, missed)
+	p.Seals.Dropped = collectDroppedSeals(dropped, source.selectUnappliedPlans(previous))
 	if slices.ContainsFunc(dropped, func(log Log) bool { return !log.listsEverySealBeyond(source) }) ||
 		p.Fork != nil && slices.ContainsFunc(logs, func(log Log) bool { return log.IsIncomplete }) {
 		p.HasUnlistedSeals = true
@@ -58,9 +78,10 @@ func (p *Plan) addSeals(source *Log, logs []Log, missed []PreviousPlan, hasUnkno
 	reportedIDs := collectCommittedSeals(source, logs, nil)
 	hasMissedOtherLog := slices.ContainsFunc(missed, func(plan PreviousPlan) bool { return !plan.hasOpenedAll(reportedIDs) })
 	//guard:reject I3 TestSealsAreHeldUnlessEveryOtherSealIsKnown
-	if hasUnknownLog || hasMissedOtherLog || source.isRestored || p.HasUnlistedSeals || p.Fork != nil && p.Fork.HasUnreportedOpeners {
+	if hasUnknownLog || hasMissedOtherLog || source.isRestored || p.HasUnlistedSeals || p.Fork != nil && p.Fork.HasUnreportedOpeners || len(p.buildCommands()) > 1 {
 		p.HoldsSeals = true
 	}
+	return nil
 }
 
 // collectCommittedSeals returns the IDs of the seals that a log has committed and not recorded. An ID is valid in every
@@ -86,15 +107,12 @@ func collectCommittedSeals(source *Log, logs []Log, missed []PreviousPlan) (ids 
 	return ids
 }
 
-// collectDroppedSeals returns the distinct seals of the dropped logs and of the missed plans, up to logformat.MaxDroppedSealsSize.
-func collectDroppedSeals(dropped []Log, missed []PreviousPlan) (seals []logformat.DroppedSeal, isTruncated bool) {
-	isListed, size := make(map[logformat.DroppedSeal]bool), 0
+// collectDroppedSeals returns the distinct seals of the dropped logs and of the missed plans.
+func collectDroppedSeals(dropped []Log, missed []PreviousPlan) (seals []logformat.DroppedSeal) {
+	isListed := make(map[logformat.DroppedSeal]bool)
 	addSeals := func(candidates []logformat.DroppedSeal) {
 		for _, seal := range candidates {
-			if isListed[seal] {
-				continue
-			}
-			if size += seal.Measure(); size <= logformat.MaxDroppedSealsSize {
+			if !isListed[seal] {
 				isListed[seal], seals = true, append(seals, seal)
 			}
 		}
@@ -106,13 +124,13 @@ func collectDroppedSeals(dropped []Log, missed []PreviousPlan) (seals []logforma
 	for _, log := range dropped {
 		addSeals(log.ForkSeals)
 	}
-	return seals, size > logformat.MaxDroppedSealsSize
+	return seals
 }
 
 // listsEverySealBeyond reports whether l.ForkSeals holds all seals of l that source lacks.
 func (l *Log) listsEverySealBeyond(source *Log) bool {
 	compared := l.findComparison(source.getHead())
-	return compared != nil && !compared.IsOnLog && !l.HasMoreForkSeals
+	return compared != nil && !compared.IsOnLog
 }
 
 // hasOpenedAll reports whether the log that p recovered had each of the seals ids, and opened it at once.

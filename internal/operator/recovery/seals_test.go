@@ -52,18 +52,17 @@ func TestSealsAreHeldUnlessEveryOtherSealIsKnown(t *testing.T) {
 		editReports                 func([]*Report)
 		expected                    bool
 	}{
-		"a loss":                            {2, 3, 0, keepReports, false},
-		"a loss with a ban":                 {2, 3, cluster.NewOperatorSet(1), keepReports, true},
-		"a loss with only a backup":         {2, 2, 0, func(r []*Report) { r[1].IsRestored = true }, true},
-		"a missed plan without the seal":    {2, 3, 0, addMissedPlan(false, Seals{}), true},
-		"a missed plan that opened it":      {2, 3, 0, addMissedPlan(false, Seals{Committed: openSeals}), false},
-		"a missed plan that held it":        {2, 3, 0, addMissedPlan(true, Seals{Committed: openSeals}), true},
-		"a missed plan that dropped it":     {2, 3, 0, addMissedPlan(false, Seals{openSeals, []logformat.DroppedSeal{droppedSeal}}), true},
-		"a fork with all reports":           {1, 5, 0, keepReports, false},
-		"a fork with all but a banned one":  {2, 5, cluster.NewOperatorSet(1), keepReports, false},
-		"a fork with a missing report":      {2, 5, 0, keepReports, true},
-		"a fork with a rebuilt replica":     {1, 5, 0, func(r []*Report) { r[4].Logs[0].Replica++ }, true},
-		"a fork with too many to be listed": {1, 5, 0, func(r []*Report) { r[4].Logs[0].HasMoreForkSeals = true }, true},
+		"a loss":                           {2, 3, 0, keepReports, false},
+		"a loss with a ban":                {2, 3, cluster.NewOperatorSet(1), keepReports, true},
+		"a loss with only a backup":        {2, 2, 0, func(r []*Report) { r[1].IsRestored = true }, true},
+		"a missed plan without the seal":   {2, 3, 0, addMissedPlan(false, Seals{}), true},
+		"a missed plan that opened it":     {2, 3, 0, addMissedPlan(false, Seals{Committed: openSeals}), false},
+		"a missed plan that held it":       {2, 3, 0, addMissedPlan(true, Seals{Committed: openSeals}), true},
+		"a missed plan that dropped it":    {2, 3, 0, addMissedPlan(false, Seals{openSeals, []logformat.DroppedSeal{droppedSeal}}), true},
+		"a fork with all reports":          {1, 5, 0, keepReports, false},
+		"a fork with all but a banned one": {2, 5, cluster.NewOperatorSet(1), keepReports, false},
+		"a fork with a missing report":     {2, 5, 0, keepReports, true},
+		"a fork with a rebuilt replica":    {1, 5, 0, func(r []*Report) { r[4].Logs[0].Replica++ }, true},
 	} {
 		p := newParticipants()
 		reports := inspectFork(t, p)
@@ -94,6 +93,11 @@ func TestRestartedRecoveryKeepsTheSealsOfTheFirstPlan(t *testing.T) {
 	reports[0].Logs[0].OpenSeals, reports[0].Logs[0].ForkSeals = expected.Committed, []logformat.DroppedSeal{newDroppedSeal("kept")}
 	reports[3].Logs[0].ForkSeals, reports[4].Logs[0].ForkSeals = expected.Dropped[:1], expected.Dropped
 	first := approveEdited(t, p, reports, 0)
+	unfinished := newReport(p[1], 9)
+	unfinished.Logs[0].RecoveryTime, unfinished.Logs[0].IsRecoveryUnfinished = first.Plans[0].Time, true
+	if actual := approveEdited(t, p, []*Report{unfinished}, 0, first).Plans[0].Seals.Dropped; !slices.Equal(actual, expected.Dropped) {
+		t.Errorf("after an unfinished recovery, the dropped seals are %+v, expected %+v", actual, expected.Dropped)
+	}
 	for _, approval := range []*SignedPlan{first, approveEdited(t, p, reports[1:2], 0, first)} {
 		if actual := approval.Plans[0].Seals; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the seals are %+v, expected %+v", actual, expected)
@@ -101,7 +105,25 @@ func TestRestartedRecoveryKeepsTheSealsOfTheFirstPlan(t *testing.T) {
 	}
 }
 
-func TestLargestPlanFitsAnEntry(t *testing.T) {
+func TestPlanNeedsEverySealOfADroppedLog(t *testing.T) {
+	p := newParticipants()
+	reports := inspectFork(t, p)
+	reports[0].Logs[0].HasMoreForkSeals = true
+	approveEdited(t, p, reports, 0)
+	reports[4].Logs[0].HasMoreForkSeals = true
+	signReport(p[4], reports[4])
+	if _, err := p[0].Approve(reports, 0); !strings.Contains(fmt.Sprint(err), "drops the log of node 5.1") {
+		t.Errorf("Approve = %v, expected an error that names the node", err)
+	}
+	logs, err := p[0].groupLogs(reports)
+	for i, expected := range []bool{false, false, false, true, true} {
+		if actual := mayDropLog(p[i].node, logs[0]); err != nil || actual != expected {
+			t.Errorf("mayDropLog(%s) = %t with error %v, expected %t", p[i].node, actual, err, expected)
+		}
+	}
+}
+
+func TestLargePlanPutsEverySealIntoSignedEntries(t *testing.T) {
 	p := newParticipants()
 	reports := inspectFork(t, p)
 	log := &reports[4].Logs[0]
@@ -110,10 +132,30 @@ func TestLargestPlanFitsAnEntry(t *testing.T) {
 			log.ForkSeals = append(log.ForkSeals, newDroppedSeal(fmt.Sprintf("%0*d", api.MaxIDLength, number)))
 		}
 	}
-	plan := approveEdited(t, p, reports, 0).Plans[0]
-	const freezeSize = 1 << 10
-	if size := len(logformat.AppendRecovery(nil, plan.buildCommand())); size > replica.MaxEntryBytes-freezeSize || !plan.HasUnlistedSeals {
-		t.Errorf("the command has %d bytes and HasUnlistedSeals = %t, expected at most %d and true", size, plan.HasUnlistedSeals, replica.MaxEntryBytes-freezeSize)
+	approvals := []*SignedPlan{approveEdited(t, p, reports, 0), approve(t, p[0], reports...), approve(t, p[2], reports...)}
+	store, plan := newMemoryStore(1, "axx"), approvals[0].Plans[0]
+	plans, err := p[0].combineApprovals(approvals)
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, err := p[0].buildEntries(store, plans[0])
+	if err != nil || len(entries) != 2 || !plan.HoldsSeals {
+		t.Fatalf("the plan has %d entries, error %v and HoldsSeals = %t, expected 2 and true", len(entries), err, plan.HoldsSeals)
+	}
+	var seals []logformat.DroppedSeal
+	for _, entry := range entries {
+		commands, err := new(logformat.CommandDecoder).DecodeCommands(entry.Data)
+		if err != nil || len(entry.Data) > replica.MaxEntryBytes {
+			t.Fatalf("entry %d has %d bytes and error %v, expected at most %d", entry.Index, len(entry.Data), err, replica.MaxEntryBytes)
+		}
+		command := commands[len(commands)-1].(*logformat.Recovery)
+		if command.Index != entry.Index || !p[0].verifySignature(3, command.AppendStatement(nil, p[0].clusterID, 0), command.Signatures[2][:]) {
+			t.Errorf("entry %d lacks a signed command for its index", entry.Index)
+		}
+		seals = append(seals, command.DroppedSeals...)
+	}
+	if !slices.Equal(seals, log.ForkSeals) {
+		t.Errorf("the entries have %d seals, expected the report's %d", len(seals), len(log.ForkSeals))
 	}
 }
 
