@@ -5,13 +5,14 @@ import (
 	"math/bits"
 )
 
-const filterBlockSize = 16
+// A filter has 21 bits for each key.
+const filterBlockSize, keysPerFilterBlock = 16, 6
 
 // A Filter keeps all bits of a key in one block, so that a lookup costs one cache miss. An empty
 // filter may contain any key. Run files store filters, so the choice of bits must never change.
 type Filter []byte
 
-// NewFilter returns a filter of full accuracy for keyCount keys.
+// NewFilter returns a filter for keyCount keys.
 func NewFilter(keyCount int) Filter {
 	return make(Filter, (1+keyCount/keysPerFilterBlock)*filterBlockSize)
 }

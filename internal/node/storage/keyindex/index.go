@@ -1,5 +1,5 @@
 // Package keyindex holds the hashed keys of one shard outside the database's tree, where they would make every
-// flush overlap all others and cause most compactions (journal/hashed-keys.md).
+// flush overlap all others and cause most compactions (journal/hashed-keys.md, journal/request-index.md).
 //
 // A batch stores all its hashed records as one journal value in the database, so they are as atomic and
 // as durable as its other writes. They also enter a keyBuffer. A full buffer is merged with the newest
@@ -8,6 +8,7 @@
 package keyindex
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,8 @@ type Index struct {
 	mutex     sync.Mutex
 	isMerging bool
 	// nextSerial numbers the journal values. Only the pending commit uses it.
-	nextSerial uint64
+	nextSerial  uint64
+	recordCount atomic.Int64
 }
 
 // The bounds of the range of all hashed keys.
@@ -41,21 +43,22 @@ var (
 type Budget struct {
 	// bufferCapacity is the number of records in a keyBuffer.
 	bufferCapacity int
-	freeFilterSize atomic.Int64
-	// mergeFiles bounds the files that the merges have open to maxMergeFiles.
-	mergeFiles    *semaphore.Weighted
-	maxMergeFiles int64
-	pacer         storefs.WritePacer
+	// filterCapacity is the number of keys that the filters' memory holds, and recordCount the number in all indexes.
+	filterCapacity int64
+	recordCount    atomic.Int64
+	// These bound the running merges and the descriptors that runs keep.
+	merges, keptFiles *semaphore.Weighted
+	pacer             storefs.WritePacer
 }
 
 // NewBudget takes the bytes of one buffer and of all filters.
-func NewBudget(bufferSize int, filterSize, maxMergeFiles int64) *Budget {
-	budget := &Budget{
-		bufferCapacity: bufferSize / RecordSize, mergeFiles: semaphore.NewWeighted(maxMergeFiles), maxMergeFiles: maxMergeFiles,
-		pacer: storefs.NewWritePacer(maxMergeFiles),
+func NewBudget(bufferSize int, filterSize, maxOpenFiles int64) *Budget {
+	const filesPerMerge = 4 // An input, and the outputs of nested merges
+	maxMergeCount := max(maxOpenFiles/2/filesPerMerge, 1)
+	return &Budget{
+		bufferCapacity: bufferSize / RecordSize, filterCapacity: filterSize / filterBlockSize * keysPerFilterBlock,
+		merges: semaphore.NewWeighted(maxMergeCount), keptFiles: semaphore.NewWeighted(maxOpenFiles / 2), pacer: storefs.NewWritePacer(maxMergeCount),
 	}
-	budget.freeFilterSize.Store(filterSize)
-	return budget
 }
 
 // New returns an empty index whose runs belong in directory.
@@ -65,11 +68,22 @@ func New(fileSystem vfs.FS, directory string, budget *Budget) *Index {
 	return x
 }
 
-// Close returns the index's filters to the budget. No merge may be running.
+// Close returns the index's part of the budget. No merge or lookup may be running.
 func (x *Index) Close() {
+	x.addRecordCount(-x.recordCount.Load())
 	for _, r := range x.view.Load().runs {
-		x.directory.freeFilterSize.Add(r.FilterSize)
+		r.closeKeptFile()
 	}
+	x.directory.mutex.Lock()
+	defer x.directory.mutex.Unlock()
+	for _, r := range x.directory.obsolete {
+		r.closeKeptFile()
+	}
+}
+
+func (x *Index) addRecordCount(count int64) {
+	x.recordCount.Add(count)
+	x.directory.recordCount.Add(count)
 }
 
 // GetNextSerial returns the serial number of the journal value for the next AddRecords.
@@ -89,10 +103,12 @@ type View struct {
 	runArray    [6]filteredRun
 }
 
-// A filteredRun is a run with its filter, which is empty until it has been loaded.
+// A filteredRun is a run with its filter, which is empty unless it is in memory.
 type filteredRun struct {
 	filter Filter
 	*run
+	// awaitsFilter is set from LoadRunList until the next Merge.
+	awaitsFilter bool
 }
 
 // updateView replaces the view by a copy that change has modified.
@@ -136,6 +152,7 @@ func (x *Index) AddRecords(records []Record) {
 		buffer = newKeyBuffer(max(x.directory.bufferCapacity, len(records)), x.nextSerial)
 	}
 	buffer.addRecords(records)
+	x.addRecordCount(int64(len(records)))
 	x.nextSerial++
 	buffer.endSerial = x.nextSerial
 	x.updateView(func(v *View) {
@@ -197,6 +214,9 @@ func (v *View) Get(encodedKey []byte) (value []byte, found bool, err error) {
 	record, found := v.findBuffered(key)
 	for _, r := range slices.Backward(v.runs) {
 		if !found && err == nil && r.filter.MayContain(key.GetHash()) {
+			if len(r.filter) == 0 && !r.awaitsFilter {
+				r.keepFile()
+			}
 			record, found, err = r.findRecord(key)
 		}
 	}
@@ -215,23 +235,16 @@ func (v *View) Scan(lower []byte, descending bool, visit func(key, value []byte)
 }
 
 // mergeRecords visits the records of buffers and runs in order, until visit returns false. It skips the
-// pages whose keys are all below lower.
+// groups whose keys are all below lower.
 func mergeRecords(buffers []keyBuffer, runs []filteredRun, lower []byte, descending bool, visit func(Record) bool) error {
 	var sources []recordSource
 	for i := range buffers {
 		sources = append(sources, buffers[i].newSource(descending))
 	}
+	var lowerWord [8]byte
+	copy(lowerWord[:], lower)
 	for _, r := range runs {
-		file, err := r.openFile()
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		firstPage, err := r.findFirstPage(file, lower)
-		if err != nil {
-			return err
-		}
-		sources = append(sources, r.newSource(file, firstPage, descending))
+		sources = append(sources, r.newSource(r.findFirstGroup(binary.BigEndian.Uint64(lowerWord[:])), descending))
 	}
 	return mergeSources(sources, descending, visit)
 }

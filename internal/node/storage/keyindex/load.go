@@ -38,7 +38,8 @@ func (x *Index) LoadRunList(encoded []byte) error {
 		if err != nil {
 			return err
 		}
-		x.updateView(func(v *View) { v.runs = append(v.runs, filteredRun{run: adopted}) })
+		x.updateView(func(v *View) { v.runs = append(v.runs, filteredRun{run: adopted, awaitsFilter: true}) })
+		x.addRecordCount(adopted.RecordCount)
 	}
 	return nil
 }
@@ -77,6 +78,9 @@ func (x *Index) Verify(fileSystem vfs.FS, pass storefs.Pass) error {
 }
 
 func (r *run) verify() error {
+	if err := r.loadFences(); err != nil {
+		return err
+	}
 	if err := mergeRecords(nil, []filteredRun{{run: r}}, nil, false, func(Record) bool { return true }); err != nil {
 		return err
 	}
@@ -111,7 +115,13 @@ func (b *Builder) Finish() (runList []byte, err error) {
 	if b.writer = nil; writer == nil {
 		return nil, nil
 	}
-	built, err := writer.finish(0)
+	if b.index.addRecordCount(writer.run.RecordCount); writer.run.RecordCount <= b.index.computeFilterAllowance() {
+		if err := writer.computeFilter(); err != nil {
+			writer.abort()
+			return nil, err
+		}
+	}
+	built, err := writer.finish()
 	if err != nil {
 		return nil, err
 	}

@@ -8,18 +8,17 @@ import (
 	"github.com/cuvane/cuvane/internal/core/disk"
 )
 
-// needsMerger reports whether the view has a full buffer, or a filter that is not loaded.
-func (v *View) needsMerger() bool {
-	return len(v.buffers) > 1 || slices.ContainsFunc(v.runs, filteredRun.lacksFilter)
+// hasWork reports whether Merge would change the view.
+func (x *Index) hasWork() bool {
+	view, allowance := x.view.Load(), x.computeFilterAllowance()
+	return len(view.buffers) > 1 || findFilterChange(view.runs, allowance) >= 0 || planRunMerge(view.runs, 0, allowance) < len(view.runs)
 }
-
-func (r filteredRun) lacksFilter() bool { return int64(len(r.filter)) < r.FilterSize }
 
 // BeginMerge reports whether Merge has work and is not running. The caller must then call it.
 func (x *Index) BeginMerge() bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.isMerging || !x.view.Load().needsMerger() {
+	if x.isMerging || !x.hasWork() {
 		return false
 	}
 	x.isMerging = true
@@ -30,18 +29,23 @@ func (x *Index) BeginMerge() bool {
 func (x *Index) IsMerged() bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return !x.isMerging && !x.view.Load().needsMerger()
+	return !x.isMerging && !x.hasWork()
 }
 
 // A Publisher atomically stores runList and deletes the journal values in [firstSerial, endSerial).
 type Publisher func(runList []byte, firstSerial, endSerial uint64) error
 
-// Merge loads the filters and merges the full buffers. After an error no further merge begins.
+// Merge loads or drops filters, and merges the full buffers and some runs. After an error no further merge begins.
+// It returns disk.ErrClosed soon after ctx ends.
 func (x *Index) Merge(ctx context.Context, publish Publisher) error {
-	if err := x.loadFilters(); err != nil {
+	if x.directory.merges.Acquire(ctx, 1) != nil {
+		return disk.ErrClosed
+	}
+	defer x.directory.merges.Release(1)
+	if err := x.updateFilters(); err != nil {
 		return err
 	}
-	if err := x.mergeFullBuffers(ctx, publish); err != nil {
+	if err := x.mergeAfter(ctx, publish, 0); err != nil {
 		return err
 	}
 	x.mutex.Lock()
@@ -50,83 +54,84 @@ func (x *Index) Merge(ctx context.Context, publish Publisher) error {
 	return nil
 }
 
-// loadFilters reads the stored filters after LoadRunList. Until then a lookup reads about two pages of each run.
-func (x *Index) loadFilters() error {
-	for i, r := range slices.Backward(x.view.Load().runs) {
-		if r.lacksFilter() {
-			filter, err := r.readFilter()
-			if err != nil {
+// updateFilters reads the stored filters after LoadRunList, and drops those beyond the allowance.
+func (x *Index) updateFilters() (err error) {
+	for allowance := x.computeFilterAllowance(); ; {
+		runs := x.view.Load().runs
+		index := findFilterChange(runs, allowance)
+		if index < 0 {
+			return nil
+		}
+		var filter Filter
+		if shouldFilter(index, countRecords(runs[index:]), allowance) {
+			if filter, err = runs[index].readFilter(); err != nil {
 				return err
 			}
-			x.updateView(func(v *View) { v.runs[i].filter = filter })
+		}
+		x.updateView(func(v *View) { v.runs[index] = filteredRun{filter: filter, run: v.runs[index].run} })
+	}
+}
+
+// mergeAfter makes the merges that are due, apart from those that need the first busyCount runs.
+func (x *Index) mergeAfter(ctx context.Context, publish Publisher, busyCount int) error {
+	if view := x.view.Load(); len(view.buffers) > 1 {
+		buffers := view.buffers[:len(view.buffers)-1]
+		if err := x.replaceByRun(ctx, publish, buffers, busyCount+planBufferMerge(buffers, view.runs[busyCount:])); err != nil {
+			return err
 		}
 	}
+	runs := x.view.Load().runs
+	if start := planRunMerge(runs, busyCount, x.computeFilterAllowance()); start < len(runs) {
+		return x.replaceByRun(ctx, publish, nil, start)
+	}
 	return nil
 }
 
-// mergeFullBuffers replaces all buffers but the newest, and some of the newest runs, by one run.
-func (x *Index) mergeFullBuffers(ctx context.Context, publish Publisher) error {
-	view := x.view.Load()
-	if len(view.buffers) <= 1 {
-		return nil
-	}
-	buffers := view.buffers[:len(view.buffers)-1]
-	keptCount := countKeptRuns(buffers, view.runs)
-	merged, err := x.writeMergedRun(ctx, buffers, view.runs[keptCount:])
-	if err != nil {
-		return err
-	}
-	runs := append(slices.Clone(view.runs[:keptCount]), merged)
-	if err := publish(encodeRunList(runs), buffers[0].firstSerial, buffers[len(buffers)-1].endSerial); err != nil {
-		return err
-	}
-	x.updateView(func(v *View) {
-		v.buffers, v.runs = slices.Delete(v.buffers, 0, len(buffers)), slices.Replace(v.runs, keptCount, len(v.runs), merged)
-	})
-	x.directory.retireRuns(view.runs[keptCount:])
-	return nil
-}
-
-// countKeptRuns returns how many of the oldest runs stay out of the merge of buffers. Each run stays at least
-// half as large again as the next, so the number of runs and the writes of each key grow logarithmically.
-func countKeptRuns(buffers []keyBuffer, runs []filteredRun) int {
-	var mergedCount int64
-	for i := range buffers {
-		mergedCount += int64(len(buffers[i].records))
-	}
-	keptCount := len(runs)
-	for ; keptCount > 0 && 2*runs[keptCount-1].RecordCount < 3*mergedCount; keptCount-- {
-		mergedCount += runs[keptCount-1].RecordCount
-	}
-	return keptCount
-}
-
-// writeMergedRun returns disk.ErrClosed soon after ctx ends.
-func (x *Index) writeMergedRun(ctx context.Context, buffers []keyBuffer, runs []filteredRun) (filteredRun, error) {
-	fileCount := min(int64(len(runs))+2, x.directory.maxMergeFiles) // The output is also read, for its filter.
-	if x.directory.mergeFiles.Acquire(ctx, fileCount) != nil {
-		return filteredRun{}, disk.ErrClosed
-	}
-	defer x.directory.mergeFiles.Release(fileCount)
+// replaceByRun replaces buffers, and the runs from start on, by one run. A merge without buffers can take minutes,
+// so it pauses for the merges of newer keys.
+func (x *Index) replaceByRun(ctx context.Context, publish Publisher, buffers []keyBuffer, start int) error {
+	const recordsPerCheck = 1 << 10
+	inputs := x.view.Load().runs[start:]
+	end := start + len(inputs)
 	writer, err := x.directory.createRun()
 	if err != nil {
-		return filteredRun{}, err
+		return err
 	}
 	writer.file = x.directory.pacer.PaceFile(ctx, writer.file)
+	if count := countRecords(inputs) + countBufferedRecords(buffers); shouldFilter(start, count, x.computeFilterAllowance()) {
+		writer.filter = NewFilter(int(count))
+	}
 	var writeErr error
-	readErr := mergeRecords(buffers, runs, nil, false, func(record Record) bool {
-		if writeErr = writer.addRecord(record); writeErr == nil && ctx.Err() != nil {
+	readErr := mergeRecords(buffers, inputs, nil, false, func(record Record) bool {
+		switch writeErr = writer.addRecord(record); {
+		case writeErr != nil || writer.run.RecordCount%recordsPerCheck != 0:
+		case ctx.Err() != nil:
 			writeErr = disk.ErrClosed
+		case len(buffers) == 0:
+			writeErr = x.mergeAfter(ctx, publish, end)
 		}
 		return writeErr == nil
 	})
 	if err := cmp.Or(readErr, writeErr); err != nil {
 		writer.abort()
-		return filteredRun{}, err
+		return err
 	}
-	var replacedFilterSize int64
-	for _, r := range runs {
-		replacedFilterSize += r.FilterSize
+	merged, err := writer.finish()
+	if err != nil {
+		return err
 	}
-	return writer.finish(replacedFilterSize)
+	var firstSerial, endSerial uint64
+	if len(buffers) > 0 {
+		firstSerial, endSerial = buffers[0].firstSerial, buffers[len(buffers)-1].endSerial
+	}
+	if err := publish(encodeRunList(slices.Replace(slices.Clone(x.view.Load().runs), start, end, merged)), firstSerial, endSerial); err != nil {
+		return err
+	}
+	x.updateView(func(v *View) {
+		v.buffers, v.runs = slices.Delete(v.buffers, 0, len(buffers)), slices.Replace(v.runs, start, end, merged)
+	})
+	for _, input := range inputs {
+		x.directory.markObsolete(input.run)
+	}
+	return nil
 }

@@ -3,7 +3,6 @@ package keyindex
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,8 +14,11 @@ import (
 type runWriter struct {
 	run  *run
 	file vfs.File
-	// pages holds the pages that are not written yet. The last one may be incomplete.
-	pages []byte
+	// filter receives the keys, unless it is empty.
+	filter Filter
+	// records holds those that are in no page yet, and group the pages that are not written yet.
+	records []Record
+	group   []byte
 }
 
 func (d *runDirectory) createRun() (*runWriter, error) {
@@ -25,43 +27,86 @@ func (d *runDirectory) createRun() (*runWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &runWriter{run: created, file: file, pages: make([]byte, 0, pagesPerTransfer*runPageSize)}, nil
+	return &runWriter{run: created, file: file, group: make([]byte, 0, pagesPerGroup*pageSize)}, nil
 }
 
 // addRecord requires a record whose key is greater than the previous one.
 func (w *runWriter) addRecord(record Record) error {
-	w.pages = record.Append(w.pages)
-	if w.run.RecordCount++; w.run.RecordCount%recordsPerPage != 0 {
+	if w.records, w.run.RecordCount = append(w.records, record), w.run.RecordCount+1; len(w.records) < maxRecordsPerPage {
 		return nil
 	}
-	if w.completePage(); len(w.pages) < cap(w.pages) {
+	return w.addPage()
+}
+
+func (w *runWriter) addPage() error {
+	if len(w.group) == 0 {
+		w.run.fences = append(w.run.fences, w.records[0].high)
+	}
+	w.group = append(w.group, make([]byte, pageSize)...)
+	page := w.group[len(w.group)-pageSize:]
+	count := encodePage((*[pageSize]byte)(page), w.records)
+	binary.BigEndian.PutUint32(page[pagePayloadSize:], w.run.computePageChecksum(page, w.run.PageCount))
+	w.addToFilter(w.records[:count])
+	if w.records, w.run.PageCount = append(w.records[:0], w.records[count:]...), w.run.PageCount+1; len(w.group) < cap(w.group) {
 		return nil
 	}
-	return w.writePages()
+	return w.writeGroup()
 }
 
-func (w *runWriter) completePage() {
-	w.pages = append(w.pages, make([]byte, runPageSize-len(w.pages)%runPageSize)...)
-	page := w.pages[len(w.pages)-runPageSize:]
-	binary.BigEndian.PutUint32(page[runPageSize-crc32.Size:], w.run.computePageChecksum(page, w.run.getPageCount()-1))
+func (w *runWriter) addToFilter(records []Record) {
+	for i := 0; i < len(records) && len(w.filter) > 0; i++ {
+		w.filter.Add(records[i].GetHash())
+	}
 }
 
-func (w *runWriter) writePages() error {
-	_, err := w.file.Write(w.pages)
-	w.pages = w.pages[:0]
+func (w *runWriter) writeGroup() error {
+	_, err := w.file.Write(w.group)
+	w.group = w.group[:0]
 	return err
 }
 
-// finish makes the run durable. replacedFilterSize is the size of the filters of the runs that it replaces.
-func (w *runWriter) finish(replacedFilterSize int64) (filteredRun, error) {
-	r, directory := w.run, w.run.directory
-	if r.RecordCount%recordsPerPage != 0 {
-		w.completePage()
+// writeLastPages ends the records.
+func (w *runWriter) writeLastPages() error {
+	for len(w.records) > 0 {
+		if err := w.addPage(); err != nil {
+			return err
+		}
 	}
-	r.FilterSize = directory.reserveFilter(r.RecordCount, replacedFilterSize)
-	filter, err := make(Filter, r.FilterSize), w.writePages()
-	if err == nil && len(filter) > 0 {
-		err = w.writeFilter(filter)
+	if len(w.group) == 0 {
+		return nil
+	}
+	return w.writeGroup()
+}
+
+// computeFilter ends the records and reads them again, for a caller that did not know their number before.
+func (w *runWriter) computeFilter() error {
+	if err := w.writeLastPages(); err != nil {
+		return err
+	}
+	w.filter = NewFilter(int(w.run.RecordCount))
+	source := w.run.newSource(0, false)
+	records, err := source()
+	for ; len(records) > 0; records, err = source() {
+		w.addToFilter(records)
+	}
+	return err
+}
+
+// finish makes the run durable.
+func (w *runWriter) finish() (filteredRun, error) {
+	r, err := w.run, w.writeLastPages()
+	var fences []byte
+	for _, fence := range r.fences {
+		fences = binary.BigEndian.AppendUint64(fences, fence)
+	}
+	r.FilterSize, r.FenceChecksum, r.FilterChecksum = int64(len(w.filter)), storefs.ComputeChecksum(fences), storefs.ComputeChecksum(w.filter)
+	for _, section := range [][]byte{fences, w.filter} {
+		for chunk := range slices.Chunk(section, cap(w.group)) {
+			if err == nil {
+				w.group = append(w.group, chunk...) // A vfs.File may modify the argument of Write.
+				err = w.writeGroup()
+			}
+		}
 	}
 	if err == nil {
 		err = w.file.SyncData()
@@ -70,36 +115,11 @@ func (w *runWriter) finish(replacedFilterSize int64) (filteredRun, error) {
 		w.abort()
 		return filteredRun{}, err
 	}
-	return filteredRun{filter, r}, errors.Join(w.file.Close(), storefs.SyncDirectory(directory.fileSystem, directory.path))
-}
-
-// writeFilter fills filter from the written pages, because its size depends on their number, and appends it.
-func (w *runWriter) writeFilter(filter Filter) error {
-	file, err := w.run.openFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	source := w.run.newSource(file, 0, false)
-	records, err := source()
-	for ; len(records) > 0; records, err = source() {
-		for _, record := range records {
-			filter.Add(record.GetHash())
-		}
-	}
-	w.run.FilterChecksum = storefs.ComputeChecksum(filter)
-	for chunk := range slices.Chunk(filter, cap(w.pages)) {
-		if err == nil {
-			w.pages = append(w.pages, chunk...) // A vfs.File may modify the argument of Write.
-			err = w.writePages()
-		}
-	}
-	return err
+	return filteredRun{filter: w.filter, run: r}, errors.Join(w.file.Close(), storefs.SyncDirectory(r.directory.fileSystem, r.directory.path))
 }
 
 // abort discards the run. Its errors do not matter, because RemoveOrphans removes what remains.
 func (w *runWriter) abort() {
 	_ = w.file.Close()
 	_ = w.run.directory.fileSystem.Remove(w.run.getPath())
-	w.run.directory.freeFilterSize.Add(w.run.FilterSize)
 }

@@ -39,7 +39,7 @@ type Config struct {
 	Failure *storefs.FailureLatch
 	Logger  *slog.Logger
 	Sizes   Sizes
-	// MaxOpenFiles bounds the tables and blob files that all databases keep open. Merges of hashed keys open up
+	// MaxOpenFiles bounds the tables and blob files that all databases keep open. The runs of hashed keys take up
 	// to half as many besides, and each database its manifest.
 	MaxOpenFiles int
 }

@@ -45,6 +45,7 @@ func (s *State) startFlusher() {
 			}
 			unflushedSize = 0
 			periodicFlushes.Reset(drawFlushDelay())
+			s.startMerger() // The growth of other shards lowers an idle one's part of the filters' memory.
 			s.engine.backgroundFlushMutex.Lock()
 			_ = s.Flush() // an error fails the store
 			s.engine.backgroundFlushMutex.Unlock()

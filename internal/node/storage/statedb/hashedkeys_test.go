@@ -99,8 +99,8 @@ func TestUnevenKeysWithoutFilters(t *testing.T) {
 	commitHashedKeys(t, state, 0, keyCount, func(index uint64) []byte { return formatKey(2*index + 1) })
 	commitHashedKeys(t, state, 0, 1, formatHashedKey)
 	waitForMerger(t, state)
-	if info, err := fileSystem.Stat(state.index.ListPaths()[0]); err != nil || info.Size() != keyCount/recordsPerPage*runPageSize {
-		t.Fatalf("the run is %+v with error %v, expected one without a filter", info, err)
+	if !state.MayContain(formatHashedKey(1)) {
+		t.Fatal("a filter excludes an absent key, expected a run without one")
 	}
 	for number := range uint64(2*keyCount + 1) {
 		// These are the keys around the boundaries of the pages.
@@ -172,10 +172,11 @@ func TestBatchRejectsInvalidUseOfHashedKey(t *testing.T) {
 
 // TestDamagedRunIsCorruption checks that no damage makes a stored key look absent.
 func TestDamagedRunIsCorruption(t *testing.T) {
-	const keyCount = 3 * recordsPerPage
+	const keyCount = 3*recordsPerPage - 100
 	for name, damage := range map[string]func([]byte) []byte{
 		"page":       flipMiddleBit,
-		"filter":     func(data []byte) []byte { clear(data[3*runPageSize:]); return data },
+		"fence":      flipBitAt(3 * runPageSize),
+		"filter":     func(data []byte) []byte { clear(data[3*runPageSize+8:]); return data },
 		"moved page": func(data []byte) []byte { copy(data, data[runPageSize:2*runPageSize]); return data },
 		"truncation": func(data []byte) []byte { return data[:len(data)-1] },
 	} {

@@ -25,8 +25,8 @@ var (
 
 const (
 	testDirectory = "/states/1"
-	// These describe the format of a run.
-	runSuffix, runPageSize, recordsPerPage = ".run", 4096, 170
+	// These describe the format of a run. The number of records varies.
+	runSuffix, runPageSize, recordsPerPage = ".run", 4096, 250
 )
 
 var testLocation = Location{testDirectory, 1}

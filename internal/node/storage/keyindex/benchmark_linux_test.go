@@ -1,0 +1,104 @@
+package keyindex
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/cuvane/cuvane/internal/core/disk"
+)
+
+// fill installs most keys as a checkpoint does, and adds the last 4% as commits do.
+func (f *indexFixture) fill(keyCount int) {
+	const batchSize = 4096
+	builder, installedCount := f.NewBuilder(), keyCount/100*96
+	var buffer [RecordSize]byte
+	for i, high := 0, uint64(disk.FirstHashedPrefix<<56); i < installedCount; i++ {
+		record := generateRecord(f.random, f.random.Uint64N(uint64(keyCount/8)))
+		high += 1 + uint64(f.random.ExpFloat64()*valueMask/float64(installedCount))
+		record.high = high
+		if err := builder.AddKey(record.splitFields(&buffer)); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	var err error
+	f.runList, err = builder.Finish()
+	mustSucceed(f.t, err)
+	for records, count := make([]Record, batchSize), installedCount; count < keyCount; count += batchSize {
+		for i := range records {
+			records[i] = generateRecord(f.random, uint64(count/8))
+		}
+		f.AddRecords(records)
+		f.completeMerges()
+	}
+}
+
+// evictFiles removes the runs from the page cache, and returns their size.
+func (f *indexFixture) evictFiles() (size int64) {
+	for _, r := range f.view.Load().runs {
+		file, err := os.Open(r.getPath())
+		mustSucceed(f.t, err)
+		mustSucceed(f.t, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		size += r.getFilterOffset() + r.FilterSize
+	}
+	return size
+}
+
+// BenchmarkLargeIndex has one stored key as one operation. A billion need 17 GB:
+//
+//	go test ./internal/node/storage/keyindex -run - -bench LargeIndex -benchtime 1000000000x
+func BenchmarkLargeIndex(b *testing.B) {
+	const shardCount, lookupCount = 32, 20_000
+	var readCount atomic.Int64
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	budget, shards := NewBudget(768<<10, 384<<20, 500), make([]*indexFixture, shardCount)
+	for i := range shards {
+		shards[i] = &indexFixture{Index: New(vfs.Default, b.TempDir(), budget), t: b, random: rand.New(rand.NewPCG(uint64(i), 0))}
+	}
+	runAll := func(metric string, step func(*indexFixture)) {
+		var steps sync.WaitGroup
+		start := time.Now()
+		for _, f := range shards {
+			steps.Go(func() { step(f) })
+		}
+		steps.Wait()
+		b.ReportMetric(time.Since(start).Seconds(), metric)
+	}
+	var size atomic.Int64
+	runAll("fill-s", func(f *indexFixture) {
+		f.fill(b.N / shardCount)
+		size.Add(f.evictFiles())
+		f.Close()
+	})
+	b.ReportMetric(float64(size.Load())/float64(b.N), "bytes/key")
+	runAll("open-s", func(f *indexFixture) {
+		f.Index = New(fileSystem, f.directory.path, budget)
+		if f.runList != nil {
+			mustSucceed(b, f.LoadRunList(f.runList))
+		}
+	})
+	runAll("filter-load-s", (*indexFixture).completeMerges)
+	for _, cache := range []string{"cold", "warm"} {
+		random, start := rand.New(rand.NewPCG(0, 1)), time.Now()
+		readCount.Store(0)
+		for i := range lookupCount {
+			shards[i%shardCount].checkLookup(generateRecord(random, 0), false)
+		}
+		b.ReportMetric(float64(time.Since(start).Microseconds())/lookupCount, cache+"-miss-us")
+		b.ReportMetric(float64(readCount.Load())/lookupCount, "reads/miss")
+	}
+	runAll("close-s", func(f *indexFixture) { f.Close() })
+}
