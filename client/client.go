@@ -197,7 +197,7 @@ func LoadRootCAs(path string) (*x509.CertPool, error) {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(data) {
+	if !pool.AppendCertsFromPEM(trimByteOrderMark(data)) {
 		return nil, fmt.Errorf("CA file %q holds no PEM certificate", path)
 	}
 	return pool, nil

@@ -51,9 +51,9 @@ type opaqueError struct{ cause error }
 func (e opaqueError) Error() string { return e.cause.Error() }
 
 // wrapErrorAfterEffect returns the error of a call whose earlier step has taken effect. It keeps an
-// *InvalidTransactionError, which also asks for the same request ID: a retry without a correction would never end.
+// *InvalidTransactionError and a failed preflight, which also ask for the same request ID: a retry without a correction would never end.
 func wrapErrorAfterEffect(err error) error {
-	if err == nil || isInvalidTransaction(err) || getProblemCode(err) == api.ProblemReconciliationRequired {
+	if err == nil || isInvalidTransaction(err) || isFailedPreflight(err) || getProblemCode(err) == api.ProblemReconciliationRequired {
 		return err
 	}
 	if getProblemCode(err) == api.ProblemForbidden {

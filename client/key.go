@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -30,9 +31,11 @@ func GenerateKey() PrivateKey {
 	return PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 }
 
+func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
+
 // ParseKey parses an unencrypted PKCS#8 PEM block, as `openssl genpkey -algorithm ed25519` writes.
 func ParseKey(data []byte) (PrivateKey, error) {
-	block, _ := pem.Decode(data)
+	block, _ := pem.Decode(trimByteOrderMark(data))
 	if block == nil {
 		return nil, fmt.Errorf("expected a PEM block of type %q, found none", pemBlockType)
 	}

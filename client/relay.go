@@ -61,6 +61,11 @@ type RelayError struct {
 
 func (e *RelayError) Error() string { return fmt.Sprintf("relay: %s: %s", e.Code, e.Detail) }
 
+func isFailedPreflight(err error) bool {
+	failure, ok := errors.AsType[*RelayError](err)
+	return ok && failure.Code != api.ProblemUnavailable && failure.Code != api.ProblemOverloaded
+}
+
 // callRelay retries until the client's timeout. wallet must point into body, and gets the wallet's proof.
 func (w *Wallet) callRelay(ctx context.Context, relay *Relay, path string, wallet *api.RelayWallet, body, result any) error {
 	proof, isCached := relay.proofs.Load(w.address)
