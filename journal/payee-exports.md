@@ -22,3 +22,7 @@ has a listed remark, starts with a symbol, ends with a colon, or stands alone in
 - The random tables showed that the value `No` counted as the header "No.", and that a tab-separated file whose addresses were alone in their rows was split at commas.
 - A comment marker after an empty first column was not seen. It is now.
 - Of 158 variants of two payee files and two policy files, 135 gave the same result and 23 an error that names the cause. None was misread.
+
+## A row with only a name
+The cost above allowed blocked payees, and a printed note does not stop a script. No rule can distinguish the two rows, so such a row above a selected one is an error again,
+unless `no_sections` declares the meaning. QuickBooks and Xero exports need that one more flag.

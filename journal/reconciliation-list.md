@@ -62,3 +62,5 @@ tools took 11 s. Two admins then sent the dropped file too, in 11 parts and 22 s
 - If a request ID was signed in two other logs, and the admins list only the one that no report has, it counts once.
 - A business that only a dropped log had gets those request IDs consumed when it is created again. Nothing forces it to [reconcile](bug-copy-with-a-recreated-business.md), and they count only from then on.
 - An event's payment now differs after a recovery if it is a refusal, so a consumer sees it again.
+
+[Several of these limits](reconciliation-gaps.md) were removed later.

@@ -124,7 +124,7 @@ const (
 	// The hash of each executed decision, cancellation and withdrawal transaction is stored.
 	ExecutedCommands Rule = 4
 	// From a recovery's freeze until it is lifted, a new request ID is rejected. The command Recovery replaces Divergence, and the
-	// admins' list of lost payments must precede the unfreeze.
+	// admins' list of lost payments must precede the unfreeze. No other request ID can have their bytes.
 	Reconciliations Rule = 4
 	// The log switches the manifest in force, and deals the seeds and shares of each key epoch after the first.
 	KeyEpochs Rule = 4
