@@ -77,7 +77,7 @@ func (p *Plan) addSeals(source *Log, logs []Log, previous []PreviousPlan, hasUnk
 	}
 	reportedIDs := collectCommittedSeals(source, logs, nil)
 	hasMissedOtherLog := slices.ContainsFunc(missed, func(plan PreviousPlan) bool { return !plan.hasOpenedAll(reportedIDs) })
-	//guard:reject I3 TestSealsAreHeldUnlessEveryOtherSealIsKnown
+	//guard:reject I3 TestSealsAreHeldUnlessEveryOtherSealIsKnown TestLargePlanPutsEverySealIntoSignedEntries
 	if hasUnknownLog || hasMissedOtherLog || source.isRestored || p.HasUnlistedSeals || p.Fork != nil && p.Fork.HasUnreportedOpeners || len(p.buildCommands()) > 1 {
 		p.HoldsSeals = true
 	}

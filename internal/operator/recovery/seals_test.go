@@ -63,6 +63,7 @@ func TestSealsAreHeldUnlessEveryOtherSealIsKnown(t *testing.T) {
 		"a fork with all but a banned one": {2, 5, cluster.NewOperatorSet(1), keepReports, false},
 		"a fork with a missing report":     {2, 5, 0, keepReports, true},
 		"a fork with a rebuilt replica":    {1, 5, 0, func(r []*Report) { r[4].Logs[0].Replica++ }, true},
+		"a fork with a damaged log":        {1, 5, 0, func(r []*Report) { r[4].Logs[0].IsIncomplete = true }, true},
 	} {
 		p := newParticipants()
 		reports := inspectFork(t, p)
