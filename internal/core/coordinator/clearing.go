@@ -12,8 +12,8 @@ func (s *Service) CountClearingPayments(chain api.Chain) int {
 }
 
 func (c *Coordinator) countClearingPayments() (counts [scheme.Count]int64) {
-	for _, p := range c.ordered {
-		if p.phase == phaseSealed && p.open.ID <= c.plainSharesThrough {
+	for p := range c.listPayments(phaseSealed) {
+		if p.open.ID <= c.plainSharesThrough {
 			counts[p.getScheme()]++
 		}
 	}

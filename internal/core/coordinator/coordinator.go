@@ -46,11 +46,21 @@ type Coordinator struct {
 	early      earlyRounds
 	dealers    map[logformat.KeyBatchID]*dealerCount
 
-	payments serialTable[logformat.PaymentID, payment]
-	// ordered holds the payments in the order in which tracking began. Each tick removes the final ones.
-	ordered []*payment
-	// changed holds the payments that have something to do in the next Process.
-	changed []*payment
+	// blocks holds the blocks in the order of their creation. Each tick removes the finished ones.
+	blocks []*block
+	// changed holds the blocks that have something to do in the next Process.
+	changed []*block
+	// unassigned holds the payments that the next Process puts into blocks.
+	unassigned []*payment
+	// unusedPayments is the rest of the array from which payments are allocated.
+	unusedPayments []payment
+	// paymentCount is the number of tracked payments that are not final.
+	paymentCount int
+	// rounds holds, by ID, the rounds whose replies are accepted.
+	rounds map[uint64]*round
+	// sealBuffer is the memory of the block that proposeSeals encodes.
+	sealBuffer logformat.SealBlock
+	stageRuns  [StageCount]stageRun
 
 	// highestPayment is the highest ID tracked so far. The voters send plain mask shares up to plainSharesThrough.
 	highestPayment, plainSharesThrough logformat.PaymentID
@@ -62,7 +72,9 @@ type Coordinator struct {
 	nextDeadlineCheck time.Duration
 	roundTimes        [scheme.Count]roundTimes
 	latencies         [cluster.OperatorCount]latencyEstimate
-	ranking           ranking
+	// probedIndex is the log index of the latest seal that startProbes has seen.
+	probedIndex uint64
+	ranking     ranking
 	// suspectedUntil is when each operator whose share seemed wrong becomes a first choice again.
 	suspectedUntil [cluster.OperatorCount]time.Duration
 }
@@ -72,15 +84,13 @@ type Coordinator struct {
 func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	c := &Coordinator{
 		service: s, config: config, now: now, gates: newGates(), dealers: make(map[logformat.KeyBatchID]*dealerCount),
+		rounds: make(map[uint64]*round),
 		// Round IDs start at a random number, so that a late reply to a round of an earlier term matches no
 		// round of this term.
 		lastID: uint64(config.Random.Uint32()),
 	}
 	for _, open := range config.Ledger.ListOpenPayments() {
 		c.HandlePayment(open)
-	}
-	for _, inherited := range c.ordered {
-		inherited.deadline = now // the mask shares of its seal went to an earlier leader
 	}
 	// The current rules apply only once the log has an entry of their version. Before version 2, replicas cannot
 	// compare their heads either, and release no mask share or receipt.
@@ -96,8 +106,8 @@ func (c *Coordinator) Stop() {
 	for _, submission := range c.intake.waiting {
 		submission.finish(ledger.Outcome{}, ErrNotLeader)
 	}
-	for _, p := range c.ordered {
-		c.stopSigning(p)
+	for _, b := range c.blocks {
+		c.stopSigning(b)
 	}
 	c.failBarriers()
 }
@@ -108,7 +118,7 @@ func (c *Coordinator) SetTime(now time.Duration) { c.now = now }
 // Tick drops the work that has ended or expired.
 func (c *Coordinator) Tick() {
 	c.setClearingCounts(c.countClearingPayments())
-	c.ordered = slices.DeleteFunc(c.ordered, func(p *payment) bool { return p.phase == phaseFinal })
+	c.blocks = slices.DeleteFunc(c.blocks, (*block).isFinished)
 	c.expireSubmissions()
 	c.expireDealers()
 	c.expireConfirmationWaits()
@@ -118,26 +128,27 @@ func (c *Coordinator) Tick() {
 // only an error of the disk.
 func (c *Coordinator) Process() error {
 	c.status, c.ranking.isCurrent = c.config.Replica.GetStatus(), false
+	c.assignPayments()
 	c.releaseBarriers()
 	if c.updateStampClock(); c.stampClock.drainDeadline == 0 {
 		if err := c.precheckSubmissions(); err != nil {
 			return err
 		}
 	}
-	c.markOverduePayments()
+	c.markOverdueBlocks()
 	for i := 0; i < len(c.changed); i++ {
 		c.changed[i].isChanged = false
-		if err := c.advancePayment(c.changed[i]); err != nil {
+		if err := c.advanceBlock(c.changed[i]); err != nil {
 			return err
 		}
 	}
 	clear(c.changed)
 	c.changed = c.changed[:0]
-	c.early.expire(c.now)
 	c.requestPlainShares()
 	c.releaseGates()
 	c.requestBarriers()
-	c.startEarlyRounds(c.propose())
+	c.propose()
+	c.flushStageRuns()
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
@@ -28,7 +27,7 @@ func (ecdsaScheme) prepare(round *round) cluster.OperatorSet {
 	return 0
 }
 
-func (ecdsaScheme) combineNonces(replies *[cluster.Threshold]*peerproto.SignReply) []byte {
+func (ecdsaScheme) combineNonces(replies memberReplies) []byte {
 	var shares [cluster.Threshold]dkls.Share
 	for rank, reply := range replies {
 		if len(reply.R) != ecdsaNonceSize {
@@ -48,4 +47,12 @@ func decodeNonceData(data []byte) dkls.Share {
 }
 
 // isShareInvalid is always false: a DKLs23 share has no public value to be checked against.
-func (ecdsaScheme) isShareInvalid(*round, int, group.Scalar, *ledger.KeyBatch) bool { return false }
+func (ecdsaScheme) isShareInvalid(*openingMember, int, group.Scalar) bool { return false }
+
+func (ecdsaScheme) getPublicKey(state *ledger.Ledger, evaluation *ledger.Evaluation) ([]byte, error) {
+	keys, err := state.GetKeySummary(evaluation.Key.Batch)
+	if err != nil {
+		return nil, err
+	}
+	return keys.PublicKeys[evaluation.Key.Index], nil
+}

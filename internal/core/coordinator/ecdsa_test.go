@@ -3,16 +3,15 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
 func TestECDSASchemeRejectsMalformedNonceData(t *testing.T) {
-	ecdsa, valid := new(ecdsaScheme), &peerproto.SignReply{R: make([]byte, ecdsaNonceSize)}
+	ecdsa, valid := new(ecdsaScheme), &peerproto.MemberReply{R: make([]byte, ecdsaNonceSize)}
 	for _, data := range [][]byte{nil, make([]byte, ecdsaNonceSize+1), append([]byte{2}, make([]byte, ecdsaNonceSize-1)...)} {
-		if sum := ecdsa.combineNonces(&[cluster.Threshold]*peerproto.SignReply{valid, {R: data}, valid}); sum != nil {
+		if sum := ecdsa.combineNonces(memberReplies{valid, {R: data}, valid}); sum != nil {
 			t.Errorf("nonce data %x gave the sum %x, expected none", data, sum)
 		}
 	}

@@ -65,7 +65,7 @@ func (c *Coordinator) closeGate(key scope) *editGate {
 			held.unsealedCount++
 		}
 	}
-	for _, p := range c.ordered {
+	for p := range c.listPayments(phaseSigning, phaseProposed) {
 		if p.holdsGate && key.contains(p.evaluation.Request) {
 			held.unsealedCount++
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
-	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
@@ -21,21 +20,25 @@ const (
 type frostScheme struct{ pool *Pool }
 
 func (s frostScheme) prepare(round *round) cluster.OperatorSet {
-	taken, empty := s.pool.take(&round.signers)
-	if empty != 0 {
-		return empty
-	}
-	parameters := make([]byte, 0, cluster.Threshold*frostCommitmentSize)
-	for i := range taken {
-		parameters = append(parameters, taken[i].commitment[:]...)
-	}
-	for i := range taken {
-		round.requests[i].NonceID, round.requests[i].Parameters = taken[i].nonceID, parameters
-	}
-	return 0
+	var parameters []byte
+	return s.pool.take(&round.signers, len(round.members), func(rank int, taken []pooledCommitment) {
+		if rank == 0 {
+			parameters = make([]byte, len(taken)*cluster.Threshold*frostCommitmentSize)
+		}
+		request := &round.requests[rank]
+		request.NonceIDs, request.Parameters = make([]uint64, len(taken)), parameters
+		for position := range taken {
+			request.NonceIDs[position], *locateCommitment(parameters, position, rank) = taken[position].nonceID, taken[position].commitment
+		}
+	})
 }
 
-func (frostScheme) combineNonces(replies *[cluster.Threshold]*peerproto.SignReply) []byte {
+// locateCommitment returns the commitment in parameters of the signer at rank for the member at position.
+func locateCommitment(parameters []byte, position, rank int) *frost.Commitment {
+	return (*frost.Commitment)(parameters[(position*cluster.Threshold+rank)*frostCommitmentSize:])
+}
+
+func (frostScheme) combineNonces(replies memberReplies) []byte {
 	r := replies[0].R
 	//guard:reject I3 sim.TestUnusableReplyIsNotSealed only=Equal
 	if len(r) != frostPointSize || !bytes.Equal(r, replies[1].R) || !bytes.Equal(r, replies[2].R) {
@@ -44,15 +47,20 @@ func (frostScheme) combineNonces(replies *[cluster.Threshold]*peerproto.SignRepl
 	return r
 }
 
-func (frostScheme) isShareInvalid(round *round, rank int, share group.Scalar, keys *ledger.KeyBatch) bool {
-	request, evaluation := &round.requests[rank], round.evaluation
+func (frostScheme) isShareInvalid(member *openingMember, rank int, share group.Scalar) bool {
+	round, evaluation, keys := member.sealed.round, member.candidate.Evaluation, member.diagnosis.keys
+	request := &round.requests[rank]
 	task := frost.Task{
 		Signer: round.signers[rank].Operator(), Signers: request.Signers,
 		PublicKey: evaluation.Address.Bytes, Message: evaluation.Payload, Share: share,
 	}
 	for i := range task.Commitments {
-		copy(task.Commitments[i][:], request.Parameters[i*frostCommitmentSize:])
+		task.Commitments[i] = *locateCommitment(request.Parameters, member.sealed.position, i)
 	}
-	publicShare, err := dkg.DerivePublicShare(keys.Batch, keys.Dealings, evaluation.Key.Index, task.Signer)
+	publicShare, err := dkg.DerivePublicShare(keys.Batch, keys.Dealings, member.diagnosis.keyIndex, task.Signer)
 	return err == nil && errors.Is(frost.VerifyShare(&task, [32]byte(publicShare)), frost.ErrInvalidShare)
+}
+
+func (frostScheme) getPublicKey(_ *ledger.Ledger, evaluation *ledger.Evaluation) ([]byte, error) {
+	return evaluation.Address.Bytes[:], nil
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The budget grows by one hedge each hedgeInterval and by one for each roundsPerHedge finished rounds,
-	// up to maxSavedHedges.
+	// up to maxSavedHedges. Hedges and rounds count once for each of their members.
 	hedgeInterval  = 10 * time.Millisecond
 	roundsPerHedge = 10
 	maxSavedHedges = 1024
@@ -38,11 +38,12 @@ func (c *Coordinator) computeHedgeCost(id scheme.ID, r *round, areSignersSlow bo
 	if id.IsInteractive() && areConnected && !hasOtherSigner && budget.isRoundQueued(r, c.now) {
 		return prohibitiveCost
 	}
-	return budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesStock() || view.HaveStock(r.signers[:]), c.now)
+	cost := budget.computeCost(r, areConnected && !areSignersSlow, !id.UsesStock() || view.HaveStock(r.signers[:]), c.now)
+	return min(cost*time.Duration(r.block.phaseCounts[phaseSigning]), maxSavedHedges*hedgeInterval)
 }
 
 // hedgeBudget is a token bucket that bounds a node's hedges in one scheme. A hedge is a further round for a
-// payment whose latest round has timed out. Rounds are mostly slow for lack of CPU, so hedging them all would
+// block whose latest round has timed out. Rounds are mostly slow for lack of CPU, so hedging them all would
 // deepen an overload; the budget allows about a tenth more rounds. A cost is expressed as the time that the
 // bucket needs to refill by that much.
 //
@@ -88,10 +89,14 @@ func (b *hedgeBudget) areSignersBehind(r *round, now time.Duration) bool {
 	return time.Duration(last.startedAt.Load())-r.startedAt < lossMargin && now-time.Duration(last.finishedAt.Load()) < lossMargin
 }
 
+func (b *hedgeBudget) hasFinishedSince(signers cluster.OperatorSet, start time.Duration) bool {
+	return time.Duration(b.lastRounds[signers].finishedAt.Load()) > start
+}
+
 // allowRetry reports whether a round may be repeated with the same signers after it was abandoned at abandonedAt.
 // Until they finish another round, it allows only a probe in each retryProbeInterval, because each attempt uses stock.
 func (b *hedgeBudget) allowRetry(signers cluster.OperatorSet, abandonedAt, now time.Duration) bool {
-	if time.Duration(b.lastRounds[signers].finishedAt.Load()) > abandonedAt {
+	if b.hasFinishedSince(signers, abandonedAt) {
 		return true
 	}
 	next := b.nextRetryProbe[signers].Load()
@@ -111,7 +116,7 @@ func (b *hedgeBudget) spend(cost, now time.Duration) {
 }
 
 func (b *hedgeBudget) recordFinishedRound(r *round, now time.Duration) {
-	b.fullAt.Add(-int64(hedgeInterval / roundsPerHedge))
+	b.fullAt.Add(-int64(hedgeInterval/roundsPerHedge) * int64(len(r.members)))
 	b.finishedStart.Store(int64(r.startedAt))
 	last := &b.lastRounds[r.requests[0].Signers]
 	last.startedAt.Store(int64(r.startedAt))

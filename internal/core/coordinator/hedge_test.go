@@ -19,12 +19,12 @@ func TestHedgesHaveABudget(t *testing.T) {
 	}
 	expectHedges(time.Hour, maxSavedHedges)
 	for range 3 * roundsPerHedge {
-		budget.recordFinishedRound(&round{startedAt: time.Hour}, time.Hour)
+		budget.recordFinishedRound(&round{startedAt: time.Hour, members: make([]*payment, 1)}, time.Hour)
 	}
 	expectHedges(time.Hour, 3)
 	expectHedges(time.Hour+2*hedgeInterval, 2)
 	for range 10 * maxSavedHedges * roundsPerHedge {
-		budget.recordFinishedRound(&round{startedAt: time.Hour}, time.Hour)
+		budget.recordFinishedRound(&round{startedAt: time.Hour, members: make([]*payment, 1)}, time.Hour)
 	}
 	expectHedges(time.Hour+2*hedgeInterval, maxSavedHedges)
 	expectHedges(2*time.Hour, maxSavedHedges)

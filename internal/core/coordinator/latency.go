@@ -47,11 +47,15 @@ func (e *latencyEstimate) finishProbe(now time.Duration) {
 	e.probe = 0
 }
 
-// startProbes makes a payment whose seal has just been applied the probe of each voter that has none.
+// startProbes makes the first payment that an entry seals the probe of each voter that has none.
 func (c *Coordinator) startProbes(p *payment) {
 	if p.phase != phaseProposed {
 		return // The fast shares went to an earlier leader.
 	}
+	if c.probedIndex == p.open.SealIndex {
+		return
+	}
+	c.probedIndex = p.open.SealIndex
 	for operator := range cluster.AllOperators.All() {
 		estimate := &c.latencies[operator-1]
 		if estimate.probe != 0 && c.now-estimate.probeStartedAt >= probeTimeout {
@@ -81,10 +85,10 @@ func (c *Coordinator) HasFastQuorum() bool {
 // requestPlainShares asks ahead for the plain mask shares of all payments that are not sealed yet, unless
 // their fast shares are expected. One request covers all lower IDs.
 func (c *Coordinator) requestPlainShares() {
-	if c.plainSharesThrough < c.highestPayment && c.payments.getCount() > 0 && !c.HasFastQuorum() {
+	if c.plainSharesThrough < c.highestPayment && c.paymentCount > 0 && !c.HasFastQuorum() {
 		c.plainSharesThrough = c.highestPayment
 		for _, voter := range c.status.Voters {
-			c.service.config.Network.Send(voter, c.config.Shard, &peerproto.OpenRequest{Payment: c.highestPayment})
+			c.service.config.Network.Send(voter, c.config.Shard, &peerproto.OpenRequest{Payments: []logformat.PaymentID{c.highestPayment}})
 		}
 	}
 }

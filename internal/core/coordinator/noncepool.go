@@ -35,7 +35,7 @@ type source struct {
 	deadline       time.Duration
 	// requestedTotal is the number of commitments requested on this connection.
 	requestedTotal uint64
-	// missCount is the number of rounds that have found no commitment since the last tick.
+	// missCount is the number of payments that have found no commitment since the last tick.
 	missCount int
 }
 
@@ -131,7 +131,7 @@ func (p *Pool) GetSizes() map[cluster.NodeID]int {
 }
 
 // refill requests replacements in whole batches, which the signer generates at full vector width.
-// It adds one for each waiting round, or else a backlog would drain at one pool per round trip.
+// It adds one for each waiting payment, or else a backlog would drain at one pool per round trip.
 func (p *Pool) refill(source *source) {
 	batchSize := min(signer.MaxNoncesPerRequest, (p.size+1)/2)
 	for len(source.commitments)+source.requestedCount+batchSize <= p.size+min(source.missCount, signer.MaxNonceBurst) {
@@ -144,28 +144,30 @@ func (p *Pool) refill(source *source) {
 	}
 }
 
-// take removes one commitment of each signer. If some have none, it removes nothing and returns them.
-func (p *Pool) take(signers *[cluster.Threshold]cluster.NodeID) (taken [cluster.Threshold]pooledCommitment, empty cluster.OperatorSet) {
+// take removes count commitments of each signer, and passes them to use, which must not retain them. If some
+// signers have fewer, it removes nothing and returns those.
+func (p *Pool) take(signers *[cluster.Threshold]cluster.NodeID, count int, use func(rank int, taken []pooledCommitment)) (empty cluster.OperatorSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var sources [cluster.Threshold]*source
 	for i, node := range signers {
-		if sources[i] = p.findSource(node); sources[i] == nil || len(sources[i].commitments) == 0 {
+		if sources[i] = p.findSource(node); sources[i] == nil || len(sources[i].commitments) < count {
 			empty = empty.With(node.Operator())
 		}
-		if source := sources[i]; source != nil && len(source.commitments) == 0 {
+		if source := sources[i]; source != nil && len(source.commitments) < count {
 			//guard:effect I7 sim.TestBacklogAndRetriesDoNotStarveSigning
-			source.missCount++
+			source.missCount += count
 			p.refill(source)
 		}
 	}
 	//guard:reject I7 sim.TestBacklogAndRetriesDoNotStarveSigning
 	if empty != 0 {
-		return taken, empty
+		return empty
 	}
 	for i, source := range sources {
-		taken[i], source.commitments = source.commitments[0], source.commitments[1:]
+		use(i, source.commitments[:count])
+		source.commitments = source.commitments[count:]
 		p.refill(source)
 	}
-	return taken, 0
+	return 0
 }

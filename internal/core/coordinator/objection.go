@@ -6,14 +6,17 @@ import (
 
 // HandleObjection says that Config.FindObjection has an objection to a payment.
 func (c *Coordinator) HandleObjection(id logformat.PaymentID) {
-	if p := c.payments.get(id); p != nil {
+	if p := c.findPayment(id); p != nil {
 		c.abortIfObjected(p)
 	}
 }
 
 // abortIfObjected aborts a payment that is being signed, if any operator has objected to it in any round or term.
 func (c *Coordinator) abortIfObjected(p *payment) {
-	if objection := c.config.FindObjection(p.open.ID); objection != nil && p.phase == phaseSigning {
+	if p.phase != phaseSigning {
+		return
+	}
+	if objection := c.config.FindObjection(p.open.ID); objection != nil {
 		//guard:effect I1 sim.TestObjectionBindsALaterEvaluation
 		c.proposeAbort(p, objection.Abort)
 	}
@@ -27,4 +30,9 @@ func (c *Coordinator) proposeOwnAbort(p *payment, message string) {
 		Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
 		Signature: logformat.SignObjection(config.Identity, digest, message),
 	})
+}
+
+func (c *Coordinator) proposeAbort(p *payment, abort logformat.Abort) {
+	c.proposer.add(logformat.AppendAbort(c.proposer.commands, abort))
+	c.setPhase(p, phaseProposed)
 }

@@ -1,18 +1,15 @@
 package coordinator
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
-
-const noDeadline = time.Duration(math.MaxInt64)
 
 // phase is how far the coordinator has taken a payment.
 type phase uint8
@@ -25,55 +22,36 @@ const (
 	phaseOpening         // a worker is opening and verifying
 	phaseRecording       // the record is on its way to the log
 	phaseFinal
+	phaseCount
 )
 
-// payment is the coordinator's state for one payment that is being signed or opened.
+// payment is the coordinator's state for one payment that is being signed or opened. It is the ObserverState of open.
 type payment struct {
-	open           *ledger.Payment
+	coordinator *Coordinator
+	open        *ledger.Payment
+	// block is nil while the payment is in Coordinator.unassigned.
+	block          *block
 	phase          phase
 	phaseStartedAt time.Duration
+	// holdsGate says that the payment counts in gate.unsealedCount.
+	holdsGate bool
 	// evaluation is the one that rounds are for.
 	evaluation *ledger.Evaluation
-	keys       *ledger.KeyBatch
 	// verified is the request, if this node has verified its signature.
 	verified *logformat.Request
 	waiters  []*SubmittedRequest
-	// deadline is when to start another round or to ask for mask shares.
-	deadline  time.Duration
-	isChanged bool
-	// holdsGate says that the payment counts in gate.unsealedCount.
-	holdsGate bool
-
-	// rounds holds the unfinished rounds, oldest first; after a seal, only the round that it came from.
-	rounds       []*round
-	attemptCount int
-	// abandonedSigners are those of the latest round if that was abandoned, at abandonedAt.
-	abandonedSigners cluster.OperatorSet
-	abandonedAt      time.Duration
-	// failureCounts holds, up to maxFailureCount, the rounds that each operator did not answer with a share.
-	failureCounts [cluster.OperatorCount]uint8
-	// earlyRound is set from the outcome of the payment's request until the next Process.
-	earlyRound *earlyRound
-
-	// seal is open.Seal from phaseSealed on.
-	seal       *logformat.Seal
-	fastShares shareSet
-	// plainShares is nil until the first one arrives.
-	plainShares *shareSet
-	// isOpeningStalled says that an opening with plain shares has failed, so that the next one looks for the cause.
-	isOpeningStalled bool
-	// signedShares holds those of plainShares that have a valid signature. It is set with isOpeningStalled.
-	signedShares *logformat.SignedMaskShares
-	// diagnosisAt is the time from which an opening looks for that cause even if a mask share is still missing.
-	// isDiagnosed says that the latest opening looked for it.
-	diagnosisAt time.Duration
-	isDiagnosed bool
+	// firstWaiter backs waiters while that has one element.
+	firstWaiter [1]*SubmittedRequest
 	// result is set once the signature is known.
 	result *api.Payment
 
-	// These back waiters and rounds while they have one element.
-	firstWaiter [1]*SubmittedRequest
-	firstRound  [1]*round
+	// sealed is where the seal that this coordinator proposed came from, if any. Another seal may have preceded that.
+	sealed roundPosition
+	// stall is set once an opening with plain shares has failed.
+	stall *openingStall
+	// plainShares is nil until the first one arrives.
+	plainShares *shareSet
+	fastShares  shareSet
 }
 
 func (p *payment) addWaiter(submission *SubmittedRequest) {
@@ -91,28 +69,38 @@ func (p *payment) finishWaiters(outcome ledger.Outcome) {
 	p.waiters, p.firstWaiter[0] = nil, nil
 }
 
-// track returns the state for an open payment, which it creates on first use.
-func (c *Coordinator) track(open *ledger.Payment) *payment {
-	tracked := c.payments.get(open.ID)
-	if tracked == nil {
-		tracked, c.highestPayment = &payment{open: open}, max(c.highestPayment, open.ID)
-		tracked.waiters = tracked.firstWaiter[:0]
-		c.payments.insert(open.ID, tracked)
-		c.ordered = append(c.ordered, tracked)
+// getTracked returns the state for open, or nil.
+func (c *Coordinator) getTracked(open *ledger.Payment) *payment {
+	if p, _ := open.ObserverState.(*payment); p != nil && p.coordinator == c {
+		return p
 	}
-	return tracked
+	return nil
 }
 
-func (c *Coordinator) markChanged(p *payment) {
-	if !p.isChanged {
-		p.isChanged, c.changed = true, append(c.changed, p)
+// findPayment returns the state for the payment with the given ID, or nil.
+func (c *Coordinator) findPayment(id logformat.PaymentID) *payment {
+	if open := c.config.Ledger.GetOpenPayment(id); open != nil {
+		return c.getTracked(open)
 	}
+	return nil
+}
+
+// track returns the state for an open payment, which it creates on first use.
+func (c *Coordinator) track(open *ledger.Payment) *payment {
+	p := c.getTracked(open)
+	if p == nil {
+		if len(c.unusedPayments) == 0 {
+			c.unusedPayments = make([]payment, peerproto.MaxBlockSize)
+		}
+		p, c.unusedPayments = &c.unusedPayments[0], c.unusedPayments[1:]
+		p.coordinator, p.open, p.waiters, open.ObserverState = c, open, p.firstWaiter[:0], p
+		c.highestPayment = max(c.highestPayment, open.ID)
+		c.paymentCount++
+	}
+	return p
 }
 
 func (c *Coordinator) setPhase(p *payment, next phase) {
-	if p.phase == phaseSigning {
-		c.stopSigning(p)
-	}
 	if p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, -1)
 	}
@@ -121,63 +109,57 @@ func (c *Coordinator) setPhase(p *payment, next phase) {
 	if p.holdsGate = next == phaseSigning || next == phaseProposed && !c.config.Ledger.IsCurrent(p.open); p.holdsGate {
 		c.gates.countUnsealed(p.evaluation.Request, 1)
 	}
+	if b := p.block; b != nil {
+		b.phaseCounts[p.phase]--
+		b.phaseCounts[next]++
+		c.markChanged(b)
+	}
 	c.endPhase(p)
-	p.phase, p.deadline = next, noDeadline
+	p.phase = next
+}
+
+// unassign leaves p for the next Process to put into a new block.
+func (c *Coordinator) unassign(p *payment) {
+	if p.block != nil {
+		c.markChanged(p.block)
+		p.block.removeMember(p)
+	} else if p.phase != phaseNew {
+		return
+	}
+	c.unassigned = append(c.unassigned, p)
 }
 
 // HandlePayment follows a change of a payment in the ledger.
 func (c *Coordinator) HandlePayment(open *ledger.Payment) {
 	switch open.Phase {
 	case record.PhaseSigning:
-		if p := c.track(open); p.evaluation != open.Evaluation {
-			p.evaluation = open.Evaluation
-			c.setPhase(p, phaseSigning)
-			p.rounds, p.attemptCount, p.deadline = p.firstRound[:0], 0, c.now
-			c.markChanged(p)
-		}
+		p := c.track(open)
+		p.evaluation = open.Evaluation
+		c.early.reserved.Add(open)
+		c.unassign(p)
+		c.setPhase(p, phaseSigning)
 	case record.PhaseSealed:
 		p := c.track(open)
-		p.evaluation, p.seal = open.Evaluation, open.Seal
+		p.evaluation = open.Evaluation
+		if p.block == nil {
+			c.unassign(p)
+		} else if p.block.shareTimer == stoppedTimer {
+			p.block.shareTimer.start(c.now, c.computeShareTimeout(p))
+		}
 		c.startProbes(p)
 		c.setPhase(p, phaseSealed)
-		p.attemptCount = 0
-		p.deadline = c.now + c.computeTimeout(p)
 		c.barriers.sealed = append(c.barriers.sealed, p)
-		c.markChanged(p)
 	default: // final, or back to waiting for approvers or for the agent
-		if p := c.payments.get(open.ID); p != nil {
+		if p := c.getTracked(open); p != nil {
 			c.setPhase(p, phaseFinal)
-			c.payments.remove(open.ID)
+			open.ObserverState = nil
+			c.paymentCount--
 			if open.Phase == record.PhaseApproved { // A waiting request restarts the signing, unless its bytes are outdated.
 				c.intake.unchecked, p.waiters = append(c.intake.unchecked, p.waiters...), nil
 			} else if len(p.waiters) > 0 {
 				p.finishWaiters(ledger.Outcome{Payment: open.Describe()})
 			}
+			p.open, p.sealed = nil, roundPosition{}
 		}
 	}
-}
-
-// advancePayment takes the next step for a payment that has changed or timed out.
-func (c *Coordinator) advancePayment(p *payment) (err error) {
-	c.abortIfObjected(p)
-	if p.earlyRound != nil {
-		c.adoptEarlyRound(p)
-	}
-	if p.phase != phaseSigning && p.phase != phaseSealed {
-		return nil
-	}
-	if p.isOpeningStalled { // finding the faulty signer takes the dealings
-		p.keys, err = c.config.Ledger.GetKeyBatch(p.evaluation.Key.Batch)
-	} else if p.keys == nil || p.phase == phaseSigning { // An opening reads only what never changes.
-		p.keys, err = c.config.Ledger.GetKeySummary(p.evaluation)
-	}
-	if err != nil {
-		return err
-	}
-	if p.phase == phaseSealed {
-		c.advanceOpening(p)
-	} else if c.now >= p.deadline {
-		c.startRound(p)
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
@@ -11,7 +12,7 @@ import (
 const (
 	// entrySizeTarget is the size at which an entry takes no more commands.
 	entrySizeTarget = 128 << 10
-	// largeCommandSize exceeds the size of any payment's command.
+	// largeCommandSize exceeds the size of any payment's command, and of a block of seals.
 	largeCommandSize = 20 << 10
 	// maxKeyMessageSize is several times the largest valid message. An entry beyond
 	// replica.MaxEntryBytes could never be proposed, and would block all later ones.
@@ -24,12 +25,19 @@ const (
 	maxBacklogEntries = 64
 )
 
+// pendingEntry is the content of an entry that has not been proposed.
+type pendingEntry struct {
+	commands []byte
+	// payments holds the payment requests among commands, in order.
+	payments []*logformat.Request
+}
+
 // proposer collects commands into entries. Batches form from load: whatever one Process produces
 // becomes one entry, and nothing on a payment's critical path waits for more.
 type proposer struct {
 	// full holds the command lists that have reached the size of an entry. They are proposed before commands.
-	full     [][]byte
-	commands []byte
+	full []pendingEntry
+	pendingEntry
 	// isUrgent says that commands holds more than records, which may wait until recordDeadline.
 	isUrgent       bool
 	recordDeadline time.Duration
@@ -44,55 +52,61 @@ func (p *proposer) add(commands []byte) {
 	p.hasLargeCommand = p.hasLargeCommand || len(commands)-len(p.commands) >= largeCommandSize
 	p.commands, p.isUrgent = commands, true
 	if len(commands) >= entrySizeTarget {
-		p.full, p.commands, p.isUrgent = append(p.full, commands), nil, false
+		p.full, p.pendingEntry, p.isUrgent = append(p.full, p.pendingEntry), pendingEntry{}, false
 	}
 }
 
-func (p *proposer) addRecord(now time.Duration, record logformat.Record) {
+// addRecords takes an encoded logformat.RecordBlock.
+func (p *proposer) addRecords(now time.Duration, command []byte) {
 	if len(p.commands) == 0 {
 		p.recordDeadline = now + recordDelay
 	}
-	if p.commands = logformat.AppendRecord(p.commands, record); len(p.commands) >= entrySizeTarget {
+	if p.commands = append(p.commands, command...); len(p.commands) >= entrySizeTarget {
 		p.add(p.commands)
 	}
 }
 
 // propose appends the collected commands to the log. While the operators' clocks have no quorum
-// (I9), or leadership is being transferred, the commands stay for a later call. If they all went
-// into one entry it returns that entry's index, and otherwise zero.
-func (c *Coordinator) propose() (index uint64) {
+// (I9), or leadership is being transferred, the commands stay for a later call.
+func (c *Coordinator) propose() {
 	p := &c.proposer
 	stamp := c.getStamp()
 	//guard:reject I9 sim.TestNothingIsAppendedWithoutThreeAgreeingClocks
 	if !c.stampClock.hasQuorum {
-		return 0
+		return
 	}
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
 		p.add(append(p.commands, command...))
 		// One creation has up to 48 dealings in a row.
 		p.hasLargeCommand = p.hasLargeCommand || len(command) >= replica.MinBulkProposalBytes
 	}
-	isSingleEntry := len(p.full) == 0
 	for ; len(p.full) > 0; p.full = p.full[1:] {
-		if c.config.Replica.Propose(logformat.EncodeEntry(stamp, p.full[0])) != nil {
-			return 0
+		if !c.proposeEntry(stamp, &p.full[0]) {
+			return
 		}
-		p.full[0] = nil
+		p.full[0] = pendingEntry{}
 	}
 	expiry := c.config.Ledger.GetNextExpiry()
 	isExpiryDue := expiry != 0 && stamp > expiry && c.now >= p.nextExpiry
 	isRecordDue := len(p.commands) > 0 && (c.now >= p.recordDeadline || c.barriers.awaitsRecords())
-	if (p.isUrgent || isRecordDue || isExpiryDue) && c.config.Replica.Propose(logformat.EncodeEntry(stamp, p.commands)) == nil {
-		p.commands, p.isUrgent, p.nextExpiry = p.commands[:0], false, c.now+expiryInterval
-		if isSingleEntry {
-			index = c.status.LastIndex + 1
-		}
+	if (p.isUrgent || isRecordDue || isExpiryDue) && c.proposeEntry(stamp, &p.pendingEntry) {
+		p.isUrgent, p.nextExpiry = false, c.now+expiryInterval
 	}
 	if p.hasLargeCommand && !p.isUrgent {
 		p.hasLargeCommand = false
 		c.config.Replica.MarkProposalsAsBulk()
 	}
-	return index
+}
+
+// proposeEntry reports whether the log has taken entry.
+func (c *Coordinator) proposeEntry(stamp int64, entry *pendingEntry) bool {
+	if c.config.Replica.Propose(logformat.EncodeEntry(stamp, entry.commands)) != nil {
+		return false
+	}
+	c.status.LastIndex++
+	c.startEarlyRounds(c.status.LastIndex, entry.payments)
+	entry.commands, entry.payments = entry.commands[:0], slices.Delete(entry.payments, 0, len(entry.payments))
+	return true
 }
 
 // ProposeCommands appends commands that no client waits for, such as a checkpoint.

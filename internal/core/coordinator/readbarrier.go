@@ -78,7 +78,7 @@ func (c *Coordinator) HandleReadIndex(id, index uint64) {
 
 func (c *Coordinator) releaseBarriers() {
 	b := &c.barriers
-	for len(b.sealed) > 0 && (b.sealed[0].phase == phaseFinal || b.sealed[0].isOpeningStalled) {
+	for len(b.sealed) > 0 && (b.sealed[0].phase == phaseFinal || b.sealed[0].stall != nil) {
 		b.sealed[0], b.sealed = nil, b.sealed[1:]
 		b.settledCount++
 	}

@@ -1,31 +1,33 @@
 package coordinator
 
 import (
-	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
 const (
-	// maxLiveRounds bounds the rounds of one payment whose replies are still accepted.
+	// maxLiveRounds bounds the rounds of one block whose replies are still accepted.
 	maxLiveRounds = 4
 	// immediateRetryLimit is the number of attempts after which an abstention waits for the timeout.
 	immediateRetryLimit = 6
-	// signerPollInterval is how often a payment looks for signers of an interactive scheme while it finds none.
+	// signerPollInterval is how often a block looks for signers of an interactive scheme while it finds none.
 	signerPollInterval = 40 * time.Millisecond
 )
 
-// round is one attempt to sign with three signers and fresh nonces. Its shares are masked, so a
-// round that is not sealed can never become a signature, and any number may run at once.
+// round is one attempt to sign a block's unsealed members with three signers and fresh nonces. Its shares are
+// masked, so a member that is not sealed can never become a signature, and any number of rounds may run at once.
 type round struct {
-	evaluation *ledger.Evaluation
-	startedAt  time.Duration
-	// failed holds the signers that are counted in the payment's failureCounts for this round.
+	// block is nil in an early round whose entry is not applied yet.
+	block *block
+	// members is parallel to the requests' Members. It has nil for one that was not reserved, or has dropped out.
+	members   []*payment
+	startedAt time.Duration
+	// failed holds the signers that are counted in the block's failureCounts for this round.
 	failed cluster.OperatorSet
 	// hasSlowSigner says that a signer was chosen although it was slow, for lack of a better one.
 	hasSlowSigner bool
@@ -35,61 +37,99 @@ type round struct {
 	replies  [cluster.Threshold]*peerproto.SignReply
 }
 
-// startRound starts a payment's first round, or hedges its latest one.
-func (c *Coordinator) startRound(p *payment) {
-	budget, hedgeCost := &c.service.hedgeBudgets[p.getScheme()], time.Duration(0)
-	if len(p.rounds) > 0 {
-		latest := p.rounds[len(p.rounds)-1]
-		blamed, areSlow := c.blameSigners(p, latest)
-		hedgeCost = c.computeHedgeCost(p.getScheme(), latest, areSlow)
-		if !budget.canAfford(hedgeCost, c.now) {
-			return // the deadline has passed, so the next tick tries again
-		}
-		for operator := range blamed.All() {
-			c.recordSignerFailure(p, latest, operator)
+// listLiveMembers returns the members that r can still seal, with their positions.
+func (r *round) listLiveMembers() iter.Seq2[int, *payment] {
+	return func(yield func(int, *payment) bool) {
+		for position, p := range r.members {
+			if p != nil && p.block == r.block && p.phase == phaseSigning && !yield(position, p) {
+				return
+			}
 		}
 	}
-	next := &round{evaluation: p.evaluation, startedAt: c.now}
+}
+
+// startRound starts a block's first round, or hedges its latest one. It returns only an error of the disk.
+func (c *Coordinator) startRound(b *block) error {
+	budget, hedgeCost := &c.service.hedgeBudgets[b.scheme], time.Duration(0)
+	if len(b.rounds) > 0 {
+		latest := b.rounds[len(b.rounds)-1]
+		blamed, areSlow := c.blameSigners(latest)
+		hedgeCost = c.computeHedgeCost(b.scheme, latest, areSlow)
+		if !budget.canAfford(hedgeCost, c.now) {
+			return nil // the deadline has passed, so the next tick tries again
+		}
+		for operator := range blamed.All() {
+			c.recordSignerFailure(latest, operator)
+		}
+	}
+	next := &round{members: slices.DeleteFunc(slices.Clone(b.members), func(p *payment) bool { return p.phase != phaseSigning })}
+	confirmed, err := c.findCommonHolders(next.members)
+	if err != nil {
+		return err
+	}
 	criteria := signerCriteria{
-		scheme: p.getScheme(), confirmed: p.keys.Confirmed, failureCounts: p.failureCounts,
-		evaluationAge: c.now - p.phaseStartedAt, evaluationIndex: p.evaluation.Index,
+		scheme: b.scheme, confirmed: confirmed, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
 	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	// The first retry is not limited, because an early round often fails only for being early.
-	isRepeated := criteria.scheme.UsesStock() && signers == p.abandonedSigners && p.attemptCount > 1
-	if !isReady || isRepeated && !budget.allowRetry(signers, p.abandonedAt, c.now) {
-		if criteria.scheme.IsInteractive() {
-			p.deadline = c.now + signerPollInterval
+	isRepeated := b.scheme.UsesStock() && signers == b.abandonedSigners && b.roundTimer.attemptCount > 1
+	if !isReady || isRepeated && !budget.allowRetry(signers, b.abandonedAt, c.now) {
+		if b.scheme.IsInteractive() {
+			b.roundTimer.deadline = c.now + signerPollInterval
 		}
-		return
+		return nil
+	}
+	if isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
+		next.members = next.members[:1] // A probe uses the stock of one payment.
 	}
 	budget.spend(hedgeCost, c.now)
-	c.addRound(p, next)
-	c.sendRound(next, peerproto.SignRequest{
-		Payment: p.open.ID, Index: p.evaluation.Index, Signers: signers, Verified: p.verified,
-	})
+	c.addRound(b, next)
+	members, verified := make([]peerproto.RoundMember, len(next.members)), make([]*logformat.Request, len(next.members))
+	for i, p := range next.members {
+		members[i].Payment, verified[i] = p.open.ID, p.verified
+	}
+	c.sendRound(next, peerproto.SignRequest{Index: b.index, Signers: signers, Members: members, Verified: verified})
+	return nil
 }
 
-// addRound makes next the payment's latest round, and starts its timeout.
-func (c *Coordinator) addRound(p *payment, next *round) {
-	if len(p.rounds) > 0 {
-		c.service.Counters.Hedges.Add(1)
+// findCommonHolders returns the operators that have verified their key shares of all members. It skips a member
+// that would leave fewer than three, which then needs a later round.
+func (c *Coordinator) findCommonHolders(members []*payment) (cluster.OperatorSet, error) {
+	common := cluster.AllOperators
+	for _, p := range members {
+		keys, err := c.config.Ledger.GetKeySummary(p.evaluation.Key.Batch)
+		if err != nil {
+			return 0, err
+		}
+		if (common & keys.Confirmed).Len() >= cluster.Threshold {
+			common &= keys.Confirmed
+		}
 	}
-	if len(p.rounds) == maxLiveRounds {
-		c.dropRound(p, 0)
+	return common, nil
+}
+
+// addRound makes next the block's latest round, and starts its timeout.
+func (c *Coordinator) addRound(b *block, next *round) {
+	if len(b.rounds) > 0 {
+		c.service.Counters.Hedges.Add(uint64(len(next.members)))
 	}
-	p.rounds, p.abandonedSigners = append(p.rounds, next), 0
-	p.attemptCount++
-	p.deadline = c.now + c.computeTimeout(p)
+	if len(b.rounds) == maxLiveRounds {
+		c.dropRound(b.rounds[0])
+	}
+	next.block, next.startedAt = b, c.now
+	b.rounds, b.abandonedSigners = append(b.rounds, next), 0
+	b.roundTimer.attemptCount++
+	b.roundTimer.start(c.now, c.computeRoundTimeout(b))
 }
 
 // sendRound gives a prepared round the next ID, completes its requests from common, and sends them.
 func (c *Coordinator) sendRound(next *round, common peerproto.SignRequest) {
-	c.service.Counters.Rounds.Add(1)
+	c.service.Counters.Rounds.Add(uint64(len(next.members)))
 	c.lastID++
+	c.rounds[c.lastID] = next
 	for i, node := range next.signers {
 		request := &next.requests[i]
-		common.Round, common.NonceID, common.Parameters = c.lastID, request.NonceID, request.Parameters
+		common.Round, common.NonceIDs, common.Parameters = c.lastID, request.NonceIDs, request.Parameters
 		*request = common
 		c.service.config.Network.Send(node, c.config.Shard, request)
 	}
@@ -97,97 +137,49 @@ func (c *Coordinator) sendRound(next *round, common peerproto.SignRequest) {
 
 // HandleDisconnect restarts the rounds that wait for a node whose connection has closed.
 func (c *Coordinator) HandleDisconnect(node cluster.NodeID) {
-	for _, p := range c.ordered {
-		if p.phase == phaseSigning && len(p.rounds) > 0 {
-			latest := p.rounds[len(p.rounds)-1]
+	for _, b := range c.blocks {
+		if len(b.rounds) > 0 {
+			latest := b.rounds[len(b.rounds)-1]
 			if rank := slices.Index(latest.signers[:], node); rank >= 0 && latest.replies[rank] == nil {
-				c.recordSignerFailure(p, latest, node.Operator())
-				c.abandonRound(p, len(p.rounds)-1)
+				c.recordSignerFailure(latest, node.Operator())
+				c.abandonRound(latest)
 			}
 		}
 	}
 }
 
-// abandonRound drops a round that cannot finish, and replaces it at once if it was the latest.
-func (c *Coordinator) abandonRound(p *payment, index int) {
-	signers := p.rounds[index].requests[0].Signers
-	if c.dropRound(p, index); index < len(p.rounds) {
+// abandonRound drops a round that cannot seal another member. If it was the block's latest, the unsealed members
+// get another at once.
+func (c *Coordinator) abandonRound(r *round) {
+	b := r.block
+	isLatest := r == b.rounds[len(b.rounds)-1]
+	if c.dropRound(r); !isLatest {
 		return
 	}
-	p.abandonedSigners, p.abandonedAt = signers, c.now
-	if p.attemptCount < immediateRetryLimit {
-		p.deadline = c.now
-		c.markChanged(p)
+	b.abandonedSigners, b.abandonedAt = r.requests[0].Signers, c.now
+	if b.roundTimer.attemptCount < immediateRetryLimit {
+		b.roundTimer.deadline = c.now
+		c.markChanged(b)
 	}
 }
 
 // dropRound stops accepting a round's replies. The signers of an interactive scheme are told, because each
 // would otherwise keep its session, and spend precomputed material on it, until a timeout.
-func (c *Coordinator) dropRound(p *payment, index int) {
-	dropped := p.rounds[index]
-	p.rounds = slices.Delete(p.rounds, index, index+1)
-	for rank, node := range dropped.signers {
-		if request := &dropped.requests[rank]; dropped.replies[rank] == nil && p.getScheme().IsInteractive() {
-			c.service.config.Network.Send(node, c.config.Shard, &peerproto.CancelRequest{Payment: request.Payment, Index: request.Index, Round: request.Round})
+func (c *Coordinator) dropRound(r *round) {
+	b, request := r.block, &r.requests[0]
+	b.rounds = slices.DeleteFunc(b.rounds, func(other *round) bool { return other == r })
+	delete(c.rounds, request.Round)
+	for rank, node := range r.signers {
+		if r.replies[rank] == nil && b.scheme.IsInteractive() {
+			c.service.config.Network.Send(node, c.config.Shard, &peerproto.CancelRequest{Index: request.Index, Round: request.Round})
 		}
 	}
 }
 
-// stopSigning drops all of a payment's rounds.
-func (c *Coordinator) stopSigning(p *payment) {
-	for len(p.rounds) > 0 {
-		c.dropRound(p, 0)
+// stopSigning drops all of a block's rounds.
+func (c *Coordinator) stopSigning(b *block) {
+	for len(b.rounds) > 0 {
+		c.dropRound(b.rounds[0])
 	}
-}
-
-// HandleSignReply takes a signer's answer. A disagreement aborts the payment: no other signers are
-// asked. An abstention ends only the round.
-func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *peerproto.SignReply) {
-	if p := c.payments.get(reply.Payment); p != nil {
-		c.handleRoundReply(p, from, reply)
-	} else if reply.Payment == 0 {
-		c.handleEarlyReply(from, reply)
-	}
-}
-
-func (c *Coordinator) handleRoundReply(p *payment, from cluster.NodeID, reply *peerproto.SignReply) {
-	if p.phase != phaseSigning {
-		return
-	}
-	index := slices.IndexFunc(p.rounds, func(r *round) bool { return r.requests[0].Round == reply.Round })
-	if index < 0 {
-		return
-	}
-	answered := p.rounds[index]
-	rank := slices.Index(answered.signers[:], from)
-	switch {
-	//guard:reject I1 sim.TestRoundTakesOnlyTheFirstReplyOfEachSigner
-	case rank < 0 || answered.replies[rank] != nil:
-	//guard:reject I7 sim.TestUnusableReplyIsNotSealed
-	case reply.Verdict == peerproto.VerdictAbstain:
-		c.handleAbstention(p, index, from.Operator())
-	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
-	case reply.Digest != p.evaluation.Digest:
-		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from.Operator(), reply.Digest, p.evaluation.Digest))
-	//guard:reject I1 sim.TestSignedObjectionRefusesPayment
-	case reply.Verdict == peerproto.VerdictObject:
-		abort := logformat.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from.Operator(), Message: reply.Objection, Signature: *reply.Signature}
-		//guard:require I1 sim.TestObjectionWithInvalidSignatureIsAnAbstention
-		if abort.IsAuthentic(c.service.config.Manifest) {
-			c.proposeAbort(p, abort)
-		} else { // The abort would be a no-op, and the payment would wait for it until its expiry.
-			c.handleAbstention(p, index, from.Operator())
-		}
-	default:
-		answered.replies[rank] = reply
-		if !slices.Contains(answered.replies[:], nil) && !c.proposeSeal(p, answered) {
-			c.abandonRound(p, index)
-		}
-	}
-}
-
-func (c *Coordinator) handleAbstention(p *payment, roundIndex int, operator cluster.Operator) {
-	c.service.Counters.Abstentions.Add(1)
-	c.recordSignerFailure(p, p.rounds[roundIndex], operator)
-	c.abandonRound(p, roundIndex)
+	b.roundTimer = stoppedTimer
 }

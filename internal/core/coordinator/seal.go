@@ -1,36 +1,124 @@
 package coordinator
 
 import (
+	"fmt"
+	"slices"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
-// proposeSeal appends the seal of a round that all three signers approved. It reports false if their
-// replies do not fit together.
-func (c *Coordinator) proposeSeal(p *payment, finished *round) bool {
-	id := p.getScheme()
-	seal := logformat.Seal{
-		Payment: p.open.ID, Digest: p.evaluation.Digest, Signers: finished.requests[0].Signers,
-		R: c.service.protocols[id].combineNonces(&finished.replies),
-	}
-	sum := id.GetGroup().Zero()
-	for _, reply := range finished.replies {
-		share, err := id.GetGroup().DecodeScalar(reply.Masked)
-		//guard:reject I3 sim.TestUnusableReplyIsNotSealed
-		if err != nil || seal.R == nil {
-			return false
-		}
-		sum = sum.Add(share)
-	}
-	seal.Masked = sum.Encode()
-	c.roundTimes[id].addSample(c.now, c.now-finished.startedAt)
-	c.service.hedgeBudgets[id].recordFinishedRound(finished, c.now)
-	c.proposer.add(logformat.AppendSeal(c.proposer.commands, seal))
-	c.setPhase(p, phaseProposed)
-	p.rounds = append(p.rounds, finished)
-	return true
+// memberReplies holds the three signers' answers for one member of a round.
+type memberReplies [cluster.Threshold]*peerproto.MemberReply
+
+// roundPosition locates one member of a round.
+type roundPosition struct {
+	round    *round
+	position int
 }
 
-func (c *Coordinator) proposeAbort(p *payment, abort logformat.Abort) {
-	c.proposer.add(logformat.AppendAbort(c.proposer.commands, abort))
-	c.setPhase(p, phaseProposed)
+// getReplies requires that all signers have replied.
+func (p roundPosition) getReplies() (replies memberReplies) {
+	for rank, reply := range p.round.replies {
+		replies[rank] = &reply.Members[p.position]
+	}
+	return replies
+}
+
+// HandleSignReply takes a signer's answer. With the third one, it seals the members that all signers approved.
+func (c *Coordinator) HandleSignReply(from cluster.NodeID, reply *peerproto.SignReply) {
+	r := c.rounds[reply.Round]
+	if r == nil {
+		return
+	}
+	rank := slices.Index(r.signers[:], from)
+	//guard:reject I1 sim.TestRoundTakesOnlyTheFirstReplyOfEachSigner sim.TestUnusableReplyIsNotSealed
+	if rank < 0 || r.replies[rank] != nil || len(reply.Members) != len(r.members) {
+		return
+	}
+	if r.replies[rank] = reply; r.block == nil {
+		return // adoptEarlyRound takes the reply.
+	}
+	hasMember := false
+	for position, p := range r.listLiveMembers() {
+		if c.acceptMemberReply(r, p, from.Operator(), &reply.Members[position]) {
+			hasMember = true
+		} else {
+			r.members[position] = nil
+		}
+	}
+	isComplete := !slices.Contains(r.replies[:], nil)
+	if isComplete && c.proposeSeals(r) {
+		c.finishRound(r)
+	} else if isComplete || !hasMember {
+		c.abandonRound(r)
+	}
+}
+
+// acceptMemberReply reports whether from has approved p. A disagreement aborts the payment: no other signers are
+// asked. An abstention only leaves it to the block's next round.
+func (c *Coordinator) acceptMemberReply(r *round, p *payment, from cluster.Operator, reply *peerproto.MemberReply) bool {
+	switch {
+	//guard:reject I7 sim.TestUnusableReplyIsNotSealed
+	case reply.Verdict == peerproto.VerdictAbstain:
+		c.recordAbstention(r, from)
+	//guard:reject I1 sim.TestOtherDigestIsTheCoordinatorsOwnObjection
+	case reply.Digest != p.evaluation.Digest:
+		c.proposeOwnAbort(p, fmt.Sprintf("the approval digest of operator %d is %x, not %x", from, reply.Digest, p.evaluation.Digest))
+	//guard:reject I1 sim.TestSignedObjectionRefusesPayment
+	case reply.Verdict == peerproto.VerdictObject:
+		abort := logformat.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from, Message: reply.Objection, Signature: *reply.Signature}
+		//guard:require I1 sim.TestObjectionWithInvalidSignatureIsAnAbstention
+		if abort.IsAuthentic(c.service.config.Manifest) {
+			c.proposeAbort(p, abort)
+		} else { // The abort would be a no-op, and the payment would wait for it until its expiry.
+			c.recordAbstention(r, from)
+		}
+	default:
+		return true
+	}
+	return false
+}
+
+func (c *Coordinator) recordAbstention(r *round, operator cluster.Operator) {
+	c.service.Counters.Abstentions.Add(1)
+	c.recordSignerFailure(r, operator)
+}
+
+// proposeSeals appends one block with a seal for each live member of r whose replies fit together. It reports
+// whether there is any.
+func (c *Coordinator) proposeSeals(r *round) bool {
+	request, seals := &r.requests[0], c.sealBuffer
+	for position, p := range r.listLiveMembers() {
+		replies := roundPosition{r, position}.getReplies()
+		seal := logformat.Seal{
+			Payment: p.open.ID, Digest: replies[0].Digest, Signers: request.Signers, Keys: request.GetKeys(position),
+			R: c.service.protocols[r.block.scheme].combineNonces(replies),
+		}
+		var err error
+		seal.Masked, err = r.block.scheme.GetGroup().VarTimeSum(replies[0].Masked, replies[1].Masked, replies[2].Masked)
+		//guard:reject I3 sim.TestUnusableReplyIsNotSealed
+		if err != nil || seal.R == nil {
+			continue
+		}
+		seals, p.sealed = append(seals, seal), roundPosition{r, position}
+		c.setPhase(p, phaseProposed)
+	}
+	if len(seals) > 0 {
+		c.proposer.add(logformat.AppendSealBlock(c.proposer.commands, seals))
+	}
+	c.sealBuffer = slices.Delete(seals, 0, len(seals))
+	return len(seals) > 0
+}
+
+// finishRound ends a round that has sealed members. The others get a new round at once, unless a later one is running.
+func (c *Coordinator) finishRound(r *round) {
+	b := r.block
+	c.roundTimes[b.scheme].addSample(c.now, c.now-r.startedAt)
+	c.service.hedgeBudgets[b.scheme].recordFinishedRound(r, c.now)
+	if r == b.rounds[len(b.rounds)-1] {
+		b.roundTimer.deadline = c.now
+	}
+	c.dropRound(r)
 }

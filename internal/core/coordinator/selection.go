@@ -22,7 +22,7 @@ const (
 	slowMargin = replica.TickInterval
 	// scoreSpread is the relative difference in latency up to which two voters share rounds.
 	scoreSpread = 0.25
-	// maxFailureCount is the number of a signer's failures in one payment that lower its rank.
+	// maxFailureCount is the number of a signer's failures in one block that lower its rank.
 	maxFailureCount = 3
 )
 
@@ -31,9 +31,9 @@ type signerCriteria struct {
 	scheme scheme.ID
 	// confirmed holds the operators that have verified their key shares.
 	confirmed cluster.OperatorSet
-	// failureCounts is the payment's.
+	// failureCounts is the block's.
 	failureCounts [cluster.OperatorCount]uint8
-	// evaluationAge is the time since this node applied the payment's entry at evaluationIndex, or zero.
+	// evaluationAge is the time since this node applied the block's entry at evaluationIndex, or zero.
 	evaluationAge   time.Duration
 	evaluationIndex uint64
 }
@@ -73,7 +73,7 @@ const (
 	penaltySilent
 )
 
-// ranking is the part of the voters' ranks that is the same for all payments.
+// ranking is the part of the voters' ranks that is the same for all blocks.
 type ranking struct {
 	isCurrent bool
 	// ranks is zero for an operator whose voter is not connected.
@@ -187,16 +187,16 @@ func (c *Coordinator) findCompatibleRanks(id scheme.ID, ranks []uint32) []uint32
 
 // blameSigners returns the signers for which a round has timed out. One signer of an interactive scheme holds
 // up all three, so if some of those without a reply have turned slow since its start, it returns only these.
-// Otherwise it returns those for which this node's own session waits, or else those that have not reported p's
-// evaluation as applied, if there are any.
-func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.OperatorSet, areSlow bool) {
+// Otherwise it returns those for which this node's own session waits, or else those that have not reported the
+// block's entry as applied, if there are any.
+func (c *Coordinator) blameSigners(r *round) (blamed cluster.OperatorSet, areSlow bool) {
 	var awaited, lagging cluster.OperatorSet
 	for i, node := range r.signers {
 		if r.replies[i] != nil {
 			continue
 		}
 		blamed = blamed.With(node.Operator())
-		if p.getScheme().IsInteractive() && c.isLagging(node, p.evaluation.Index) {
+		if r.block.scheme.IsInteractive() && c.isLagging(node, r.block.index) {
 			//guard:effect I7 TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown
 			lagging = lagging.With(node.Operator())
 		}
@@ -204,7 +204,7 @@ func (c *Coordinator) blameSigners(p *payment, r *round) (blamed cluster.Operato
 	if slow := blamed & c.getRanking().slow; slow != 0 && !r.hasSlowSigner {
 		return slow, true
 	}
-	if p.getScheme().IsInteractive() {
+	if r.block.scheme.IsInteractive() {
 		//guard:effect I7 sim.TestBaseRoundsAvoidTwoSilentSigners
 		awaited = blamed & c.service.config.FindAwaitedSigners(c.config.Shard, &r.requests[0])
 	}
@@ -217,19 +217,19 @@ func (c *Coordinator) isLagging(node cluster.NodeID, index uint64) bool {
 	return node != c.service.config.Self && (reported == nil || reported.Applied < index)
 }
 
-// isReportOverdue reports whether node has had the time to report the payment's entry as applied, and has not.
+// isReportOverdue reports whether node has had the time to report the block's entry as applied, and has not.
 func (c *Coordinator) isReportOverdue(node cluster.NodeID, criteria *signerCriteria) bool {
 	peer := c.service.config.Peers.GetView().GetPeer(node)
 	return peer != nil && criteria.evaluationAge >= peers.StatusInterval+peer.RoundTrip && c.isLagging(node, criteria.evaluationIndex)
 }
 
-// recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all payments, and for p
-// until it ends, because p's next round may start much later.
-func (c *Coordinator) recordSignerFailure(p *payment, r *round, operator cluster.Operator) {
-	c.latencies[operator-1].addSample(c.now, min(c.computeRoundTimeout(p), maxTimeout))
+// recordSignerFailure lowers the rank of a signer that sent no share in r: briefly for all blocks, and for r's
+// until it ends, because its next round may start much later.
+func (c *Coordinator) recordSignerFailure(r *round, operator cluster.Operator) {
+	c.latencies[operator-1].addSample(c.now, min(c.computeRoundTimeout(r.block), maxTimeout))
 	c.ranking.isCurrent = false
 	if !r.failed.Contains(operator) {
 		r.failed = r.failed.With(operator)
-		p.failureCounts[operator-1] = min(p.failureCounts[operator-1]+1, maxFailureCount)
+		r.block.failureCounts[operator-1] = min(r.block.failureCounts[operator-1]+1, maxFailureCount)
 	}
 }

@@ -4,11 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 )
 
 type fixedClock struct{}
@@ -20,7 +19,7 @@ func (fixedClock) GetWallTime() int64 { return 0 }
 // FindAwaitedSigners returns no operator while the signer's engine is busy.
 func TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown(t *testing.T) {
 	const evaluationIndex = 7
-	p, r := &payment{evaluation: &ledger.Evaluation{Chain: api.ChainBase, Index: evaluationIndex}}, new(round)
+	r := &round{block: &block{scheme: scheme.ECDSA, index: evaluationIndex}}
 	var view peers.View
 	for i, applied := range []uint64{evaluationIndex, evaluationIndex, evaluationIndex - 1} {
 		r.signers[i] = cluster.NewNodeID(cluster.Operator(i+1), 1)
@@ -32,7 +31,7 @@ func TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown(t *testing.T) {
 		Self: r.signers[0], Peers: table,
 		FindAwaitedSigners: func(cluster.Shard, *peerproto.SignRequest) cluster.OperatorSet { return 0 },
 	}}}
-	if blamed, _ := c.blameSigners(p, r); blamed != cluster.NewOperatorSet(3) {
+	if blamed, _ := c.blameSigners(r); blamed != cluster.NewOperatorSet(3) {
 		t.Errorf("the blamed signers are %05b, expected only operator 3", blamed)
 	}
 }

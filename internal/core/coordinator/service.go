@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/ed25519"
+	"math"
 	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/core/alarm"
@@ -13,6 +14,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
+// maxQueuedOpenings is the number of queued payments from which no further opening starts.
 const maxQueuedOpenings = 1 << 16
 
 // ServiceConfig holds all that a Service uses.
@@ -36,10 +38,10 @@ type ServiceConfig struct {
 type Service struct {
 	StageLatencies [StageCount]latency.Histogram
 	// Openings holds the seals that have enough mask shares to be opened and verified.
-	Openings *work.Queue[*opening]
+	Openings *work.FairQueue[*opening]
 	// RetryLookups holds the submissions that probably repeat a final payment on the disk.
 	RetryLookups *work.Queue[retryLookup]
-	// Counters count since the node started.
+	// Counters count payments since the node started.
 	Counters struct{ Rounds, Hedges, Abstentions, Signatures atomic.Uint64 }
 
 	config       ServiceConfig
@@ -53,7 +55,7 @@ type Service struct {
 // NewService returns a node's Service.
 func NewService(config ServiceConfig) *Service {
 	service := &Service{config: config, protocols: [...]protocol{scheme.FROST: frostScheme{config.Pool}, scheme.ECDSA: ecdsaScheme{}}}
-	service.Openings = work.NewQueue(maxQueuedOpenings, config.Notify, service.openSeals)
+	service.Openings = work.NewBlockQueue(math.MaxInt, config.Notify, func(job *opening) int { return len(job.members) }, service.openSeals)
 	service.RetryLookups = work.NewQueue(maxQueuedRetries, config.Notify, lookUpRetries)
 	return service
 }

@@ -21,9 +21,33 @@ func (s Stage) String() string {
 	return [StageCount]string{"verify", "reserve", "sign", "seal", "unmask", "open"}[s]
 }
 
+// stageRun holds consecutive equal durations of one stage, as the members of a block have.
+type stageRun struct {
+	duration time.Duration
+	count    int
+}
+
+func (c *Coordinator) flushStageRun(stage Stage) {
+	if run := &c.stageRuns[stage]; run.count > 0 {
+		c.service.StageLatencies[stage].RecordMany(run.duration, run.count)
+		run.count = 0
+	}
+}
+
+func (c *Coordinator) flushStageRuns() {
+	for stage := range StageCount {
+		c.flushStageRun(stage)
+	}
+}
+
 // endStage records a stage that began at *startedAt, and starts the next one.
 func (c *Coordinator) endStage(stage Stage, startedAt *time.Duration) {
-	c.service.StageLatencies[stage].Record(c.now - *startedAt)
+	run := &c.stageRuns[stage]
+	if duration := c.now - *startedAt; duration != run.duration {
+		c.flushStageRun(stage)
+		run.duration = duration
+	}
+	run.count++
 	*startedAt = c.now
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -75,8 +74,10 @@ func (c *Coordinator) hasRole(request *logformat.Request, now int64) bool {
 }
 
 func (c *Coordinator) hasUnsealedPayments() bool {
-	return c.intake.proposed.Len() > 0 ||
-		slices.ContainsFunc(c.ordered, func(p *payment) bool { return p.phase == phaseSigning || p.phase == phaseProposed })
+	for range c.listPayments(phaseSigning, phaseProposed) {
+		return true
+	}
+	return c.intake.proposed.Len() > 0
 }
 
 // rejectRequestsBehindLogTime answers the requests that the ledger would take for old only because log time is ahead of now.

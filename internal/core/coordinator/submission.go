@@ -57,7 +57,6 @@ type SubmittedRequest struct {
 	confirmationDeadline time.Duration
 	// duplicates are submissions with the same signature that arrived while this one was proposed.
 	duplicates []*SubmittedRequest
-	earlyRound *earlyRound
 	// signatureHash and nextProposed belong to proposalTable.
 	signatureHash hashtable.Hash
 	nextProposed  *SubmittedRequest
@@ -198,7 +197,7 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 	}
 	if request.Kind == logformat.PutPayment {
 		c.gates.countUnsealed(request, 1)
-		c.early.candidates = append(c.early.candidates, submission)
+		c.proposer.payments = append(c.proposer.payments, request)
 	}
 	c.proposer.add(c.config.Ledger.AppendRequest(c.proposer.commands, request))
 }
@@ -219,13 +218,8 @@ func (c *Coordinator) HandleOutcome(signature *[64]byte, outcome ledger.Outcome)
 	if submission.rejection != nil && outcome.Problem != nil && outcome.Problem.Code == submission.rejection.Code {
 		outcome.Problem = submission.rejection // The log does not carry its detail.
 	}
-	if submission.earlyRound != nil {
-		submission.earlyRound.isDecided = true
-	}
 	if open := outcome.Open; open != nil && open.Evaluation.Request.Signature == *signature {
-		p := c.track(open)
-		p.verified = submission.Request
-		p.earlyRound = submission.earlyRound
+		c.track(open).verified = submission.Request
 	}
 	c.deliver(submission, outcome)
 	for _, duplicate := range submission.duplicates {

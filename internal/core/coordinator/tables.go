@@ -5,37 +5,6 @@ import (
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
 
-// A serialTable holds values under serial numbers. Unlike a Go map, its lookups can be prefetched. The zero
-// value is empty.
-type serialTable[K ~uint64, V any] struct {
-	entries hashtable.Table[serialEntry[K, V]]
-}
-
-type serialEntry[K ~uint64, V any] struct {
-	serial K
-	value  *V
-}
-
-func hashSerial[K ~uint64](serial K) hashtable.Hash { return hashtable.HashWords(uint64(serial), 0) }
-
-func (t *serialTable[K, V]) getCount() int { return t.entries.Len() }
-
-func (t *serialTable[K, V]) prefetchSlot(serial K) { t.entries.Prefetch(hashSerial(serial)) }
-
-// get returns nil if the table does not hold serial.
-func (t *serialTable[K, V]) get(serial K) *V {
-	return t.entries.Get(hashSerial(serial), func(entry serialEntry[K, V]) bool { return entry.serial == serial }).value
-}
-
-// insert requires a serial that the table does not hold.
-func (t *serialTable[K, V]) insert(serial K, value *V) {
-	t.entries.Insert(hashSerial(serial), serialEntry[K, V]{serial, value})
-}
-
-func (t *serialTable[K, V]) remove(serial K) {
-	t.entries.Remove(hashSerial(serial), func(entry serialEntry[K, V]) bool { return entry.serial == serial })
-}
-
 // A proposalTable holds submissions under the signatures of their requests. The zero value is empty.
 type proposalTable struct {
 	hashtable.Table[*SubmittedRequest]
@@ -71,8 +40,5 @@ func (t *proposalTable) remove(submission *SubmittedRequest) {
 		t.Prefetch(next.signatureHash)
 		prefetch.Value(next.Request)
 		prefetch.Value(next.nextProposed)
-		if next.earlyRound != nil {
-			prefetch.Value(&next.earlyRound.isDecided)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/fork"
@@ -40,37 +41,45 @@ func (t *roundTimes) getUpperBound() time.Duration {
 	return t.mean + 4*t.deviation
 }
 
-// computeRoundTimeout returns how long to wait for a payment's first round.
-func (c *Coordinator) computeRoundTimeout(p *payment) time.Duration {
-	timeout := minTimeout + c.roundTimes[p.getScheme()].getUpperBound()
+// computeRoundTimeout returns how long to wait for a block's first round.
+func (c *Coordinator) computeRoundTimeout(b *block) time.Duration {
+	timeout := minTimeout + c.roundTimes[b.scheme].getUpperBound()
 	if own := c.service.config.Peers.GetView().GetPeer(c.service.config.Self); own != nil {
 		timeout += own.Status.QuorumRoundTrip
 	}
 	return timeout
 }
 
-// computeTimeout returns how long to wait for the answers to a payment's current step. It doubles with each attempt.
-func (c *Coordinator) computeTimeout(p *payment) time.Duration {
-	timeout := c.computeRoundTimeout(p)
-	switch {
-	case p.phase == phaseSigning:
-	case p.open.ID <= c.plainSharesThrough: // Plain shares are being cleared, and a request would only repeat that.
-		timeout += fork.Timeout
-	default:
-		timeout += plainShareDelay
-	}
-	return min(timeout<<min(max(0, p.attemptCount-1), maxBackoffCount), maxTimeout)
+// retryTimer is the deadline of one of a block's steps.
+type retryTimer struct {
+	deadline     time.Duration
+	attemptCount int
 }
 
-// markOverduePayments makes Process advance the payments whose deadline has passed.
-func (c *Coordinator) markOverduePayments() {
+var stoppedTimer = retryTimer{deadline: math.MaxInt64}
+
+// start doubles timeout for each attempt after the first.
+func (t *retryTimer) start(now, timeout time.Duration) {
+	t.deadline = now + min(timeout<<min(max(0, t.attemptCount-1), maxBackoffCount), maxTimeout)
+}
+
+// computeShareTimeout returns how long to wait for the mask shares of p, which must have a block.
+func (c *Coordinator) computeShareTimeout(p *payment) time.Duration {
+	if p.open.ID <= c.plainSharesThrough { // Plain shares are being cleared, and a request would only repeat that.
+		return c.computeRoundTimeout(p.block) + fork.Timeout
+	}
+	return c.computeRoundTimeout(p.block) + plainShareDelay
+}
+
+// markOverdueBlocks makes Process advance the blocks whose deadline has passed.
+func (c *Coordinator) markOverdueBlocks() {
 	if c.now < c.nextDeadlineCheck {
 		return
 	}
 	c.nextDeadlineCheck = c.now + minTimeout
-	for _, p := range c.ordered {
-		if c.now >= p.deadline {
-			c.markChanged(p)
+	for _, b := range c.blocks {
+		if c.now >= min(b.roundTimer.deadline, b.shareTimer.deadline) {
+			c.markChanged(b)
 		}
 	}
 }

@@ -128,12 +128,6 @@ func NewReleaser(config Config, status *replica.Status) (*Releaser, error) {
 // IsBlocked reports whether the replica has proof of a fork, and releases nothing until a recovery.
 func (r *Releaser) IsBlocked() bool { return r.isBlocked }
 
-// CanReleaseNow reports whether ReleaseApplied would call its argument at once.
-func (r *Releaser) CanReleaseNow() bool {
-	applied, _ := r.config.Log.GetComparableHead()
-	return r.canRelease(applied)
-}
-
 // canRelease reports whether an item that is due may be released, given its commit index.
 func (r *Releaser) canRelease(commit uint64) bool {
 	//guard:reject I10 sim.TestCrashForgetsNoEntryOfAReleasedShareOrReceipt

@@ -18,10 +18,13 @@ type Histogram struct {
 }
 
 // Record adds one duration.
-func (h *Histogram) Record(duration time.Duration) {
+func (h *Histogram) Record(duration time.Duration) { h.RecordMany(duration, 1) }
+
+// RecordMany adds count equal durations.
+func (h *Histogram) RecordMany(duration time.Duration, count int) {
 	bucket, _ := slices.BinarySearch(bounds[:], duration.Seconds())
-	h.counts[bucket].Add(1)
-	h.sumMicroseconds.Add(duration.Microseconds())
+	h.counts[bucket].Add(uint64(count))
+	h.sumMicroseconds.Add(duration.Microseconds() * int64(count))
 }
 
 // Snapshot is a histogram in the form that Prometheus expects, in seconds.

@@ -68,9 +68,9 @@ func (l *Ledger) listBatches(prefix []byte, after logformat.KeyBatchID, limit in
 	return ids, l.store.Err
 }
 
-// GetKeySummary returns the key batch of an evaluation without the Data of its dealings. Unlike
+// GetKeySummary returns a batch that must exist, without the Data of its dealings. Unlike
 // GetKeyBatch it is served from the cache, so it suits the payment path.
-func (l *Ledger) GetKeySummary(evaluation *Evaluation) (*KeyBatch, error) {
-	summary := l.store.LoadKeyBatch(evaluation.Key.Batch)
+func (l *Ledger) GetKeySummary(id logformat.KeyBatchID) (*KeyBatch, error) {
+	summary := l.store.LoadKeyBatch(id)
 	return summary, l.store.Err
 }

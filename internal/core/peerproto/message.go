@@ -33,7 +33,7 @@ const (
 	kindSignRequest
 	kindSignReply
 	kindOpenRequest
-	kindMaskShare
+	kindMaskShares
 	kindKeyMessage
 	kindHeads
 	kindMoveRequest
@@ -74,8 +74,8 @@ func newMessage(kind messageKind) Message {
 		return new(ReceiptReply)
 	case kindOpenRequest:
 		return new(OpenRequest)
-	case kindMaskShare:
-		return new(MaskShare)
+	case kindMaskShares:
+		return new(MaskShares)
 	case kindKeyMessage:
 		return new(KeyProposal)
 	case kindForwardedDealing:

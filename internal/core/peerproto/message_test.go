@@ -28,16 +28,20 @@ func listSampleMessages() []Message {
 		&Commitments{FirstID: 1 << 40, Total: 600, Commitments: []frost.Commitment{{1}, {2}}},
 		&ReplicaMessage{Data: data},
 		&ECDSAMessage{Data: data},
-		&SignRequest{Payment: 1, Index: 2, Round: 3, Signers: 0b10101, NonceID: 4, Parameters: data},
-		&SignRequest{Tag: RequestTag{1}, Index: 2, Round: 3, Signers: 0b10101, NonceID: 4, Parameters: data},
-		&SignReply{Payment: 1, Round: 2, Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
-		&SignReply{Payment: 1, Round: 2, Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
-		&SignReply{Payment: 1, Round: 2, Verdict: VerdictAbstain},
+		&SignRequest{Index: 2, Round: 3, Signers: 0b10101, Members: []RoundMember{{Payment: 1}}, Parameters: data},
+		&SignRequest{
+			Index: 2, Round: 3, Signers: 0b10101, Seeds: logformat.MaskSeeds{Epoch: 5, SeedBatch: 6},
+			Members: []RoundMember{{Tag: RequestTag{1}, KeyBatch: 7}, {Payment: 8}}, NonceIDs: []uint64{1 << 40, 4}, Parameters: data,
+		},
+		&SignReply{Round: 2, Members: []MemberReply{
+			{Verdict: VerdictApprove, Digest: [32]byte{3}, R: data, Masked: group.Scalar{4}},
+			{Verdict: VerdictObject, Digest: [32]byte{3}, Objection: "objection", Signature: &[64]byte{4}},
+			{Verdict: VerdictAbstain},
+		}},
 		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
-		&CancelRequest{Payment: 1, Index: 2, Round: 3},
-		&OpenRequest{Payment: 1, NeedsSignature: true},
-		&MaskShare{Payment: 1, Share: group.Scalar{2}, IsFast: true},
-		&MaskShare{Payment: 1, Share: group.Scalar{2}, Signature: &[64]byte{3}},
+		&CancelRequest{Index: 2, Round: 3},
+		&OpenRequest{Payments: []logformat.PaymentID{300, 1}, NeedsSignatures: true},
+		&MaskShares{IsFast: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}, {Payment: 4, Share: group.Scalar{5}, Signature: &[64]byte{3}}}},
 		&KeyProposal{logformat.KeyMessage{Kind: logformat.KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
 		&Heads{Head: SignedHead{Operator: 1}, IsBlocked: true},
 		&Heads{Head: SignedHead{Operator: 1, RecoveryIndex: 2, RecoveryTime: 3}},
@@ -79,9 +83,22 @@ func TestMessagesRoundTrip(t *testing.T) {
 	}
 }
 
+func TestBlocksHaveOneToMaxBlockSizeMembers(t *testing.T) {
+	for count, isValid := range map[int]bool{0: false, 1: true, MaxBlockSize: true, MaxBlockSize + 1: false} {
+		for _, message := range []Message{
+			&SignRequest{Signers: 0b111, Members: make([]RoundMember, count)}, &SignReply{Members: make([]MemberReply, count)},
+			&OpenRequest{Payments: make([]logformat.PaymentID, count)}, &MaskShares{Members: make([]MaskShare, count)},
+		} {
+			if _, _, err := DecodeMessage(AppendMessage(nil, 0, message)); (err == nil) != isValid {
+				t.Errorf("a %T with %d members gave error %v", message, count, err)
+			}
+		}
+	}
+}
+
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "6387cb1bdffdb060"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "af82a5531ea44072"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

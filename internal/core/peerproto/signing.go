@@ -2,13 +2,30 @@ package peerproto
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 )
+
+// MaxBlockSize bounds the payments that one message names. A slow signer delays a whole block, a hedge repeats it, and
+// one worker computes it. A larger one would save no arithmetic, whose batches end at this size.
+const MaxBlockSize = dkls.MaxMembers
+
+// readBlock reads the length of a block, and returns that many zero members.
+func readBlock[Member any](decoder *codec.Decoder) []Member {
+	count := decoder.ReadCount(1)
+	if count == 0 || count > MaxBlockSize {
+		decoder.Fail("member count is not in the range 1 to MaxBlockSize")
+		return nil
+	}
+	return make([]Member, count)
+}
 
 // NonceRequest asks a signer to generate FROST nonces for the connection that carries the request.
 type NonceRequest struct {
@@ -64,47 +81,84 @@ type RequestTag [8]byte
 // GetRequestTag returns the tag of r.
 func GetRequestTag(r *logformat.Request) RequestTag { return RequestTag(r.Signature[:]) }
 
-// SignRequest asks for a masked signature share. It names an evaluation and carries nothing about
-// the payment itself: the signer takes all of that from its own replica.
-type SignRequest struct {
-	// Payment is zero in a request that is sent ahead of the payment's log entry, and in its reply.
-	// Tag then identifies the payment among those of that entry.
+// RoundMember is one payment of a round.
+type RoundMember struct {
+	// Payment is zero in a request that is sent ahead of the payment's log entry. Tag then identifies the
+	// payment among those of that entry.
 	Payment logformat.PaymentID
 	Tag     RequestTag
-	// Index is the log index of the evaluation.
+	// KeyBatch is as in logformat.SigningKeys.
+	KeyBatch logformat.KeyBatchID
+}
+
+// SignRequest asks for masked signature shares for payments of one chain that one entry has evaluated. It
+// carries nothing about the payments themselves: the signer takes all of that from its own replica.
+type SignRequest struct {
+	// Index is the log index of the evaluations.
 	Index uint64
 	// Round is chosen by the coordinator and returned in the reply.
 	Round   uint64
 	Signers cluster.OperatorSet
-	// NonceID names the recipient's precomputed nonce.
-	NonceID uint64
-	// Parameters belong to the signature scheme. For FROST they are the three commitments, and for
+	Seeds   logformat.MaskSeeds
+	Members []RoundMember
+	// NonceIDs names the recipient's precomputed nonce for each member. It is empty for ECDSA.
+	NonceIDs []uint64
+	// Parameters belong to the signature scheme. For FROST they are each member's three commitments, and for
 	// ECDSA the numbers of the three nodes.
 	Parameters []byte
-	// Verified is the request whose signature the coordinator has verified, or nil. It is not encoded, so
-	// it reaches only the signer in the coordinator's own process.
-	Verified *logformat.Request
+	// Verified holds, for each member, the request whose signature the coordinator has verified, or nil. It is not
+	// encoded, so it reaches only the signer in the coordinator's own process.
+	Verified []*logformat.Request
+}
+
+// GetScheme returns the scheme that the request has parameters for.
+func (m *SignRequest) GetScheme() scheme.ID {
+	if len(m.NonceIDs) == 0 {
+		return scheme.ECDSA
+	}
+	return scheme.FROST
+}
+
+// GetKeys returns the keys of the member at position.
+func (m *SignRequest) GetKeys(position int) logformat.SigningKeys {
+	return logformat.SigningKeys{Seeds: m.Seeds, KeyBatch: m.Members[position].KeyBatch}
 }
 
 func (*SignRequest) getKind() messageKind { return kindSignRequest }
 
 func (m *SignRequest) appendTo(data []byte) []byte {
-	for _, value := range [...]uint64{uint64(m.Payment), m.Index, m.Round, m.NonceID} {
-		data = binary.AppendUvarint(data, value)
+	data = codec.AppendUvarints(m.Seeds.Append(data), m.Index, m.Round, uint64(len(m.Members)))
+	for i := range m.Members {
+		member := &m.Members[i]
+		if data = codec.AppendUvarints(data, uint64(member.Payment), uint64(member.KeyBatch)); member.Payment == 0 {
+			data = append(data, member.Tag[:]...)
+		}
 	}
-	if m.Payment == 0 {
-		data = append(data, m.Tag[:]...)
+	data = codec.AppendBool(data, len(m.NonceIDs) > 0)
+	var previous uint64
+	for _, id := range m.NonceIDs {
+		data, previous = binary.AppendUvarint(data, id-previous), id
 	}
 	return codec.AppendBytes(append(data, byte(m.Signers)), m.Parameters)
 }
 
 func (m *SignRequest) readFrom(decoder *codec.Decoder) {
-	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
-	m.Index = decoder.ReadUvarint()
-	m.Round = decoder.ReadUvarint()
-	m.NonceID = decoder.ReadUvarint()
-	if m.Payment == 0 {
-		decoder.ReadFixed(m.Tag[:])
+	m.Seeds, m.Index, m.Round = logformat.ReadMaskSeeds(decoder), decoder.ReadUvarint(), decoder.ReadUvarint()
+	m.Members = readBlock[RoundMember](decoder)
+	for i := range m.Members {
+		member := &m.Members[i]
+		member.Payment, member.KeyBatch = logformat.PaymentID(decoder.ReadUvarint()), logformat.KeyBatchID(decoder.ReadUvarint())
+		if member.Payment == 0 {
+			decoder.ReadFixed(member.Tag[:])
+		}
+	}
+	if decoder.ReadBool() {
+		m.NonceIDs = make([]uint64, len(m.Members))
+	}
+	var previous uint64
+	for i := range m.NonceIDs {
+		previous += decoder.ReadUvarint()
+		m.NonceIDs[i] = previous
 	}
 	m.Signers = cluster.OperatorSet(decoder.ReadUint8())
 	m.Parameters = decoder.ReadBytes()
@@ -113,11 +167,11 @@ func (m *SignRequest) readFrom(decoder *codec.Decoder) {
 	}
 }
 
-// Verdict is a signer's answer to a SignRequest.
+// Verdict is a signer's answer for one member of a round.
 type Verdict uint8
 
 const (
-	// VerdictAbstain ends the round, but not the payment.
+	// VerdictAbstain leaves the payment to another round.
 	VerdictAbstain Verdict = iota
 	// VerdictApprove comes with a masked share.
 	VerdictApprove
@@ -125,13 +179,18 @@ const (
 	VerdictObject
 )
 
-// MaxObjectionSize bounds SignReply.Objection.
+// MaxObjectionSize bounds MemberReply.Objection.
 const MaxObjectionSize = 256
 
 // SignReply answers a SignRequest.
 type SignReply struct {
-	Payment logformat.PaymentID
-	Round   uint64
+	Round uint64
+	// Members is parallel to SignRequest.Members.
+	Members []MemberReply
+}
+
+// MemberReply is a signer's answer for one payment. The zero value is an abstention.
+type MemberReply struct {
 	Verdict Verdict
 	// Digest is the approval digest that the signer computed. It is not set for VerdictAbstain.
 	Digest [32]byte
@@ -146,7 +205,14 @@ type SignReply struct {
 func (*SignReply) getKind() messageKind { return kindSignReply }
 
 func (m *SignReply) appendTo(data []byte) []byte {
-	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(m.Payment)), m.Round)
+	data = codec.AppendUvarints(data, m.Round, uint64(len(m.Members)))
+	for i := range m.Members {
+		data = m.Members[i].appendTo(data)
+	}
+	return data
+}
+
+func (m *MemberReply) appendTo(data []byte) []byte {
 	data = append(data, byte(m.Verdict))
 	switch m.Verdict {
 	case VerdictApprove:
@@ -159,14 +225,25 @@ func (m *SignReply) appendTo(data []byte) []byte {
 }
 
 func (m *SignReply) readFrom(decoder *codec.Decoder) {
-	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
-	m.Round = decoder.ReadUvarint()
+	m.Round, m.Members = decoder.ReadUvarint(), readBlock[MemberReply](decoder)
+	nonceData := make([]byte, 0, decoder.Len()/2)
+	for i := range m.Members {
+		member := &m.Members[i]
+		if member.readFrom(decoder); member.R != nil {
+			nonceData = append(nonceData, member.R...)
+			member.R = slices.Clip(nonceData[len(nonceData)-len(member.R):])
+		}
+	}
+}
+
+// readFrom lets R alias the input.
+func (m *MemberReply) readFrom(decoder *codec.Decoder) {
 	m.Verdict = Verdict(decoder.ReadUint8())
 	switch m.Verdict {
 	case VerdictAbstain:
 	case VerdictApprove:
 		decoder.ReadFixed(m.Digest[:])
-		m.R = decoder.ReadBytes()
+		m.R = decoder.ReadAliasedBytes()
 		decoder.ReadFixed(m.Masked[:])
 	case VerdictObject:
 		decoder.ReadFixed(m.Digest[:])
@@ -203,68 +280,83 @@ func (m *Objection) readFrom(decoder *codec.Decoder) {
 
 // CancelRequest withdraws the sender's SignRequest with the same fields. It is sent only for ECDSA, whose
 // signers keep a session for each round.
-type CancelRequest struct {
-	Payment      logformat.PaymentID
-	Index, Round uint64
-}
+type CancelRequest struct{ Index, Round uint64 }
 
 func (*CancelRequest) getKind() messageKind { return kindCancelRequest }
 
 func (m *CancelRequest) appendTo(data []byte) []byte {
-	for _, value := range [...]uint64{uint64(m.Payment), m.Index, m.Round} {
-		data = binary.AppendUvarint(data, value)
-	}
-	return data
+	return codec.AppendUvarints(data, m.Index, m.Round)
 }
 
 func (m *CancelRequest) readFrom(decoder *codec.Decoder) {
-	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
-	m.Index = decoder.ReadUvarint()
-	m.Round = decoder.ReadUvarint()
+	m.Index, m.Round = decoder.ReadUvarint(), decoder.ReadUvarint()
 }
 
-// OpenRequest asks a replica for its plain mask share of a sealed payment.
+// OpenRequest asks a replica for its plain mask shares of sealed payments.
 type OpenRequest struct {
-	Payment logformat.PaymentID
-	// NeedsSignature asks for MaskShare.Signature, which only a logformat.Failure uses.
-	NeedsSignature bool
+	Payments []logformat.PaymentID
+	// NeedsSignatures asks for each MaskShare.Signature, which only a logformat.Failure uses.
+	NeedsSignatures bool
 }
 
 func (*OpenRequest) getKind() messageKind { return kindOpenRequest }
 
 func (m *OpenRequest) appendTo(data []byte) []byte {
-	return codec.AppendBool(binary.AppendUvarint(data, uint64(m.Payment)), m.NeedsSignature)
+	data = binary.AppendUvarint(codec.AppendBool(data, m.NeedsSignatures), uint64(len(m.Payments)))
+	var previous logformat.PaymentID
+	for _, id := range m.Payments {
+		data = logformat.AppendPaymentID(data, &previous, id)
+	}
+	return data
 }
 
 func (m *OpenRequest) readFrom(decoder *codec.Decoder) {
-	m.Payment, m.NeedsSignature = logformat.PaymentID(decoder.ReadUvarint()), decoder.ReadBool()
+	m.NeedsSignatures, m.Payments = decoder.ReadBool(), readBlock[logformat.PaymentID](decoder)
+	var previous logformat.PaymentID
+	for i := range m.Payments {
+		m.Payments[i] = logformat.ReadPaymentID(decoder, &previous)
+	}
 }
 
 // MaskShare is an operator's share of the mask of a payment's seal.
 type MaskShare struct {
 	Payment logformat.PaymentID
 	Share   group.Scalar
-	// IsFast says that Share is bound to the head after the seal's entry, so that it takes four to open the seal.
-	IsFast bool
 	// Signature is the result of logformat.SignMaskShare, or nil.
 	Signature *[64]byte
 }
 
-func (*MaskShare) getKind() messageKind { return kindMaskShare }
+// MaskShares carries the sender's mask shares of a block of seals.
+type MaskShares struct {
+	// IsFast says that each share is bound to the head after its seal's entry, so that it takes four to open the seal.
+	IsFast  bool
+	Members []MaskShare
+}
 
-func (m *MaskShare) appendTo(data []byte) []byte {
-	data = codec.AppendBool(append(binary.AppendUvarint(data, uint64(m.Payment)), m.Share[:]...), m.IsFast)
-	if data = codec.AppendBool(data, m.Signature != nil); m.Signature != nil {
-		data = append(data, m.Signature[:]...)
+func (*MaskShares) getKind() messageKind { return kindMaskShares }
+
+func (m *MaskShares) appendTo(data []byte) []byte {
+	data = binary.AppendUvarint(codec.AppendBool(data, m.IsFast), uint64(len(m.Members)))
+	var previous logformat.PaymentID
+	for i := range m.Members {
+		member := &m.Members[i]
+		data = append(logformat.AppendPaymentID(data, &previous, member.Payment), member.Share[:]...)
+		if data = codec.AppendBool(data, member.Signature != nil); member.Signature != nil {
+			data = append(data, member.Signature[:]...)
+		}
 	}
 	return data
 }
 
-func (m *MaskShare) readFrom(decoder *codec.Decoder) {
-	m.Payment = logformat.PaymentID(decoder.ReadUvarint())
-	decoder.ReadFixed(m.Share[:])
-	if m.IsFast = decoder.ReadBool(); decoder.ReadBool() {
-		m.Signature = new([64]byte)
-		decoder.ReadFixed(m.Signature[:])
+func (m *MaskShares) readFrom(decoder *codec.Decoder) {
+	m.IsFast, m.Members = decoder.ReadBool(), readBlock[MaskShare](decoder)
+	var previous logformat.PaymentID
+	for i := range m.Members {
+		member := &m.Members[i]
+		member.Payment = logformat.ReadPaymentID(decoder, &previous)
+		if decoder.ReadFixed(member.Share[:]); decoder.ReadBool() {
+			member.Signature = new([64]byte)
+			decoder.ReadFixed(member.Signature[:])
+		}
 	}
 }

@@ -1,15 +1,26 @@
 package peerproto
 
-// MeasurePayload returns the length of the byte strings in a message to a shard. The rest of such a
+// memberSize is about the memory of the largest kind of a block's member, without its byte strings.
+const memberSize = 128
+
+// MeasurePayload returns the size of the byte strings and blocks in a message to a shard. The rest of such a
 // message has a small, fixed size.
 func MeasurePayload(message Message) int {
 	switch message := message.(type) {
 	case *ReplicaMessage:
 		return len(message.Data)
 	case *SignRequest:
-		return len(message.Parameters)
+		return len(message.Parameters) + len(message.Members)*memberSize
 	case *SignReply:
-		return len(message.R)
+		size := len(message.Members) * memberSize
+		for i := range message.Members {
+			size += len(message.Members[i].R) + len(message.Members[i].Objection)
+		}
+		return size
+	case *OpenRequest:
+		return len(message.Payments) * memberSize
+	case *MaskShares:
+		return len(message.Members) * memberSize
 	case *ReceiptRequest:
 		return message.measureKeys()
 	case *KeyProposal:

@@ -82,19 +82,12 @@ func (m *member) releaseSealedShares() {
 	//guard:require I8 sim.TestSealAppliedDuringCatchUpYieldsNoShare
 	if m.status.IsTrusted() {
 		m.set.signer.RecordDemand(m.sealed, m.status.Voters[:])
-		head, canReleaseNow := m.ledger.GetHead(), m.releaser.CanReleaseNow()
-		for _, payment := range m.sealed {
-			switch share := m.shardSigner.DeriveFastShare(payment, &head.Hash); {
-			case share == nil:
-			case canReleaseNow:
-				m.sendMaskShare(m.status.Leader, share)
-			default:
-				m.releaseWhenApplied(m.status.Leader.Operator(), func() { m.sendMaskShare(m.status.Leader, share) })
-			}
-			if payment.ID <= m.requestedPayment {
-				m.releasePlainShare(m.status.Leader, payment, false)
+		for payments := range slices.Chunk(m.sealed, peerproto.MaxBlockSize) {
+			if shares := m.shardSigner.PrepareFastShares(m.status.Leader, payments, m.ledger.GetHead().Hash); shares != nil {
+				m.releaseWhenApplied(m.status.Leader.Operator(), shares.Release)
 			}
 		}
+		m.releasePlainShares(m.status.Leader, slices.DeleteFunc(m.sealed, func(p *ledger.Payment) bool { return p.ID > m.requestedPayment }), false)
 	}
 	clear(m.sealed)
 	m.sealed = m.sealed[:0]
@@ -104,34 +97,38 @@ func (m *member) releaseSealedShares() {
 // that has just found a leader or become trusted: a request may have gone to the operator's previous voter, and
 // a request or a share may have been lost with a link or a leader.
 func (m *member) resumeMaskShares() {
-	for _, payment := range m.ledger.ListOpenPayments() {
-		m.requestedPayment = max(m.requestedPayment, payment.ID)
-		m.releasePlainShare(m.status.Leader, payment, false)
+	payments := m.ledger.ListOpenPayments()
+	if len(payments) > 0 {
+		m.requestedPayment = max(m.requestedPayment, payments[len(payments)-1].ID)
 	}
+	m.releasePlainShares(m.status.Leader, payments, false)
 }
 
 func (m *member) handleOpenRequest(from cluster.NodeID, request *peerproto.OpenRequest) {
 	if from == m.status.Leader {
-		m.requestedPayment = max(m.requestedPayment, request.Payment)
+		m.requestedPayment = max(m.requestedPayment, slices.Max(request.Payments))
 	}
-	m.releasePlainShare(from, m.ledger.GetOpenPayment(request.Payment), request.NeedsSignature && from == m.status.Leader)
-}
-
-// releasePlainShare sends this operator's plain mask share, if the replica has applied the payment's seal,
-// once that is cleared. The share depends on no later entry, so a late request needs no further clearing.
-func (m *member) releasePlainShare(to cluster.NodeID, payment *ledger.Payment, needsSignature bool) {
-	if share := m.shardSigner.DeriveMaskShare(payment); share != nil {
-		if needsSignature {
-			share.Signature = new(logformat.SignMaskShare(m.set.config.getKeyFile().Identity, payment.Seal, share.Share))
+	var payments []*ledger.Payment
+	for _, id := range request.Payments {
+		if payment := m.ledger.GetOpenPayment(id); payment != nil {
+			payments = append(payments, payment)
 		}
-		m.releaseWhenCleared(to.Operator(), payment.SealIndex, func() { m.sendMaskShare(to, share) })
 	}
+	m.releasePlainShares(from, payments, request.NeedsSignatures && from == m.status.Leader)
 }
 
-func (m *member) sendMaskShare(to cluster.NodeID, share *peerproto.MaskShare) {
-	if to == m.set.config.Self && m.coordinator != nil {
-		m.coordinator.HandleMaskShare(to.Operator(), share)
-	} else {
-		m.set.network.Send(to, m.shard.id, share)
+// releasePlainShares sends this operator's plain mask share of each of payments whose seal the replica has applied,
+// once that is cleared. A share depends on no later entry, so a late request needs no further clearing.
+func (m *member) releasePlainShares(to cluster.NodeID, payments []*ledger.Payment, needsSignatures bool) {
+	for len(payments) > 0 {
+		index, count := payments[0].SealIndex, 1
+		//guard:require I10 sim.TestPlainShareWaitsForClearingOfExactlyItsSeal only=SealIndex
+		for count < min(len(payments), peerproto.MaxBlockSize) && payments[count].SealIndex == index {
+			count++
+		}
+		if shares := m.shardSigner.PreparePlainShares(to, payments[:count], needsSignatures); shares != nil {
+			m.releaseWhenCleared(to.Operator(), index, shares.Release)
+		}
+		payments = payments[count:]
 	}
 }

@@ -2,26 +2,10 @@ package shard
 
 import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/lib/prefetch"
 )
-
-// prefetchMessages prepares handleMessage for the first ledger.PrefetchWindow of envelopes.
-func (m *member) prefetchMessages(envelopes []envelope) {
-	messages := make([]peerproto.Message, 0, ledger.PrefetchWindow)
-	for _, envelope := range envelopes[:min(len(envelopes), ledger.PrefetchWindow)] {
-		if request, isRequest := envelope.message.(*peerproto.SignRequest); isRequest {
-			prefetch.Value(request)
-		}
-		messages = append(messages, envelope.message)
-	}
-	if m.coordinator != nil {
-		m.coordinator.PrefetchMessages(messages)
-	}
-}
 
 func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	switch message := message.(type) {
@@ -59,8 +43,8 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	switch message := message.(type) {
 	case *peerproto.SignReply:
 		m.coordinator.HandleSignReply(link.Peer, message)
-	case *peerproto.MaskShare:
-		m.coordinator.HandleMaskShare(link.Peer.Operator(), message)
+	case *peerproto.MaskShares:
+		m.coordinator.HandleMaskShares(link.Peer.Operator(), message)
 	case *peerproto.KeyProposal:
 		m.coordinator.HandleKeyProposal(link.Peer.Operator(), message.KeyMessage)
 	}

@@ -119,7 +119,7 @@ func NewSet(config Config) *Set {
 	s.throttle.background, s.forwardedChecks = s.background, keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
-			s.submissions, s.signer.Rounds, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.RetryLookups,
+			s.submissions, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.RetryLookups,
 			s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications,
 		},
 		Background: s.background,

@@ -271,10 +271,7 @@ func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err erro
 	if err := s.advanceLifecycle(now); err != nil {
 		return false, err
 	}
-	for i, envelope := range input.messages {
-		if i%ledger.PrefetchWindow == 0 && s.member != nil {
-			s.member.prefetchMessages(input.messages[i:])
-		}
+	for _, envelope := range input.messages {
 		if !s.handleLifecycleMessage(now, envelope.link, envelope.message) && s.member != nil {
 			s.member.handleMessage(envelope.link, envelope.message)
 		}

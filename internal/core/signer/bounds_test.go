@@ -17,7 +17,7 @@ import (
 type abstentionCounter struct{ count int }
 
 func (c *abstentionCounter) Send(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
-	if reply, isReply := message.(*peerproto.SignReply); isReply && reply.Verdict == peerproto.VerdictAbstain {
+	if reply, isReply := message.(*peerproto.SignReply); isReply && reply.Members[0].Verdict == peerproto.VerdictAbstain {
 		c.count++
 	}
 }
@@ -33,8 +33,8 @@ func newStalledSigner() (*Signer, *abstentionCounter) {
 
 func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
-	for range maxWaitingRounds + 1 {
+	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3)}
+	for range maxWaitingPayments + 1 {
 		shardSigner.HandleSignRequest(0, testLink, request)
 	}
 	if abstentions.count != 1 {
@@ -44,7 +44,7 @@ func TestShardSignerBoundsWaitingRounds(t *testing.T) {
 
 func TestShardSignerAbstainsFromARoundOfOtherSigners(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	signer.NewShardSigner(0, nil).HandleSignRequest(0, testLink, &peerproto.SignRequest{Signers: cluster.NewOperatorSet(2, 3, 4)})
+	signer.NewShardSigner(0, nil).HandleSignRequest(0, testLink, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(2, 3, 4)})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
 	}
@@ -65,7 +65,7 @@ func TestECDSAInboxIsBounded(t *testing.T) {
 
 func TestECDSARoundWithoutThreeNodesIsAnAbstention(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	signer.ecdsa.sign([]*Round{{Request: &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3), Parameters: []byte{1, 1}}}})
+	signer.ecdsa.sign([]*Round{newRound(testLink, 0, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3), Parameters: []byte{1, 1}})})
 	if abstentions.count != 1 {
 		t.Errorf("the signer sent %d abstentions, expected 1", abstentions.count)
 	}
@@ -84,8 +84,8 @@ func TestOneOperatorsNonceRequestsDisplaceNoneOfAnother(t *testing.T) {
 
 func TestOneOperatorsWaitingRoundsDisplaceNoneOfAnother(t *testing.T) {
 	signer, abstentions := newStalledSigner()
-	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Signers: cluster.NewOperatorSet(1, 2, 3)}
-	for range maxWaitingRounds {
+	shardSigner, request := signer.NewShardSigner(0, nil), &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Signers: cluster.NewOperatorSet(1, 2, 3)}
+	for range maxWaitingPayments {
 		shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(2, 1)}, request)
 	}
 	if shardSigner.HandleSignRequest(0, peers.Link{Peer: cluster.NewNodeID(3, 1)}, request); abstentions.count != 0 {

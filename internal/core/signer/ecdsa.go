@@ -14,11 +14,11 @@ import (
 	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/keygen"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/work"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // ecdsaProtocol drives the node's dkls.Engine. The engine starts its precomputation on every bulk connection
@@ -65,7 +65,7 @@ func (p *ecdsaProtocol) runEngine() {
 
 func (p *ecdsaProtocol) createEngine() {
 	config := &p.signer.config
-	engine, err := dkls.NewEngine(config.Self, config.Secrets.Seeds, config.Random, config.MaxStockBytes)
+	engine, err := dkls.NewEngine(config.Self, config.Random, config.MaxStockBytes)
 	if err != nil {
 		panic(err) // Self is valid, and crypto/rand never returns an error.
 	}
@@ -125,7 +125,7 @@ func (s *Signer) HandleBulkDisconnect(link peers.Link) {
 
 // HandleCancelRequest ends the session of a round that from coordinates.
 func (s *Signer) HandleCancelRequest(from cluster.NodeID, shard cluster.Shard, request *peerproto.CancelRequest) {
-	id := deriveSessionID(from, shard, request.Payment, request.Index, request.Round)
+	id := deriveSessionID(from, shard, request.Index, request.Round)
 	s.ecdsa.useEngine(func(engine *dkls.Engine) { engine.Cancel(id) })
 }
 
@@ -139,18 +139,26 @@ func (s *Signer) FindAwaitedSigners(shard cluster.Shard, request *peerproto.Sign
 	if s.ecdsa.engine == nil {
 		return 0
 	}
-	return s.ecdsa.engine.FindAwaitedSigners(deriveSessionID(s.config.Self, shard, request.Payment, request.Index, request.Round))
+	return s.ecdsa.engine.FindAwaitedSigners(deriveSessionID(s.config.Self, shard, request.Index, request.Round))
 }
 
 func (p *ecdsaProtocol) sign(rounds []*Round) {
-	rounds = slices.Clone(rounds)
-	p.useEngine(func(engine *dkls.Engine) {
-		for _, round := range rounds {
-			if !p.startSession(engine, round) {
-				p.signer.abstain(round)
-			}
+	for _, round := range rounds {
+		id := deriveSessionID(round.Link.Peer, round.Shard, round.Request.Index, round.Request.Round)
+		session := p.newSession(id, round)
+		if session == nil {
+			p.signer.sendReply(round)
+			continue
 		}
-	})
+		p.useEngine(func(engine *dkls.Engine) {
+			// The engine forgets a session before its result is taken.
+			if p.rounds[id] != nil || engine.Start(session) != nil {
+				p.signer.sendReply(round)
+			} else {
+				p.rounds[id] = round
+			}
+		})
+	}
 }
 
 func (p *ecdsaProtocol) completeJob(job *dkls.Job) {
@@ -171,34 +179,34 @@ func (p *ecdsaProtocol) queueJob(job *dkls.Job) {
 	}
 }
 
-// startSession takes the hash and the digest from this replica's own evaluation (I1). From the
-// coordinator it takes only the choice of nodes.
-func (p *ecdsaProtocol) startSession(engine *dkls.Engine, round *Round) bool {
-	signers, evaluation := round.Request.Signers, round.Evaluation
+// newSession takes the hashes and the digests from this replica's own evaluations (I1). From the
+// coordinator it takes only the choice of nodes and keys. It returns nil if that is invalid.
+func (p *ecdsaProtocol) newSession(id dkls.SessionID, round *Round) *dkls.Session {
 	//guard:reject I1 TestECDSARoundWithoutThreeNodesIsAnAbstention
 	if len(round.Request.Parameters) != cluster.Threshold {
-		return false
+		return nil
 	}
-	request := dkls.Request{
-		SessionID: deriveSessionID(round.Link.Peer, round.Shard, round.Request.Payment, round.Request.Index, round.Request.Round),
-		PublicKey: [33]byte(round.Keys.PublicKeys[evaluation.Key.Index]), KeyShare: round.getKeyShare(),
-		Hash: [32]byte(evaluation.Payload), Digest: evaluation.Digest,
-	}
+	request, signers := dkls.Request{SessionID: id, Seeds: round.seeds, Members: make([]dkls.Member, len(round.approved))}, round.Request.Signers
+	defer clear(request.Members)
 	for operator := range signers.All() {
 		rank := signers.Rank(operator)
 		request.Signers[rank] = cluster.NewNodeID(operator, round.Request.Parameters[rank])
 	}
-	if p.rounds[request.SessionID] != nil || engine.Start(request) != nil {
-		return false
+	for i := range round.approved {
+		member := &round.approved[i]
+		request.Members[i] = dkls.Member{
+			Position: uint8(member.position), PublicKey: [33]byte(member.keys.PublicKeys[member.keyIndex]), KeyShare: member.getKeyShare(),
+			Hash: [32]byte(member.evaluation.Payload), Digest: round.deriveMaskDigest(member),
+		}
 	}
-	p.rounds[request.SessionID] = round
-	return true
+	session, _ := dkls.NewSession(p.signer.config.Self, &request, p.signer.config.Random)
+	return session
 }
 
 // deriveSessionID includes the coordinator, so that no node can disturb the sessions of another's rounds.
-func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, payment logformat.PaymentID, index, round uint64) dkls.SessionID {
+func deriveSessionID(coordinator cluster.NodeID, shard cluster.Shard, index, round uint64) dkls.SessionID {
 	input := []byte("cuvane-ecdsa-session-v1\n")
-	for _, value := range [...]uint64{uint64(coordinator), uint64(shard), uint64(payment), index, round} {
+	for _, value := range [...]uint64{uint64(coordinator), uint64(shard), index, round} {
 		input = binary.BigEndian.AppendUint64(input, value)
 	}
 	return sha256.Sum256(input)
@@ -227,13 +235,15 @@ func (p *ecdsaProtocol) handleOutput() {
 	for _, result := range output.Results {
 		round := p.rounds[result.SessionID]
 		delete(p.rounds, result.SessionID)
-		reply := &peerproto.SignReply{Verdict: peerproto.VerdictApprove, Digest: round.Evaluation.Digest}
-		switch share := result.Share; {
-		case result.Err == nil:
-			reply.R, reply.Masked = append(share.R[:], share.U[:]...), share.MaskedW
-		case !errors.Is(result.Err, dkls.ErrRequestMismatch): // else the digest alone shows who disagrees
-			reply = &peerproto.SignReply{Verdict: peerproto.VerdictAbstain}
+		for i := range result.Members {
+			switch member, outcome := &round.approved[i], &result.Members[i]; {
+			case outcome.Err == nil:
+				var nonceData [len(dkls.Share{}.R) + len(dkls.Share{}.U)]byte
+				round.setShare(member, append(append(nonceData[:0], outcome.Share.R[:]...), outcome.Share.U[:]...), outcome.Share.MaskedW)
+			case errors.Is(outcome.Err, dkls.ErrRequestMismatch): // The digest alone shows who disagrees.
+				round.setShare(member, nil, group.Scalar{})
+			}
 		}
-		p.signer.reply(round, reply)
+		p.signer.sendReply(round)
 	}
 }

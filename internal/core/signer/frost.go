@@ -3,9 +3,9 @@ package signer
 import (
 	"sync"
 
-	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
-	"github.com/cuvane/cuvane/internal/lib/prefetch"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // frostProtocol signs in one step, with a nonce whose commitment the coordinator already has.
@@ -17,29 +17,42 @@ var taskBuffers = sync.Pool{New: func() any { return new([]frost.Task) }}
 func (p frostProtocol) sign(rounds []*Round) {
 	buffer := taskBuffers.Get().(*[]frost.Task)
 	defer taskBuffers.Put(buffer)
-	*buffer = curve.Resize(*buffer, len(rounds))
-	tasks := *buffer
-	for i, round := range rounds {
-		task := &tasks[i]
-		task.Signer, task.Signers = p.signer.config.Self.Operator(), round.Request.Signers
-		task.KeyShare, task.Message = round.getKeyShare(), round.Evaluation.Payload
-		task.PublicKey = round.Evaluation.Address.Bytes
+	tasks := (*buffer)[:0]
+	for _, round := range rounds {
+		tasks = p.appendTasks(tasks, round)
+	}
+	frost.Sign(tasks)
+	*buffer = tasks
+	for _, round := range rounds {
+		for i := range round.approved {
+			if task := &tasks[i]; task.Err == nil {
+				member := &round.approved[i]
+				masked := round.seeds.Apply(group.Ed25519, round.deriveMaskDigest(member), task.R[:], task.Signers, task.Share)
+				round.setShare(member, task.R[:], masked)
+			}
+		}
+		tasks = tasks[len(round.approved):]
+		p.signer.sendReply(round)
+	}
+	clear(*buffer)
+}
+
+// appendTasks appends one task for each approved member of round.
+func (p frostProtocol) appendTasks(tasks []frost.Task, round *Round) []frost.Task {
+	const parametersSize = cluster.Threshold * len(frost.Commitment{})
+	request := round.Request
+	for i := range round.approved {
+		member := &round.approved[i]
+		tasks = append(tasks, frost.Task{})
+		task := &tasks[len(tasks)-1]
+		task.Signer, task.Signers = p.signer.config.Self.Operator(), request.Signers
+		task.KeyShare, task.Message, task.PublicKey = member.getKeyShare(), member.evaluation.Payload, member.evaluation.Address.Bytes
 		// Short parameters leave commitments zero, and a missing nonce is nil: Sign rejects both.
-		parameters := round.Request.Parameters
+		parameters := request.Parameters[min(member.position*parametersSize, len(request.Parameters)):]
 		for j := range task.Commitments {
 			parameters = parameters[copy(task.Commitments[j][:], parameters):]
 		}
-		task.Nonce = p.signer.nonces.take(round.Link, round.Request.NonceID)
-		prefetch.Value(task.Nonce)
+		task.Nonce = p.signer.nonces.take(round.Link, request.NonceIDs[member.position])
 	}
-	frost.Sign(tasks)
-	for i, round := range rounds {
-		if task := &tasks[i]; task.Err != nil {
-			p.signer.abstain(round)
-		} else {
-			r := task.R
-			p.signer.sendShare(round, r[:], task.Share)
-		}
-	}
-	clear(tasks)
+	return tasks
 }

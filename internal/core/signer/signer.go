@@ -25,7 +25,8 @@ import (
 
 // These bounds apply to each operator.
 const (
-	maxQueuedRounds        = 1 << 16
+	// maxQueuedPayments bounds the members of the queued rounds, and the queued mask shares.
+	maxQueuedPayments      = 1 << 16
 	maxQueuedNonceRequests = 1 << 12
 )
 
@@ -59,26 +60,6 @@ type Config struct {
 	Notify func()
 }
 
-// Round is a signing round that this operator has approved.
-type Round struct {
-	// Link is the connection to the round's coordinator.
-	Link       peers.Link
-	Shard      cluster.Shard
-	Request    *peerproto.SignRequest
-	Evaluation *ledger.Evaluation
-	// Keys holds its dealings only if shares is nil.
-	Keys *ledger.KeyBatch
-
-	// payment is Request.Payment, or the payment that Request.Tag has been found in.
-	payment logformat.PaymentID
-	// isVerified says that this node's coordinator has verified the agent's signature.
-	isVerified bool
-	// shares are this operator's shares of the keys in Keys.
-	shares []group.Scalar
-}
-
-func (r *Round) getKeyShare() group.Scalar { return r.shares[r.Evaluation.Key.Index] }
-
 // protocol is the signer's side of a threshold signature scheme.
 type protocol interface {
 	// sign ends each round with a reply, at once or later.
@@ -90,13 +71,15 @@ type Signer struct {
 	// Rounds holds approved rounds, and NonceRequests the nonces to generate.
 	Rounds        *work.FairQueue[*Round]
 	NonceRequests *work.FairQueue[nonceRequest]
+	// MaskShares holds the blocks of mask shares that have been released and not derived yet.
+	MaskShares *work.FairQueue[*MaskShareBlock]
 	// ECDSASteps holds the steps of ECDSA sessions, and ECDSASupply the jobs that make their correlations.
 	ECDSASteps, ECDSASupply work.Runner
 	// Keyring holds this operator's key shares.
 	Keyring *keygen.Keyring
 	// ObjectionCounts holds, at index i-1, the aborts of operator i that the node's caught-up replicas have applied.
 	ObjectionCounts [cluster.OperatorCount]atomic.Uint64
-	// ShareCount counts the replies with a share.
+	// ShareCount counts the signature shares sent.
 	ShareCount atomic.Uint64
 
 	config    Config
@@ -112,7 +95,8 @@ func New(config Config) *Signer {
 	signer.ecdsa = newECDSAProtocol(signer)
 	signer.ECDSASteps, signer.ECDSASupply = ecdsaSteps{signer.ecdsa}, signer.ecdsa.jobs
 	signer.protocols = [...]protocol{scheme.FROST: frostProtocol{signer}, scheme.ECDSA: signer.ecdsa}
-	signer.Rounds = work.NewFairQueue(maxQueuedRounds, config.Notify, signer.signRounds)
+	signer.Rounds = work.NewBlockQueue(maxQueuedPayments, config.Notify, func(r *Round) int { return len(r.approved) }, signer.signRounds)
+	signer.MaskShares = work.NewBlockQueue(maxQueuedPayments, config.Notify, func(b *MaskShareBlock) int { return len(b.seals) }, signer.sendMaskShares)
 	signer.NonceRequests = work.NewFairQueue(maxQueuedNonceRequests, config.Notify, signer.nonces.generate)
 	return signer
 }
@@ -140,38 +124,34 @@ func (s *Signer) HandleNonceRequest(link peers.Link, request *peerproto.NonceReq
 
 // signRounds verifies the agents' signatures (I1) and hands the rounds to their protocols.
 func (s *Signer) signRounds(rounds []*Round) {
-	var unverified []*logformat.Request
+	unverified := make([]*logformat.Request, 0, peerproto.MaxBlockSize)
 	for _, round := range rounds {
-		if round.isVerified = round.Evaluation.Request.IsSamePayment(round.Request.Verified); !round.isVerified {
-			unverified = append(unverified, round.Evaluation.Request)
+		for i := range round.approved {
+			member, verified := &round.approved[i], round.Request.Verified
+			if member.isVerified = verified != nil && member.evaluation.Request.IsSamePayment(verified[member.position]); !member.isVerified {
+				unverified = append(unverified, member.evaluation.Request)
+			}
 		}
 	}
 	isValid := logformat.VerifyRequests(s.config.ClusterID, unverified)
 
 	var byScheme [scheme.Count][]*Round
 	for _, round := range rounds {
-		isAuthentic := round.isVerified
-		if !isAuthentic {
-			isAuthentic, isValid = isValid[0], isValid[1:]
-		}
-		//guard:reject I1 sim.TestLeaderCannotChangePayee
-		if !isAuthentic {
-			s.config.Alarms.Raise(alarm.ForgedRequest, round.Shard,
-				fmt.Sprintf("the payment evaluated at log index %d has an invalid agent signature", round.Evaluation.Index))
-			s.object(round, "the agent's signature is invalid")
-			continue
-		}
-		if round.shares == nil {
-			var err error
-			if round.shares, err = s.Keyring.LoadShares(round.Keys); err != nil {
-				s.config.Alarms.Raise(alarm.BadKeyShare, round.Shard,
-					fmt.Sprintf("this operator abstains, because its shares of key batch %d do not load: %v", round.Keys.ID, err))
-				s.abstain(round)
-				continue
+		kept := round.approved[:0]
+		for _, member := range round.approved {
+			if !member.isVerified {
+				member.isVerified, isValid = isValid[0], isValid[1:]
+			}
+			if s.prepareMember(round, &member) {
+				kept = append(kept, member)
 			}
 		}
-		id := scheme.GetByChain(round.Evaluation.Chain)
-		byScheme[id] = append(byScheme[id], round)
+		if round.approved = kept; len(kept) == 0 {
+			s.sendReply(round)
+		} else {
+			id := round.Request.GetScheme()
+			byScheme[id] = append(byScheme[id], round)
+		}
 	}
 	for id, approved := range byScheme {
 		if len(approved) > 0 {
@@ -180,16 +160,23 @@ func (s *Signer) signRounds(rounds []*Round) {
 	}
 }
 
-// sendShare masks share and sends it with the digest that this replica computed. r is the public
-// nonce data, which starts with the nonce point.
-func (s *Signer) sendShare(round *Round, r []byte, share group.Scalar) {
-	id, digest := scheme.GetByChain(round.Evaluation.Chain), round.Evaluation.Digest
-	masked := s.config.Secrets.Seeds.Apply(id.GetGroup(), digest, id.GetNoncePoint(r), round.Request.Signers, share)
-	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictApprove, Digest: digest, R: r, Masked: masked})
-}
-
-func (s *Signer) abstain(round *Round) {
-	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictAbstain})
+// prepareMember loads the key share of an authentic member, and reports whether it can be signed.
+func (s *Signer) prepareMember(round *Round, member *approvedMember) bool {
+	//guard:reject I1 sim.TestLeaderCannotChangePayee
+	if !member.isVerified {
+		s.config.Alarms.Raise(alarm.ForgedRequest, round.Shard,
+			fmt.Sprintf("a payment evaluated at log index %d has an invalid agent signature", member.evaluation.Index))
+		round.replies[member.position] = s.makeObjectingReply(member.evaluation, "the agent's signature is invalid")
+		return false
+	}
+	var err error
+	if member.shares == nil {
+		if member.shares, err = s.Keyring.LoadShares(member.keys); err != nil {
+			s.config.Alarms.Raise(alarm.BadKeyShare, round.Shard,
+				fmt.Sprintf("this operator abstains, because its shares of key batch %d do not load: %v", member.keys.ID, err))
+		}
+	}
+	return err == nil
 }
 
 // signObjection returns this operator's objection. Replicas apply an abort only with its objector's signature.
@@ -201,15 +188,19 @@ func (s *Signer) signObjection(id logformat.PaymentID, digest [32]byte, message 
 	}
 }
 
-func (s *Signer) object(round *Round, message string) {
-	objection := s.signObjection(round.payment, round.Evaluation.Digest, message)
-	s.reply(round, &peerproto.SignReply{Verdict: peerproto.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature})
+func (s *Signer) makeObjectingReply(evaluation *ledger.Evaluation, message string) peerproto.MemberReply {
+	objection := s.signObjection(0, evaluation.Digest, message)
+	return peerproto.MemberReply{Verdict: peerproto.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature}
 }
 
-func (s *Signer) reply(round *Round, reply *peerproto.SignReply) {
-	reply.Payment, reply.Round = round.Request.Payment, round.Request.Round
-	if len(reply.R) > 0 {
-		s.ShareCount.Add(1)
+// sendReply ends round. It abstains for each member that has no reply.
+func (s *Signer) sendReply(round *Round) {
+	var shareCount uint64
+	for i := range round.replies {
+		if len(round.replies[i].R) > 0 {
+			shareCount++
+		}
 	}
-	s.config.Network.Send(round.Link.Peer, round.Shard, reply)
+	s.ShareCount.Add(shareCount)
+	s.config.Network.Send(round.Link.Peer, round.Shard, &peerproto.SignReply{Round: round.Request.Round, Members: round.replies})
 }

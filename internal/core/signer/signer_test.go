@@ -14,9 +14,9 @@ func TestSharesThatDoNotLoadRaiseAnAlarm(t *testing.T) {
 	signer, abstentions := newStalledSigner()
 	signer.config.Alarms = alarm.NewList(slog.New(slog.DiscardHandler))
 	request := &logformat.Request{Kind: logformat.PutPayment}
-	signer.signRounds([]*Round{{
-		Link: testLink, Request: &peerproto.SignRequest{Verified: request}, Evaluation: &ledger.Evaluation{Request: request}, Keys: new(ledger.KeyBatch),
-	}})
+	round := newRound(testLink, 0, &peerproto.SignRequest{Members: make([]peerproto.RoundMember, 1), Verified: []*logformat.Request{request}})
+	round.approved = []approvedMember{{evaluation: &ledger.Evaluation{Request: request}, keys: new(ledger.KeyBatch)}}
+	signer.signRounds([]*Round{round})
 	if raised := signer.config.Alarms.GetAll(); abstentions.count != 1 || len(raised) != 1 || raised[0].Kind != alarm.BadKeyShare {
 		t.Errorf("%d abstentions and alarms %v, expected one abstention and %s", abstentions.count, raised, alarm.BadKeyShare)
 	}

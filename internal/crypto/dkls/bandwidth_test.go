@@ -129,9 +129,9 @@ func TestOverloadedOTStillFinishesSessions(t *testing.T) {
 		n.advanceTick()
 		open = slices.DeleteFunc(open, func(r *round) bool {
 			results := slices.Concat(r.results[:]...)
-			if slices.ContainsFunc(results, func(result Result) bool { return result.Err != nil }) {
+			if slices.ContainsFunc(results, func(result MemberResult) bool { return result.Err != nil }) {
 				for signer := range firstThree.All() {
-					n.engines[signer].Cancel(results[0].SessionID)
+					n.engines[signer].Cancel(r.requests[signer].SessionID)
 				}
 				return true
 			}

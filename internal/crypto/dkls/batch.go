@@ -2,18 +2,19 @@ package dkls
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
 	curves "github.com/cuvane/cuvane/internal/crypto/curve"
 	"github.com/cuvane/cuvane/internal/crypto/group"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/crypto/secp"
 )
 
-// stepBatch gathers the curve arithmetic of several sessions into single calls of package secp. Every
-// session's checks stay exact and separate.
+// stepBatch gathers the curve arithmetic of several signings into single calls of package secp. Every
+// signing's checks stay exact and separate.
 type stepBatch struct {
+	random        generator
 	scalars       []group.FieldElement
 	equations     []secp.Equation
 	isValid       []bool
@@ -22,53 +23,85 @@ type stepBatch struct {
 
 var stepBatches = sync.Pool{New: func() any { return new(stepBatch) }}
 
-// buildReveals is step 7. Each session requires the commitments of both counterparties.
-func (b *stepBatch) buildReveals(steps []step) {
-	b.scalars = b.scalars[:0]
-	for i := range steps {
-		steps[i].signing.addZeroShare()
-		b.scalars = steps[i].signing.appendRevealScalars(append(b.scalars, steps[i].nextNonce.scalar))
-	}
-	b.points = curves.Resize(b.points, len(b.scalars))
-	secp.MultiplyBase(b.points, b.scalars)
-	clear(b.scalars)
-	for i := range steps {
-		points := b.points[i*len(b.points)/len(steps):]
-		steps[i].nextNonce.point, steps[i].reveals = points[0], steps[i].signing.buildReveals(points[1:])
+// listLiveMembers returns the members of steps that have not failed.
+func listLiveMembers(steps []step) iter.Seq2[*step, *signing] {
+	return func(yield func(*step, *signing) bool) {
+		for i := range steps {
+			for k := range steps[i].session.members {
+				if s := &steps[i].session.members[k]; s.result.Err == nil && !yield(&steps[i], s) {
+					return
+				}
+			}
+		}
 	}
 }
 
-// computeShares is step 8. A step's error is a *Fault if a counterparty fails a check.
-func (b *stepBatch) computeShares(steps []step, seeds *mask.Seeds) {
-	const equationCount = counterpartyCount * inputCount // of one session
-	b.equations, b.terms = b.equations[:0], b.terms[:0]
-	opened := make([]*step, 0, len(steps))
+// multiplyScalars returns the multiples of G by b.scalars, which it erases.
+func (b *stepBatch) multiplyScalars() []secp.Point {
+	b.points = curves.Resize(b.points, len(b.scalars))
+	secp.MultiplyBase(b.points, b.scalars)
+	clear(b.scalars)
+	b.scalars = b.scalars[:0]
+	return b.points
+}
+
+// commitToNonces ends step 5, and prepares step 6.
+func (b *stepBatch) commitToNonces(members []signing) {
+	for i := range members {
+		b.scalars = append(b.scalars, members[i].inputs[nonceInput])
+	}
+	for i, point := range b.multiplyScalars() {
+		members[i].setNoncePoint(point)
+	}
+}
+
+// buildReveals is step 7. Each session requires the commitments of both counterparties.
+func (b *stepBatch) buildReveals(steps []step) {
+	for _, s := range listLiveMembers(steps) {
+		s.addZeroShare()
+		b.scalars = s.appendRevealScalars(b.scalars)
+	}
+	points := b.multiplyScalars()
 	for i := range steps {
+		for j := range steps[i].reveals {
+			steps[i].reveals[j] = newSessionPacket(kindReveal, steps[i].session)
+		}
+	}
+	for step, s := range listLiveMembers(steps) {
+		points = s.appendReveals(&step.reveals, points)
+	}
+}
+
+// computeShares is step 8. A member's error is a *Fault if a counterparty fails a check.
+func (b *stepBatch) computeShares(steps []step) {
+	const equationCount = counterpartyCount * inputCount // of one signing
+	b.equations, b.terms = b.equations[:0], b.terms[:0]
+	for step, s := range listLiveMembers(steps) {
 		var equations [counterpartyCount][inputCount]secp.Equation
-		if steps[i].err = steps[i].signing.openReveals(&equations); steps[i].err != nil {
+		if s.result.Err = s.openReveals(&step.received, &equations); s.result.Err != nil {
 			continue
 		}
-		opened = append(opened, &steps[i])
 		b.equations = append(append(b.equations, equations[0][:]...), equations[1][:]...)
-		for input, own := range steps[i].signing.points {
+		for input, own := range s.points {
 			b.terms = append(b.terms, own, equations[0][input].Point, equations[1][input].Point)
 		}
 	}
-	b.isValid, b.points = curves.Resize(b.isValid, len(b.equations)), curves.Resize(b.points, len(opened)*inputCount)
+	b.isValid, b.points = curves.Resize(b.isValid, len(b.equations)), curves.Resize(b.points, len(b.equations)/counterpartyCount)
 	secp.VerifyEquations(b.isValid, b.equations)
 	clear(b.equations)
 	secp.Sum(b.points, b.terms)
 
 	checkErrors := [inputCount]error{nonceInput: ErrNonceCheck, keyInput: ErrKeyShareCheck}
-	for i, step := range opened {
-		s, sums := step.signing, b.points[i*inputCount:]
-		switch failed := slices.Index(b.isValid[i*equationCount:][:equationCount], false); {
+	isValid, sums := b.isValid, b.points
+	for step, s := range listLiveMembers(steps) {
+		switch failed := slices.Index(isValid[:equationCount], false); {
 		case failed >= 0:
-			step.err = &Fault{Peer: s.counterparties[failed/inputCount].node, Err: checkErrors[failed%inputCount]}
-		case sums[keyInput].IsIdentity() || sums[keyInput].Compress() != s.request.PublicKey: // Σ pk_k = pk
-			step.err = fmt.Errorf("dkls: %w", ErrPublicKeyCheck)
+			s.result.Err = &Fault{Peer: s.counterparties[failed/inputCount].node, Err: checkErrors[failed%inputCount]}
+		case sums[keyInput].IsIdentity() || sums[keyInput].Compress() != s.publicKey: // Σ pk_k = pk
+			s.result.Err = fmt.Errorf("dkls: %w", ErrPublicKeyCheck)
 		default:
-			step.share = s.computeShare(sums[nonceInput], seeds)
+			s.result.Share = s.computeShare(sums[nonceInput], step.session.seeds)
 		}
+		isValid, sums = isValid[equationCount:], sums[inputCount:]
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 func TestBodiesAreEncodedFieldByField(t *testing.T) {
@@ -89,101 +89,119 @@ func TestFaultWithholdsEveryShareOfItsJob(t *testing.T) {
 	}
 }
 
-// BenchmarkBatchedSignature measures all arithmetic of one signature in batches of the given size: three
-// signers without their engines, five mask shares, the opening and the final verification.
-func BenchmarkBatchedSignature(b *testing.B) {
-	n := newNetwork(b, firstThree).skipBaseOTs()
-	r := n.newRound(firstThree)
-	// Every iteration uses the correlations of one session, which only a benchmark may do.
-	n.intercept = func(_, _ cluster.Operator, p packet) bool { return p.getKind() != kindReveal }
-	n.startSigners(r, firstThree)
-	n.runUntilIdle()
-	for _, size := range []int{1, 2, 4, 8, 16, 64} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			b.ReportAllocs()
-			var batch stepBatch
-			for range (b.N + size - 1) / size {
-				n.signInBatch(&batch, r, size)
+// newBlock returns the members of one session.
+func (n *network) newBlock(size int) (members []*round) {
+	for position := range size {
+		members = append(members, n.newRound(firstThree))
+		for signer := range firstThree.All() {
+			request := &members[position].requests[signer]
+			request.SessionID, request.Position = members[0].requests[signer].SessionID, uint8(position)
+		}
+	}
+	return members
+}
+
+// signBlock runs a session in which each signer lists the members whose round.signers contains it.
+func (n *network) signBlock(members []*round) {
+	var listed [cluster.OperatorCount + 1][]*round
+	for signer := range firstThree.All() {
+		var requests []singleRequest
+		for _, r := range members {
+			if r.signers.Contains(signer) {
+				requests, listed[signer] = append(requests, r.requests[signer]), append(listed[signer], r)
 			}
+		}
+		if err := n.engines[signer].startSession(requests...); err != nil {
+			n.Fatal(err)
+		}
+	}
+	n.runUntilIdle()
+	for signer, results := range members[0].results {
+		for i, r := range listed[signer] {
+			r.results[signer] = results[i : i+1]
+		}
+	}
+}
+
+func TestMembersOfASessionFailIndependently(t *testing.T) {
+	n := newConnectedNetwork(t)
+	for _, size := range []int{2, 7, 20, MaxMembers} {
+		members, expected := n.newBlock(size), make([]error, size)
+		for i := range members {
+			switch other := cluster.Operator(2 + n.scheduler.IntN(2)); n.scheduler.IntN(6) * min(1, i^1) { // Member 1 always signs.
+			case 1:
+				members[i].signers, expected[i] = firstThree.Without(other), ErrMemberOmitted
+			case 2:
+				members[i].requests[other].Digest[0]++
+				expected[i] = ErrRequestMismatch
+			case 3:
+				members[i].requests[other].KeyShare[31] ^= 1
+				expected[i] = ErrPublicKeyCheck
+			}
+		}
+		n.signBlock(members)
+		for i, r := range members {
+			if expected[i] == nil {
+				n.assertSigned(r)
+			} else {
+				n.assertFailed(r, 1, expected[i])
+			}
+		}
+	}
+	if n.assertNoFaults(); n.engines[1].memberCount != 0 {
+		t.Errorf("%d members still count as open", n.engines[1].memberCount)
+	}
+}
+
+func TestFaultInOneMemberWithholdsEveryShareOfItsSession(t *testing.T) {
+	n := newConnectedNetwork(t)
+	members := n.newBlock(3)
+	n.editMessages(kindReveal, func(p packet) { decodeBodies[revealBody](p)[1].InputOffsets[keyInput][31] ^= 1 })
+	n.signBlock(members)
+	n.assertBanned(ErrKeyShareCheck)
+	for _, r := range members {
+		n.assertFailed(r, 1, ErrKeyShareCheck)
+	}
+}
+
+// BenchmarkSession measures the three signers of one signature, and its stock, in sessions of the given size.
+func BenchmarkSession(b *testing.B) {
+	for _, size := range []int{1, 4, 16, MaxMembers} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			n := newNetworkWithStock(b, cluster.AllOperators, 16*supply.BatchBytes).skipBaseOTs()
+			n.runUntilIdle()
+			n.runTicks(2)
+			members := n.newBlock(size)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for range (b.N + size - 1) / size {
+				clear(members[0].results[:])
+				n.signBlock(members)
+			}
+			n.assertSigned(members[size-1])
 		})
 	}
 }
 
-func (n *network) signInBatch(batch *stepBatch, r *round, size int) {
-	request, engines := r.requests[1], n.engines[1:][:cluster.Threshold]
-	var steps [cluster.Threshold][]step
-	// findSender returns the state that the counterparty j of the signer with the given rank holds for that signer.
-	findSender := func(rank, j, i int) *counterparty {
-		if j < rank {
-			return &steps[j][i].signing.counterparties[rank-1]
-		}
-		return &steps[j+1][i].signing.counterparties[rank]
-	}
-	for rank, e := range engines {
-		steps[rank] = make([]step, size)
-		for i := range size {
-			steps[rank][i].signing = newSigning(e.random, e.self, request, curve.MapToScalar(r.requests[rank+1].KeyShare), e.nonces.takeNonce(e.random))
-			steps[rank][i].nextNonce.scalar = e.random.generateScalar()
-		}
-	}
-	for rank, e := range engines {
-		for j, original := range &e.sessions[request.SessionID].signing.counterparties {
-			for i := range size {
-				s := steps[rank][i].signing
-				s.counterparties[j].alice = original.alice
-				findSender(rank, j, i).receivedCommit = decodeBody[commitBody](s.buildCommit(&s.counterparties[j], original.bob))
-			}
-		}
-	}
-	for rank, e := range engines {
-		batch.buildReveals(steps[rank])
-		for i := range size {
-			e.nonces = append(e.nonces, steps[rank][i].nextNonce)
-			for j, reveal := range steps[rank][i].reveals {
-				findSender(rank, j, i).receivedReveal = decodeBody[revealBody](reveal)
-			}
-		}
-	}
-	for rank, e := range engines {
-		batch.computeShares(steps[rank], e.seeds)
-	}
-	assemblies := make([]Assembly, size)
-	for i := range assemblies {
-		sealed := requireValue(CombineShares([...]Share{steps[0][i].share, steps[1][i].share, steps[2][i].share}))
-		var shares [cluster.OperatorCount]group.Scalar
-		for index, e := range n.engines[1:] {
-			shares[index] = e.seeds.DeriveFastShare(curve, request.Digest, sealed.R[:], &request.Hash)
-		}
-		w := requireValue(mask.OpenFast(curve, sealed.MaskedW, 0b01111, &shares))
-		assemblies[i] = Assembly{PublicKey: request.PublicKey, Hash: request.Hash, R: sealed.R, U: sealed.U, W: w}
-	}
-	if AssembleSignatures(assemblies); assemblies[size-1].Err != nil {
-		n.Fatal(assemblies[size-1].Err)
-	}
-}
-
-func TestNoNonceServesTwoSessions(t *testing.T) {
+func TestNoNonceOrCorrelationServesTwoMembers(t *testing.T) {
 	n := newConnectedNetwork(t)
-	noncePoints, sessionCount := map[group.Commitment]bool{}, 0
+	noncePoints, fingerprints, memberCount := map[group.Commitment]bool{}, map[string]bool{}, 0
 	n.intercept = func(from, _ cluster.Operator, p packet) bool {
+		for _, fingerprint := range IdentifyCorrelations(p) {
+			fingerprints[fingerprint] = true
+		}
 		if from == 1 && p.getKind() == kindReveal {
-			noncePoints[decodeBody[revealBody](p).Points[nonceInput]] = true
+			for _, reveal := range decodeBodies[revealBody](p) {
+				noncePoints[reveal.Points[nonceInput]] = true
+			}
 		}
 		return true
 	}
-	// The bursts take nonces both from refills and from earlier sessions' jobs.
-	for _, burstSize := range []int{1, nonceRefillSize + 1, 2*nonceRefillSize + 1} {
-		for range burstSize {
-			n.startRound(firstThree)
-		}
-		n.runUntilIdle()
-		sessionCount += burstSize
+	for _, size := range []int{1, 9, 17} {
+		n.signBlock(n.newBlock(size))
+		memberCount += size
 	}
-	if len(noncePoints) != sessionCount {
-		t.Errorf("%d sessions revealed %d different nonce points", sessionCount, len(noncePoints))
-	}
-	stock := n.engines[1].nonces
-	if n.startRound(firstThree); stock[len(stock)-1].scalar.Encode() != (group.Scalar{}) {
-		t.Error("a nonce that was taken remains in the memory of the stock")
+	if len(noncePoints) != memberCount || len(fingerprints) != 12*memberCount {
+		t.Errorf("%d members used %d different nonce points and %d halves of correlations", memberCount, len(noncePoints), len(fingerprints))
 	}
 }

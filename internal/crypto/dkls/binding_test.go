@@ -1,7 +1,6 @@
 package dkls
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -124,16 +123,16 @@ func TestSecondCommitIsIgnored(t *testing.T) {
 	r := n.startSigners(n.newRound(firstThree), 0b00011)
 	n.runUntilIdle()
 	id, connection := r.requests[1].SessionID, n.engines[1].peers[getNode(2)]
-	party := n.engines[1].sessions[id].findCounterparty(connection)
-	original := encodeBody(party.receivedCommit)
+	party := &n.engines[1].sessions[id].members[0].counterparties[0]
+	original := party.receivedCommit
 
-	second := *party.receivedCommit
+	second := original
 	second.NonceCommitment[0] ^= 1
 	second.CorrelationID = connection.aliceOrder[len(connection.aliceOrder)-1]
 	if err := n.engines[1].HandleMessage(getNode(2), newPacket(kindCommit, digest(id), encodeBody(&second))); err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(encodeBody(party.receivedCommit), original) {
+	if party.receivedCommit != original {
 		t.Fatal("the second commit replaced the first")
 	}
 	n.startSigners(r, 0b00100)

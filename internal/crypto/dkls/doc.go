@@ -13,7 +13,7 @@
 //	engine.Connect(peer)              // a connection opened; precomputation starts
 //	engine.Disconnect(peer)           // it closed; its OT pools are discarded
 //	engine.HandleMessage(peer, data)  // a Message arrived
-//	engine.Start(request)             // this node has approved a payment
+//	engine.Start(session)             // from NewSession, for the payments that this node has approved
 //	engine.Cancel(sessionID)          // the coordinator ended the round
 //	engine.TakeSessionJob(limit)      // a core is free, and CountReadySessions is not 0
 //	engine.CompleteJob(job)           // job.Run has returned
@@ -26,7 +26,7 @@
 //   - Messages: send them in order, over a link that is authenticated and private to the two nodes.
 //     Then pass each to [ReleaseMessage].
 //   - Jobs: call [Job.Run] on any goroutine, in any order, and then [Engine.CompleteJob].
-//   - Results: send the [Share] or the error to the coordinator.
+//   - Results: send each member's [Share] or error to the coordinator.
 //
 // The coordinator needs no Engine. It sends one session ID and three node IDs to the signers, and
 // then turns their shares into a signature:
@@ -50,7 +50,7 @@
 //	vole.go       random VOLE (Protocol 5.2); each instance yields one correlation
 //	channel.go    the order of the messages of the four layers above
 //	signing.go    Protocol 3.6, steps 5 to 8; consumes one correlation of each of six channels
-//	batch.go      the curve arithmetic of steps 7 and 8, for several sessions at once
+//	batch.go      the curve arithmetic of steps 5 to 8, for several signatures at once
 //	signature.go  Protocol 3.6, step 10
 //
 // vector.go defines the bit operations that the VOLE repeats for each OT, which portable.go implements in

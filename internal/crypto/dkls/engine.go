@@ -11,7 +11,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
@@ -20,8 +19,11 @@ const (
 	TickInterval = supply.TickInterval
 	// Timeout ends an unfinished session, and restarts a channel that makes no progress.
 	Timeout = 5 * time.Second
-	// MaxSessions bounds the open sessions of an Engine.
-	MaxSessions = 4096
+
+	// MaxOpenMembers bounds the members of all sessions of an Engine.
+	MaxOpenMembers = 4096
+	// maxEarlySessions bounds the sessions that have not started, and for which one store holds input.
+	maxEarlySessions = 4096
 
 	timeoutTicks = uint64(Timeout / TickInterval)
 	// Each restart without progress doubles a channel's timeout, up to maxTimeoutDoublings times.
@@ -41,11 +43,17 @@ func (m Message) IsPrecomputation() bool {
 	return supply.IsMessage(m.Data) || packet(m.Data).getKind() < kindCommit
 }
 
-// Result ends a session. Err is nil, a *Fault, or wraps an error that bans nobody.
+// Result ends a session.
 type Result struct {
 	SessionID SessionID
-	Share     Share
-	Err       error
+	// Members is parallel to Request.Members.
+	Members []MemberResult
+}
+
+// MemberResult is the outcome of one member. Err is nil, a *Fault, or wraps an error that bans nobody.
+type MemberResult struct {
+	Share Share
+	Err   error
 }
 
 // Output is the work that an Engine hands to its caller.
@@ -76,31 +84,31 @@ func (j *Job) Run() { j.run() }
 // Engine is one node's signer for all wallets. It is not safe for concurrent use.
 type Engine struct {
 	self     cluster.NodeID
-	seeds    *mask.Seeds
 	random   *generator
 	supplier *supply.Supplier
 
 	tickCount uint64
 	banned    cluster.OperatorSet
 	peers     map[cluster.NodeID]*peer
-	sessions  map[SessionID]*session
+	sessions  map[SessionID]*Session
 	// readySessions holds the sessions whose next step has all its inputs, oldest first.
-	readySessions []*session
-	nonces        nonceStock
+	readySessions []*Session
+	// memberCount counts the members of the sessions that are open or busy.
+	memberCount int
 	// earlyCancellations holds the IDs that were canceled while they had no session.
 	earlyCancellations *simplelru.LRU[SessionID, struct{}]
 	output             Output
 }
 
-// NewEngine returns the Engine of node self, whose operator holds seeds. It derives all its secrets
+// NewEngine returns the Engine of node self. It derives all its secrets
 // from 32 bytes of random, which must never repeat. Its stock of correlations takes at most maxStockBytes.
-func NewEngine(self cluster.NodeID, seeds *mask.Seeds, random io.Reader, maxStockBytes int) (*Engine, error) {
+func NewEngine(self cluster.NodeID, random io.Reader, maxStockBytes int) (*Engine, error) {
 	if !self.IsValid() {
 		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
 	}
 	e := &Engine{
-		self: self, seeds: seeds, random: new(generator),
-		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*session{}, earlyCancellations: newEarlyStore[struct{}](),
+		self: self, random: new(generator),
+		peers: map[cluster.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
 		return nil, fmt.Errorf("dkls: read randomness: %w", err)
@@ -158,10 +166,10 @@ func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
 	}
 	switch p.getKind() {
 	case kindCommit:
-		e.handleCommit(from, SessionID(p.getID()), decodeBody[commitBody](p))
+		e.handleCommits(from, SessionID(p.getID()), decodeBodies[commitBody](p))
 		return nil
 	case kindReveal:
-		e.handleReveal(from, SessionID(p.getID()), decodeBody[revealBody](p))
+		e.handleReveals(from, SessionID(p.getID()), decodeBodies[revealBody](p))
 		return nil
 	default:
 		return e.handleChannelPacket(from, append(allocateMessage(len(p))[:0], p...))
@@ -172,7 +180,7 @@ func (e *Engine) HandleMessage(node cluster.NodeID, data []byte) error {
 func (e *Engine) Tick() {
 	e.tickCount++
 	e.supplier.Tick()
-	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *session) bool { return e.tickCount-s.startTick > timeoutTicks })
+	e.failSessions(fmt.Errorf("dkls: %w", ErrTimeout), func(s *Session) bool { return e.tickCount-s.startTick > timeoutTicks })
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
 		// While steps are queued, the delay is local and a restart would only add work.
@@ -198,7 +206,7 @@ func (e *Engine) removePeer(node cluster.NodeID, cause error) {
 		delete(e.peers, node)
 		e.supplier.Disconnect(node)
 		p.waiting = nil
-		e.failSessions(cause, func(s *session) bool { return slices.Contains(s.peers[:], p) })
+		e.failSessions(cause, func(s *Session) bool { return s.findExchange(p) >= 0 })
 	}
 }
 

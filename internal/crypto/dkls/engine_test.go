@@ -134,20 +134,20 @@ func TestCancelBeforeStartOpensNoSession(t *testing.T) {
 	n := newConnectedNetwork(t)
 	engine, request := n.engines[1], n.newRound(firstThree).requests[1]
 	engine.Cancel(request.SessionID)
-	if err := engine.Start(request); !errors.Is(err, ErrCanceled) || len(engine.sessions) != 0 {
+	if err := engine.startSession(request); !errors.Is(err, ErrCanceled) || len(engine.sessions) != 0 {
 		t.Errorf("got error %v and %d sessions, expected ErrCanceled and none", err, len(engine.sessions))
 	}
 }
 
 func TestCommitsOfSessionsThatNeverStartBlockNoLaterOne(t *testing.T) {
 	n := newConnectedNetwork(t)
-	for range MaxSessions + 1 {
+	for range maxEarlySessions + 1 {
 		if err := n.engines[3].HandleMessage(getNode(1), newPacket(kindCommit, n.random.generateBytes(), nil)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != MaxSessions {
-		t.Errorf("%d commits are stored, expected %d", count, MaxSessions)
+	if count := n.engines[3].peers[getNode(1)].earlyCommits.Len(); count != maxEarlySessions {
+		t.Errorf("%d commits are stored, expected %d", count, maxEarlySessions)
 	}
 	r := n.startSigners(n.newRound(firstThree), 0b00011)
 	n.runUntilIdle()
@@ -178,14 +178,14 @@ func TestNonceIsRevealedOnlyAfterAllSignersCommit(t *testing.T) {
 	n.advancePastTimeout()
 	n.assertFailed(r, 1, ErrTimeout)
 	n.assertFailed(r, 2, ErrTimeout)
-	if s.signing.inputs[nonceInput].Encode() != (group.Scalar{}) {
+	if s.members[0].inputs[nonceInput].Encode() != (group.Scalar{}) {
 		t.Error("the timeout left a nonce")
 	}
 
-	for name, edit := range map[string]func(*Request){
-		"hash":       func(r *Request) { r.Hash[0] ^= 1 },
-		"digest":     func(r *Request) { r.Digest[0] ^= 1 },
-		"public key": func(r *Request) { r.PublicKey[0] ^= 1 },
+	for name, edit := range map[string]func(*singleRequest){
+		"hash":       func(r *singleRequest) { r.Hash[0] ^= 1 },
+		"digest":     func(r *singleRequest) { r.Digest[0] ^= 1 },
+		"public key": func(r *singleRequest) { r.PublicKey[0] ^= 1 },
 	} {
 		t.Log("signer 3 has another", name)
 		r := n.newRound(firstThree)
@@ -274,25 +274,25 @@ func TestChannelRecoversFromLostMessage(t *testing.T) {
 func TestStartRejectsInvalidRequests(t *testing.T) {
 	n := newNetwork(t, firstThree)
 	open := n.startRound(firstThree).requests[1]
-	for expected, edit := range map[string]func(*Request){
-		"[1.1 3.1 2.1]":              func(r *Request) { r.Signers[1], r.Signers[2] = r.Signers[2], r.Signers[1] },
-		"[1.1 2.1 2.2]":              func(r *Request) { r.Signers[2] = cluster.NewNodeID(2, 2) },
-		"[1.2 2.1 3.1]":              func(r *Request) { r.Signers[0] = cluster.NewNodeID(1, 2) },
-		"[1.1 2.1 9.1]":              func(r *Request) { r.Signers[2] = getNode(9) },
-		"4.1: signer is not connect": func(r *Request) { r.Signers[2] = getNode(4) },
-		"key share":                  func(r *Request) { r.KeyShare = group.Scalar(groupOrder.Bytes()) },
-		"already open":               func(r *Request) { r.SessionID = open.SessionID },
+	for expected, edit := range map[string]func(*singleRequest){
+		"[1.1 3.1 2.1]":              func(r *singleRequest) { r.Signers[1], r.Signers[2] = r.Signers[2], r.Signers[1] },
+		"[1.1 2.1 2.2]":              func(r *singleRequest) { r.Signers[2] = cluster.NewNodeID(2, 2) },
+		"[1.2 2.1 3.1]":              func(r *singleRequest) { r.Signers[0] = cluster.NewNodeID(1, 2) },
+		"[1.1 2.1 9.1]":              func(r *singleRequest) { r.Signers[2] = getNode(9) },
+		"4.1: signer is not connect": func(r *singleRequest) { r.Signers[2] = getNode(4) },
+		"key share":                  func(r *singleRequest) { r.KeyShare = group.Scalar(groupOrder.Bytes()) },
+		"already open":               func(r *singleRequest) { r.SessionID = open.SessionID },
 	} {
 		request := n.newRound(firstThree).requests[1]
 		edit(&request)
-		if err := n.engines[1].Start(request); !strings.Contains(fmt.Sprint(err), expected) || len(n.engines[1].sessions) != 1 {
+		if err := n.engines[1].startSession(request); !strings.Contains(fmt.Sprint(err), expected) || len(n.engines[1].sessions) != 1 {
 			t.Errorf("got %v, expected an error with %q and no new session", err, expected)
 		}
 	}
-	if _, err := NewEngine(0, nil, bytes.NewReader(make([]byte, 32)), 0); err == nil {
+	if _, err := NewEngine(0, bytes.NewReader(make([]byte, 32)), 0); err == nil {
 		t.Error("node ID 0 was accepted")
 	}
-	if _, err := NewEngine(getNode(1), nil, bytes.NewReader(make([]byte, 31)), 0); err == nil {
+	if _, err := NewEngine(getNode(1), bytes.NewReader(make([]byte, 31)), 0); err == nil {
 		t.Error("31 bytes of randomness were accepted")
 	}
 }
@@ -304,8 +304,10 @@ func TestHandleMessageRejectsMalformedMessages(t *testing.T) {
 		"length is 0":       nil,
 		"version is 1":      slices.Concat([]byte{1}, valid[1:]),
 		"kind 0 is unknown": slices.Concat([]byte{formatVersion, 0}, valid[2:]),
-		"has 127 bytes":     valid[:len(valid)-1],
-		"has 129 bytes":     slices.Concat(valid, []byte{0}),
+		"has 128 bytes":     valid[:len(valid)-1],
+		"has 130 bytes":     slices.Concat(valid, []byte{0}),
+		"has 0 bytes":       valid[:headerSize],
+		"has 8385 bytes":    slices.Concat(valid, bytes.Repeat(valid.getBody(), MaxMembers)),
 	} {
 		if err := engine.HandleMessage(getNode(2), data); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("got %v, expected an error with %q", err, expected)
@@ -328,9 +330,9 @@ func TestQueuesAreBounded(t *testing.T) {
 		}
 	}
 	assertBound(maxQueuedSteps, func() error { return engine.HandleMessage(getNode(2), newPacket(kindTrees, digest{}, nil)) })
-	assertBound(MaxSessions, func() error {
+	assertBound(MaxOpenMembers, func() error {
 		request.SessionID = n.random.generateBytes()
-		return engine.Start(request)
+		return engine.startSession(request)
 	})
 	p := engine.peers[getNode(2)]
 	for range aliceWindowSize + 1 {
@@ -354,7 +356,7 @@ func FuzzHandleMessage(f *testing.F) {
 		n := newNetwork(t, firstThree)
 		engine, request := n.engines[1], n.newRound(firstThree).requests[1]
 		request.SessionID = SessionID{}
-		if err := engine.Start(request); err != nil {
+		if err := engine.startSession(request); err != nil {
 			t.Fatal(err)
 		}
 		initialJobs := engine.TakeOutput().Jobs

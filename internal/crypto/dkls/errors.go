@@ -31,11 +31,13 @@ var (
 	ErrKeyShareCheck   = errors.New("VOLE input does not match the public key share")
 )
 
-// Errors that end one session and ban nobody. None depends on a secret.
+// Errors that end one member or one session, and ban nobody. None depends on a secret.
 var (
 	// ErrRequestMismatch means that another signer started the session with a different signer list,
 	// public key, hash or approval digest.
 	ErrRequestMismatch = errors.New("signers disagree on the request")
+	// ErrMemberOmitted means that another signer has not approved the member, or has seen it fail.
+	ErrMemberOmitted = errors.New("signer has omitted the member")
 	// ErrPublicKeyCheck means that one of the three signers used a wrong key share.
 	ErrPublicKeyCheck = errors.New("public key shares do not sum to the public key")
 	// ErrStaleMessage means that a message refers to state that this node no longer has.

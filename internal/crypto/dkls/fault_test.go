@@ -37,7 +37,7 @@ func (n *network) assertBanned(cause error) {
 		n.engines[1].Connect(node)
 		request := n.newRound(firstThree).requests[1]
 		request.Signers[1] = node
-		if err := n.engines[1].Start(request); !errors.Is(err, ErrBanned) {
+		if err := n.engines[1].startSession(request); !errors.Is(err, ErrBanned) {
 			n.Errorf("session with node %v: got %v, expected ErrBanned", node, err)
 		}
 	}
@@ -140,7 +140,7 @@ func TestFaultFailsConcurrentSessionWhoseJobHasRun(t *testing.T) {
 		return true
 	}
 	n.runUntilIdle()
-	reveals[0].getBody()[digestSize] ^= 1 // The salt.
+	decodeBodies[revealBody](reveals[0])[0].Salt[0] ^= 1
 	for _, p := range reveals[:2] {
 		if err := n.engines[1].HandleMessage(getNode(2), p); err != nil {
 			t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	decred "github.com/decred/dcrd/dcrec/secp256k1/v4"
@@ -45,11 +46,42 @@ func newTestSeeds(operator cluster.Operator) *mask.Seeds {
 	return requireValue(mask.NewSeeds(operator, seeds))
 }
 
-// round is the coordinator's view of one session, for a new wallet and message.
+// singleRequest is a Request with one member.
+type singleRequest struct {
+	SessionID SessionID
+	Signers   [cluster.Threshold]cluster.NodeID
+	Member
+}
+
+// startSession starts one session for requests, which must have equal SessionID and Signers.
+func (e *Engine) startSession(requests ...singleRequest) error {
+	request := Request{SessionID: requests[0].SessionID, Signers: requests[0].Signers, Seeds: testSeeds()[e.self.Operator()]}
+	for _, single := range requests {
+		request.Members = append(request.Members, single.Member)
+	}
+	seed := e.random.generateBytes()
+	session, err := NewSession(e.self, &request, bytes.NewReader(seed[:]))
+	if err != nil {
+		return err
+	}
+	return e.Start(session)
+}
+
+var testSeeds = sync.OnceValue(func() (seeds [cluster.OperatorCount + 1]*mask.Seeds) {
+	for operator := range cluster.AllOperators.All() {
+		seeds[operator] = newTestSeeds(operator)
+	}
+	return seeds
+})
+
+// decodeBody returns a copy of the first body of p.
+func decodeBody[Body memberBody](p packet) *Body { return new(decodeBodies[Body](p)[0]) }
+
+// round is the coordinator's view of one member, for a new wallet and message.
 type round struct {
 	signers  cluster.OperatorSet
-	requests [cluster.OperatorCount + 1]Request
-	results  [cluster.OperatorCount + 1][]Result
+	requests [cluster.OperatorCount + 1]singleRequest
+	results  [cluster.OperatorCount + 1][]MemberResult
 }
 
 // network connects engines by ordered in-memory links. It runs jobs and delivers messages in a
@@ -103,17 +135,16 @@ func (n *network) skipBaseOTs() *network {
 
 func (n *network) replaceEngine(operator cluster.Operator) {
 	seed := n.random.generateBytes()
-	n.engines[operator] = requireValue(NewEngine(getNode(operator), newTestSeeds(operator), bytes.NewReader(seed[:]), n.maxStockBytes))
+	n.engines[operator] = requireValue(NewEngine(getNode(operator), bytes.NewReader(seed[:]), n.maxStockBytes))
 	n.jobs[operator] = nil
 }
 
 func (n *network) newRound(signers cluster.OperatorSet) *round {
 	r := &round{signers: signers}
 	secret, linear, quadratic := n.random.generateScalar(), n.random.generateScalar(), n.random.generateScalar()
-	request := Request{
-		SessionID: n.random.generateBytes(), PublicKey: [33]byte(secret.MultiplyGenerator().Encode()),
-		Hash: n.random.generateBytes(), Digest: n.random.generateBytes(),
-	}
+	request := singleRequest{SessionID: n.random.generateBytes(), Member: Member{
+		PublicKey: [33]byte(secret.MultiplyGenerator().Encode()), Hash: n.random.generateBytes(), Digest: n.random.generateBytes(),
+	}}
 	for signer := range signers.All() {
 		request.Signers[signers.Rank(signer)] = getNode(signer)
 	}
@@ -129,7 +160,7 @@ func (n *network) newRound(signers cluster.OperatorSet) *round {
 func (n *network) startSigners(r *round, signers cluster.OperatorSet) *round {
 	n.Helper()
 	for signer := range signers.All() {
-		if err := n.engines[signer].Start(r.requests[signer]); err != nil {
+		if err := n.engines[signer].startSession(r.requests[signer]); err != nil {
 			n.Fatal(err)
 		}
 	}
@@ -145,14 +176,14 @@ func (n *network) collectOutput() {
 		output := n.engines[from].TakeOutput()
 		n.jobs[from] = append(n.jobs[from], output.Jobs...)
 		for n.engines[from].CountReadySessions() > 0 {
-			job, _ := n.engines[from].TakeSessionJob(MaxSessions)
+			job, _ := n.engines[from].TakeSessionJob(MaxOpenMembers)
 			n.jobs[from] = append(n.jobs[from], job)
 		}
 		n.faults[from] = append(n.faults[from], output.Faults...)
 		n.failedCheckCount += len(output.FailedChecks)
 		for _, result := range output.Results {
 			r := n.rounds[result.SessionID]
-			r.results[from] = append(r.results[from], result)
+			r.results[from] = append(r.results[from], result.Members...)
 		}
 		for _, message := range output.Messages {
 			intercept := n.intercept
@@ -205,7 +236,7 @@ func (n *network) advancePastTimeout() {
 	n.runUntilIdle()
 }
 
-func (n *network) getResult(r *round, signer cluster.Operator) Result {
+func (n *network) getResult(r *round, signer cluster.Operator) MemberResult {
 	n.Helper()
 	if len(r.results[signer]) != 1 {
 		n.Fatalf("signer %d has %d results, expected 1", signer, len(r.results[signer]))
@@ -214,7 +245,7 @@ func (n *network) getResult(r *round, signer cluster.Operator) Result {
 }
 
 // sealRound returns one signer's request and the sum of the shares.
-func (n *network) sealRound(r *round) (request Request, sealed Share) {
+func (n *network) sealRound(r *round) (request singleRequest, sealed Share) {
 	n.Helper()
 	var shares [cluster.Threshold]Share
 	for signer := range r.signers.All() {
@@ -227,7 +258,7 @@ func (n *network) sealRound(r *round) (request Request, sealed Share) {
 	return request, requireValue(CombineShares(shares))
 }
 
-func openSeal(request Request, sealed Share, openers cluster.OperatorSet) ([65]byte, error) {
+func openSeal(request singleRequest, sealed Share, openers cluster.OperatorSet) ([65]byte, error) {
 	var shares [cluster.OperatorCount]group.Scalar
 	for opener := range openers.All() {
 		shares[opener-1] = newTestSeeds(opener).DeriveShare(curve, request.Digest, sealed.R[:])

@@ -9,9 +9,9 @@ import (
 )
 
 // A message is a version byte, a kind byte, a 32-byte channel or session ID, and a body whose length
-// the kind determines.
+// the kind determines. A message of a session has one body for each member, in ascending order of position.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	headerSize    = 2 + digestSize
 	// batchIndexSize is the length of the counter that starts the body of a batch message.
 	batchIndexSize   = 8
@@ -42,6 +42,7 @@ var bodySizes = map[messageKind]int{
 
 // commitBody is the message of round 1 (step 6), from signer i to signer j.
 type commitBody struct {
+	Position    uint8
 	RequestHash digest
 	// NonceCommitment commits to R_i.
 	NonceCommitment digest
@@ -53,6 +54,7 @@ type commitBody struct {
 
 // revealBody is the message of round 2 (step 7), from signer i to signer j.
 type revealBody struct {
+	Position uint8
 	// CommitsHash identifies the two messages of round 1 that this message follows.
 	CommitsHash digest
 	Salt        [32]byte
@@ -64,6 +66,9 @@ type revealBody struct {
 	InputOffsets [inputCount]group.Scalar
 	Psi          group.Scalar
 }
+
+// memberBody is one member's part of a session's message. Its first byte is the member's position.
+type memberBody interface{ commitBody | revealBody }
 
 // packet is an encoded message with a valid header and length.
 type packet []byte
@@ -77,6 +82,12 @@ func newPacket(kind messageKind, id digest, prefix []byte) packet {
 	return p
 }
 
+// newSessionPacket returns a header with room for one body for each member of s.
+func newSessionPacket(kind messageKind, s *Session) packet {
+	p := make(packet, 0, headerSize+len(s.members)*bodySizes[kind])
+	return append(append(p, formatVersion, byte(kind)), s.id[:]...)
+}
+
 func parsePacket(data []byte) (packet, error) {
 	if len(data) < headerSize {
 		return nil, fmt.Errorf("message length is %d bytes, expected at least %d", len(data), headerSize)
@@ -88,6 +99,9 @@ func parsePacket(data []byte) (packet, error) {
 	bodySize, isKnown := bodySizes[p.getKind()]
 	if !isKnown {
 		return nil, fmt.Errorf("message kind %d is unknown", p.getKind())
+	}
+	if p.getKind() >= kindCommit {
+		bodySize *= min(max(1, len(p.getBody())/bodySize), MaxMembers)
 	}
 	if len(p.getBody()) != bodySize {
 		return nil, fmt.Errorf("body of message kind %d has %d bytes, expected %d", p.getKind(), len(p.getBody()), bodySize)
@@ -108,13 +122,26 @@ func (p packet) splitBatch() (uint64, []byte) {
 
 // encodeBody returns the memory of body. Its fields are byte arrays, so that memory is their
 // concatenation, which TestBodiesAreEncodedFieldByField checks.
-func encodeBody[Body commitBody | revealBody](body *Body) []byte {
+func encodeBody[Body memberBody](body *Body) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(body)), unsafe.Sizeof(*body))
 }
 
-// decodeBody returns a copy of the body of p, whose length parsePacket has checked.
-func decodeBody[Body commitBody | revealBody](p packet) *Body {
-	body := new(Body)
-	copy(encodeBody(body), p.getBody())
-	return body
+// decodeBodies returns the bodies of p, whose length parsePacket has checked. They alias p.
+func decodeBodies[Body memberBody](p packet) []Body {
+	data := p.getBody()
+	first := (*Body)(unsafe.Pointer(&data[0]))
+	return unsafe.Slice(first, len(data)/int(unsafe.Sizeof(*first)))
+}
+
+// takeBody removes the bodies up to position from the start of *bodies, and returns the one at position, or nil.
+func takeBody[Body memberBody](bodies *[]Body, position uint8) (found *Body) {
+	for len(*bodies) > 0 && found == nil {
+		if next := encodeBody(&(*bodies)[0])[0]; next > position {
+			break
+		} else if next == position {
+			found = &(*bodies)[0]
+		}
+		*bodies = (*bodies)[1:]
+	}
+	return found
 }

@@ -40,15 +40,15 @@ type peer struct {
 	aliceCorrelations map[digest]aliceCorrelation
 	aliceOrder        []digest
 
-	// This node as Bob. waiting holds the sessions that found no correlation.
+	// This node as Bob. waiting holds the sessions that lack a correlation.
 	pool     *pool
 	bobSteps stepQueue
-	waiting  []*session
+	waiting  []*Session
 	// restartCount counts the timeouts since the pool last received a batch.
 	restartCount int
 
 	// earlyCommits holds the messages for sessions that have not started here yet.
-	earlyCommits *simplelru.LRU[SessionID, *commitBody]
+	earlyCommits *simplelru.LRU[SessionID, []commitBody]
 }
 
 // pool holds Bob's correlations from OT. Bob chooses the correlation for a session because he finishes the
@@ -86,7 +86,7 @@ func (e *Engine) newPeer(node cluster.NodeID) *peer {
 		supplier:          e.supplier,
 		aliceChannel:      &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
 		aliceCorrelations: map[digest]aliceCorrelation{},
-		earlyCommits:      newEarlyStore[*commitBody](),
+		earlyCommits:      newEarlyStore[[]commitBody](),
 	}
 }
 
@@ -99,13 +99,13 @@ func (e *Engine) restartPool(p *peer) {
 
 func (e *Engine) refillPool(p *peer) {
 	pool := p.pool
-	targetSize := min(batchSize+pool.useCount/usesPerGrowth, maxPoolSize)
+	targetSize := min(batchSize+pool.useCount/usesPerGrowth, maxPoolSize) + p.countWaitingMembers()
 	requestLimit := maxOutstandingBatches
 	if e.supplier.HasContributors(p.node) { // The window can be too small to fill the link, so OT alone ignores it.
 		requestLimit = pool.windowSize
 	}
 	for len(pool.requests) < requestLimit &&
-		len(pool.correlations)+len(pool.requests)*batchSize < targetSize+len(p.waiting) {
+		len(pool.correlations)+len(pool.requests)*batchSize < targetSize {
 		if len(pool.requests) == 0 {
 			pool.progressTick = e.tickCount
 		}

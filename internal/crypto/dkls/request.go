@@ -6,17 +6,30 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
+
+// MaxMembers bounds the signatures of one session.
+const MaxMembers = 64
 
 // SessionID names one signing round. The coordinator picks a new one for each round, including
 // retries. A repeated ID can fail the round, but never reuses a nonce or a correlation.
 type SessionID [32]byte
 
-// Request starts a session at one signer. All fields but KeyShare must be equal at the three signers.
+// Request describes a session at one signer.
 type Request struct {
 	SessionID SessionID
 	// Signers holds nodes of three different operators in ascending order, this node among them.
 	Signers [cluster.Threshold]cluster.NodeID
+	Seeds   *mask.Seeds
+	// Members is in ascending order of Position. A member fails unless all three signers list it.
+	Members []Member
+}
+
+// Member is one signature of a session. It shares only messages with the other members, and no secret.
+// All fields but KeyShare must be equal at the three signers.
+type Member struct {
+	Position uint8
 	// PublicKey is the wallet's key in compressed SEC 1 form.
 	PublicKey [33]byte
 	// KeyShare is this operator's Shamir share of the wallet's key.
@@ -24,7 +37,7 @@ type Request struct {
 	// Hash is the value to sign. The signer must compute it from the transaction that it approved:
 	// ECDSA is forgeable if another party may choose a raw hash.
 	Hash [32]byte
-	// Digest is the approval digest, which selects the mask.
+	// Digest covers the approval digest, and selects the mask.
 	Digest [32]byte
 }
 
@@ -35,16 +48,19 @@ func (r *Request) getOperators() (operators cluster.OperatorSet) {
 	return operators
 }
 
-func (r *Request) validateSigners(self cluster.NodeID) error {
+func (r *Request) validate(self cluster.NodeID) error {
 	if !r.getOperators().IsQuorum() || !slices.IsSorted(r.Signers[:]) || !slices.Contains(r.Signers[:], self) {
 		return fmt.Errorf("dkls: signers %v are not ascending nodes of three operators that include %v", r.Signers, self)
+	}
+	if len(r.Members) == 0 || len(r.Members) > MaxMembers {
+		return fmt.Errorf("dkls: request has %d members, expected 1 to %d", len(r.Members), MaxMembers)
 	}
 	return nil
 }
 
 // computeHash returns the paper's sid ‖ sigid, extended by everything that the signers must agree on.
-func (r *Request) computeHash() digest {
+func (r *Request) computeHash(member *Member) digest {
 	return hashValues("request", r.SessionID[:],
 		encodeIndex(r.Signers[0]), encodeIndex(r.Signers[1]), encodeIndex(r.Signers[2]),
-		r.PublicKey[:], r.Hash[:], r.Digest[:])
+		[]byte{member.Position}, member.PublicKey[:], member.Hash[:], member.Digest[:])
 }

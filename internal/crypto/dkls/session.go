@@ -3,42 +3,81 @@ package dkls
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
-// session schedules the rounds of one signing.
-type session struct {
+// Session schedules the rounds of up to MaxMembers independent signings, which share their messages.
+type Session struct {
 	id        SessionID
+	seeds     *mask.Seeds
 	startTick uint64
-	signing   *signing
-	// peers is parallel to signing.counterparties.
-	peers [counterpartyCount]*peer
+	// While isBusy, a queued or running step owns the elements of members.
+	members []signing
+	// exchanges is parallel to signing.counterparties.
+	exchanges [counterpartyCount]exchange
 
-	// While isBusy, a queued or running step owns signing. The Engine may then only read the message
-	// pointers and set a receivedReveal that is still nil, which no running job reads.
 	isBusy, hasRevealed, isClosed bool
 }
 
-// Start begins a session. Unless it returns an error, exactly one Result follows. An empty pool
+// exchange is the state of a session's messages to and from one other signer.
+type exchange struct {
+	peer *peer
+	// servedCount is the number of members that have a correlation in which this node is Bob. The commit is
+	// sent once all have.
+	servedCount       int
+	hasReceivedCommit bool
+	// reveals is nil until the signer's message of round 2 arrives.
+	reveals []revealBody
+}
+
+// NewSession draws the nonces of node self for request from 32 bytes of random, which must never repeat. It
+// needs no Engine, so it may run on any goroutine.
+func NewSession(self cluster.NodeID, request *Request, random io.Reader) (*Session, error) {
+	if err := request.validate(self); err != nil {
+		return nil, err
+	}
+	batch := stepBatches.Get().(*stepBatch)
+	defer stepBatches.Put(batch)
+	defer func() { batch.random = generator{} }()
+	if _, err := io.ReadFull(random, batch.random.key[:]); err != nil {
+		return nil, fmt.Errorf("dkls: read randomness: %w", err)
+	}
+	s := &Session{id: request.SessionID, seeds: request.Seeds, members: make([]signing, len(request.Members))}
+	for i := range s.members {
+		if err := s.members[i].initialize(&batch.random, self, request, &request.Members[i]); err != nil {
+			clear(s.members)
+			return nil, err
+		}
+	}
+	batch.commitToNonces(s.members)
+	return s, nil
+}
+
+// Start begins a session, at most once. Unless it returns an error, exactly one Result follows. An empty pool
 // delays the session and does not fail it.
-func (e *Engine) Start(request Request) error {
-	s, err := e.newSession(request)
-	if err != nil {
+func (e *Engine) Start(s *Session) error {
+	if err := e.admitSession(s); err != nil {
+		clear(s.members)
 		return err
 	}
-	e.sessions[s.id] = s
-	for _, p := range s.peers {
+	e.sessions[s.id], s.startTick = s, e.tickCount
+	e.memberCount += len(s.members)
+	for j := range s.exchanges {
+		p := s.exchanges[j].peer
 		p.waiting = append(p.waiting, s)
 		e.serveWaitingSessions(p)
 	}
-	for _, p := range s.peers {
-		if commit, isPresent := p.earlyCommits.Peek(s.id); isPresent {
+	for j := range s.exchanges {
+		p := s.exchanges[j].peer
+		if commits, isPresent := p.earlyCommits.Peek(s.id); isPresent {
 			p.earlyCommits.Remove(s.id)
-			e.acceptCommit(s, p, commit)
+			e.acceptCommits(s, p, commits)
 		}
 	}
 	return nil
@@ -47,144 +86,178 @@ func (e *Engine) Start(request Request) error {
 // Cancel fails a session with ErrCanceled. If the session is not open yet, Start will return that error.
 func (e *Engine) Cancel(id SessionID) {
 	if s := e.sessions[id]; s != nil {
-		e.finishSession(s, Share{}, ErrCanceled)
+		e.failSession(s, ErrCanceled)
 	} else {
 		e.earlyCancellations.Add(id, struct{}{})
 	}
 }
 
 // FindAwaitedSigners returns the operators whose message the next step of a session lacks, or none if it is not open.
-func (e *Engine) FindAwaitedSigners(id SessionID) (awaited cluster.OperatorSet) {
-	s := e.sessions[id]
-	if s == nil || s.isBusy {
-		return 0
+func (e *Engine) FindAwaitedSigners(id SessionID) cluster.OperatorSet {
+	if s := e.sessions[id]; s != nil && !s.isBusy {
+		return s.findAwaitedSigners()
 	}
-	for j, p := range s.peers {
-		if party := &s.signing.counterparties[j]; !party.hasCommits() || s.hasRevealed && party.receivedReveal == nil {
-			awaited = awaited.With(p.node.Operator())
+	return 0
+}
+
+func (s *Session) findAwaitedSigners() (awaited cluster.OperatorSet) {
+	for j := range s.exchanges {
+		if x := &s.exchanges[j]; !s.hasCommits(x) || s.hasRevealed && x.reveals == nil {
+			awaited = awaited.With(x.peer.node.Operator())
 		}
 	}
 	return awaited
 }
 
+func (s *Session) hasCommits(x *exchange) bool {
+	return x.servedCount == len(s.members) && x.hasReceivedCommit
+}
+
 // newEarlyStore returns a store of input for sessions that have not started. Some never will, so a full
 // store drops its oldest entry: refusing the newest would let those block every later session.
 func newEarlyStore[Input any]() *simplelru.LRU[SessionID, Input] {
-	store, err := simplelru.NewLRU[SessionID, Input](MaxSessions, nil)
+	store, err := simplelru.NewLRU[SessionID, Input](maxEarlySessions, nil)
 	if err != nil {
-		panic(err) // MaxSessions is positive.
+		panic(err) // maxEarlySessions is positive.
 	}
 	return store
 }
 
-func (e *Engine) newSession(request Request) (*session, error) {
-	if err := request.validateSigners(e.self); err != nil {
-		return nil, err
+func (e *Engine) admitSession(s *Session) (err error) {
+	if e.sessions[s.id] != nil {
+		return fmt.Errorf("dkls: session %x is already open", s.id)
 	}
-	keyShare, err := curve.DecodeScalar(request.KeyShare)
-	if err != nil {
-		return nil, fmt.Errorf("dkls: key share: %w", err)
+	if e.earlyCancellations.Remove(s.id) {
+		return ErrCanceled
 	}
-	if e.sessions[request.SessionID] != nil {
-		return nil, fmt.Errorf("dkls: session %x is already open", request.SessionID)
+	if e.memberCount+len(s.members) > MaxOpenMembers {
+		return fmt.Errorf("dkls: %d signatures are in progress: %w", e.memberCount, ErrOverloaded)
 	}
-	if e.earlyCancellations.Remove(request.SessionID) {
-		return nil, ErrCanceled
-	}
-	// A session that closes while it is ready stays in readySessions until a job takes it.
-	if count := max(len(e.sessions), len(e.readySessions)); count >= MaxSessions {
-		return nil, fmt.Errorf("dkls: %d sessions are open: %w", count, ErrOverloaded)
-	}
-	s := &session{id: request.SessionID, startTick: e.tickCount}
-	s.signing = newSigning(e.random, e.self, request, keyShare, e.nonces.takeNonce(e.random))
-	for j := range s.peers {
-		if s.peers[j], err = e.findPeer(s.signing.counterparties[j].node); err != nil {
-			return nil, err
+	for j := range s.exchanges {
+		if s.exchanges[j].peer, err = e.findPeer(s.members[0].counterparties[j].node); err != nil {
+			return err
 		}
 	}
-	return s, nil
+	return nil
 }
 
-// findCounterparty returns nil if p is not a signer of the session or the session does not exist.
-func (s *session) findCounterparty(p *peer) *counterparty {
-	if s == nil || s.isClosed || !slices.Contains(s.peers[:], p) {
-		return nil
+// findExchange returns the index of p in s.exchanges, or -1 if p is no signer of s or s is not open.
+func (s *Session) findExchange(p *peer) int {
+	if s == nil || s.isClosed {
+		return -1
 	}
-	return &s.signing.counterparties[slices.Index(s.peers[:], p)]
+	return slices.IndexFunc(s.exchanges[:], func(x exchange) bool { return x.peer == p })
 }
 
-func (e *Engine) handleCommit(from *peer, id SessionID, commit *commitBody) {
+func (e *Engine) handleCommits(from *peer, id SessionID, commits []commitBody) {
 	if s := e.sessions[id]; s != nil {
-		e.acceptCommit(s, from, commit)
+		e.acceptCommits(s, from, commits)
 	} else {
-		from.earlyCommits.Add(id, commit)
+		from.earlyCommits.Add(id, slices.Clone(commits))
 	}
 }
 
-func (e *Engine) acceptCommit(s *session, from *peer, commit *commitBody) {
-	party := s.findCounterparty(from)
-	if party == nil || party.receivedCommit != nil {
+func (e *Engine) acceptCommits(s *Session, from *peer, commits []commitBody) {
+	j := s.findExchange(from)
+	//guard:reject I6 TestSecondCommitIsIgnored only=hasReceivedCommit
+	if j < 0 || s.exchanges[j].hasReceivedCommit {
 		return
+	}
+	s.exchanges[j].hasReceivedCommit = true
+	hasMember := false
+	for i := range s.members {
+		if member := &s.members[i]; member.result.Err == nil {
+			member.result.Err = member.acceptCommit(j, from, takeBody(&commits, member.position))
+			hasMember = hasMember || member.result.Err == nil
+		}
+	}
+	if hasMember {
+		e.advanceSession(s)
+	} else {
+		e.finishSession(s)
+	}
+}
+
+func (s *signing) acceptCommit(j int, from *peer, commit *commitBody) error {
+	if commit == nil {
+		return wrapPeerError(from.node, ErrMemberOmitted)
 	}
 	correlation, isPresent := from.takeAliceCorrelation(commit.CorrelationID)
 	switch {
-	case commit.RequestHash != s.signing.requestHash:
-		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrRequestMismatch))
+	case commit.RequestHash != s.requestHash:
+		return wrapPeerError(from.node, ErrRequestMismatch)
 	case !isPresent:
-		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrStaleMessage))
-	default:
-		party.receivedCommit, party.alice = commit, correlation
+		return wrapPeerError(from.node, ErrStaleMessage)
+	}
+	s.counterparties[j].receivedCommit, s.counterparties[j].alice = *commit, correlation
+	return nil
+}
+
+func (e *Engine) handleReveals(from *peer, id SessionID, reveals []revealBody) {
+	s := e.sessions[id]
+	if j := s.findExchange(from); j >= 0 && s.hasCommits(&s.exchanges[j]) && s.exchanges[j].reveals == nil {
+		s.exchanges[j].reveals = slices.Clone(reveals)
 		e.advanceSession(s)
 	}
 }
 
-// handleReveal accepts a reveal only if it follows the commits that this session sent and received.
+// acceptReveal accepts a reveal only if it follows the commits that this signing sent and received.
 // Otherwise a coordinator that repeats a session ID could make an honest signer fail a check.
-func (e *Engine) handleReveal(from *peer, id SessionID, reveal *revealBody) {
-	s := e.sessions[id]
-	party := s.findCounterparty(from)
-	if party == nil || !party.hasCommits() || party.receivedReveal != nil {
-		return
+func (c *counterparty) acceptReveal(reveal *revealBody) error {
+	switch {
+	case reveal == nil:
+		return wrapPeerError(c.node, ErrMemberOmitted)
+	case reveal.CommitsHash != hashCommits(&c.receivedCommit, &c.sentCommit):
+		return wrapPeerError(c.node, ErrStaleMessage)
 	}
-	if reveal.CommitsHash != hashCommits(party.receivedCommit, party.sentCommit) {
-		e.finishSession(s, Share{}, wrapPeerError(from.node, ErrStaleMessage))
-		return
-	}
-	party.receivedReveal = reveal
-	e.advanceSession(s)
+	c.receivedReveal = reveal
+	return nil
 }
 
-func (c *counterparty) hasCommits() bool { return c.sentCommit != nil && c.receivedCommit != nil }
+// finishSession outputs each member's own result.
+func (e *Engine) finishSession(s *Session) {
+	results := make([]MemberResult, len(s.members))
+	for i := range results {
+		results[i] = s.members[i].result
+	}
+	e.closeSession(s, results)
+}
 
-func (e *Engine) finishSession(s *session, share Share, err error) {
-	e.closeSession(s)
-	e.output.Results = append(e.output.Results, Result{SessionID: s.id, Share: share, Err: err})
+func (e *Engine) failSession(s *Session, cause error) {
+	e.closeSession(s, slices.Repeat([]MemberResult{{Err: cause}}, len(s.members)))
 }
 
 // closeSession erases the session's secrets, or leaves that to its running job.
-func (e *Engine) closeSession(s *session) {
+func (e *Engine) closeSession(s *Session, results []MemberResult) {
+	e.output.Results = append(e.output.Results, Result{SessionID: s.id, Members: results})
 	delete(e.sessions, s.id)
 	s.isClosed = true
-	for _, p := range s.peers {
+	for j := range s.exchanges {
+		p := s.exchanges[j].peer
 		if index := slices.Index(p.waiting, s); index >= 0 {
 			p.waiting = slices.Delete(p.waiting, index, index+1)
 		}
 	}
 	if !s.isBusy {
-		*s.signing = signing{}
+		e.eraseSession(s)
 	}
 }
 
+func (e *Engine) eraseSession(s *Session) {
+	clear(s.members)
+	e.memberCount -= len(s.members)
+}
+
 // failSessions fails the selected sessions in the order of their IDs.
-func (e *Engine) failSessions(cause error, isSelected func(*session) bool) {
-	var selected []*session
+func (e *Engine) failSessions(cause error, isSelected func(*Session) bool) {
+	var selected []*Session
 	for _, s := range e.sessions {
 		if isSelected(s) {
 			selected = append(selected, s)
 		}
 	}
-	slices.SortFunc(selected, func(a, b *session) int { return bytes.Compare(a.id[:], b.id[:]) })
+	slices.SortFunc(selected, func(a, b *Session) int { return bytes.Compare(a.id[:], b.id[:]) })
 	for _, s := range selected {
-		e.finishSession(s, Share{}, cause)
+		e.failSession(s, cause)
 	}
 }

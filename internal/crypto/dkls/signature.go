@@ -21,17 +21,14 @@ type Share struct {
 
 // CombineShares adds the shares of the three signers of one session. The result goes in the seal.
 func CombineShares(shares [cluster.Threshold]Share) (sum Share, err error) {
-	sum.R = shares[0].R
-	for index, share := range shares {
-		if share.R != sum.R {
-			return Share{}, ErrNonceMismatch
-		}
-		if sum.U, err = curve.Add(sum.U, share.U); err != nil {
-			return Share{}, fmt.Errorf("dkls: U of share %d: %w", index, err)
-		}
-		if sum.MaskedW, err = curve.Add(sum.MaskedW, share.MaskedW); err != nil {
-			return Share{}, fmt.Errorf("dkls: MaskedW of share %d: %w", index, err)
-		}
+	if sum.R = shares[0].R; shares[1].R != sum.R || shares[2].R != sum.R {
+		return Share{}, ErrNonceMismatch
+	}
+	if sum.U, err = curve.VarTimeSum(shares[0].U, shares[1].U, shares[2].U); err != nil {
+		return Share{}, fmt.Errorf("dkls: U of a share: %w", err)
+	}
+	if sum.MaskedW, err = curve.VarTimeSum(shares[0].MaskedW, shares[1].MaskedW, shares[2].MaskedW); err != nil {
+		return Share{}, fmt.Errorf("dkls: MaskedW of a share: %w", err)
 	}
 	return sum, nil
 }

@@ -19,8 +19,13 @@ const counterpartyCount = cluster.Threshold - 1
 
 // signing is signer i's state in one run of Protocol 3.6.
 type signing struct {
-	self        cluster.NodeID
-	request     Request
+	self             cluster.NodeID
+	signers          cluster.OperatorSet
+	position         uint8
+	publicKey        [33]byte
+	hash, maskDigest [32]byte
+	// result.Err is set as soon as the signing has failed.
+	result      MemberResult
 	requestHash digest
 
 	inputs [inputCount]group.FieldElement // r_i and sk_i
@@ -36,28 +41,34 @@ type signing struct {
 
 // counterparty is signer i's state for one other signer j.
 type counterparty struct {
-	node           cluster.NodeID
-	salt, zeroSeed [32]byte
-	bob            bobCorrelation   // χ_ij and d_ij
-	alice          aliceCorrelation // c_ij
+	node  cluster.NodeID
+	salt  [32]byte
+	bob   bobCorrelation   // χ_ij and d_ij
+	alice aliceCorrelation // c_ij
 
-	sentCommit, receivedCommit *commitBody
+	sentCommit, receivedCommit commitBody
 	receivedReveal             *revealBody
 }
 
-// newSigning is step 5. The request must be valid.
-func newSigning(random *generator, self cluster.NodeID, request Request, keyShare group.FieldElement, own nonce) *signing {
-	s := &signing{self: self, request: request, requestHash: request.computeHash(), phi: random.generateScalar()}
-	s.inputs[nonceInput], s.points[nonceInput] = own.scalar, own.point
-	s.inputs[keyInput] = keyShare.Multiply(curve.GetLagrangeCoefficient(request.getOperators(), self.Operator(), 0))
-	index := 0
+// initialize is step 5, without the nonce point. The request must be valid.
+func (s *signing) initialize(random *generator, self cluster.NodeID, request *Request, member *Member) error {
+	keyShare, err := curve.DecodeScalar(member.KeyShare)
+	if err != nil {
+		return fmt.Errorf("dkls: key share: %w", err)
+	}
+	s.self, s.signers, s.requestHash = self, request.getOperators(), request.computeHash(member)
+	s.position, s.publicKey, s.hash, s.maskDigest = member.Position, member.PublicKey, member.Hash, member.Digest
+	s.phi, s.inputs[nonceInput] = random.generateScalar(), random.generateScalar()
+	s.inputs[keyInput] = keyShare.Multiply(curve.GetLagrangeCoefficient(s.signers, self.Operator(), 0))
+	parties := s.counterparties[:]
 	for _, node := range request.Signers {
 		if node != self {
-			s.counterparties[index] = counterparty{node: node, salt: random.generateBytes(), zeroSeed: random.generateBytes()}
-			index++
+			parties[0].node, parties[0].salt = node, random.generateBytes()
+			parties[0].sentCommit = commitBody{RequestHash: s.requestHash, ZeroSeed: random.generateBytes(), Position: s.position}
+			parties = parties[1:]
 		}
 	}
-	return s
+	return nil
 }
 
 // commitToNonce realizes F_Com with a salt of 2λc bits.
@@ -69,23 +80,21 @@ func hashCommits(fromRevealer, toRevealer *commitBody) digest {
 	return hashValues("commits", encodeBody(fromRevealer), encodeBody(toRevealer))
 }
 
-// buildCommit is step 6 for one counterparty.
-func (s *signing) buildCommit(party *counterparty, correlation bobCorrelation) packet {
-	party.bob = correlation
-	party.sentCommit = &commitBody{
-		RequestHash:     s.requestHash,
-		NonceCommitment: s.commitToNonce(s.self, party.node, party.salt, s.points[nonceInput].Encode()),
-		CorrelationID:   correlation.id,
-		ZeroSeed:        party.zeroSeed,
+// setNoncePoint completes the messages of step 6, except for their CorrelationID.
+func (s *signing) setNoncePoint(point secp.Point) {
+	s.points[nonceInput] = point
+	encoded := point.Encode()
+	for j := range s.counterparties {
+		party := &s.counterparties[j]
+		party.sentCommit.NonceCommitment = s.commitToNonce(s.self, party.node, party.salt, encoded)
 	}
-	return newPacket(kindCommit, digest(s.request.SessionID), encodeBody(party.sentCommit))
 }
 
 // addZeroShare starts step 7 with sk_i = p(i)·lagrange(P, i, 0) + ζ_i.
 func (s *signing) addZeroShare() {
 	for j := range s.counterparties {
 		party := &s.counterparties[j]
-		zeroShare := curve.MapToScalar(party.zeroSeed).Subtract(curve.MapToScalar(party.receivedCommit.ZeroSeed))
+		zeroShare := curve.MapToScalar(party.sentCommit.ZeroSeed).Subtract(curve.MapToScalar(party.receivedCommit.ZeroSeed))
 		s.inputs[keyInput] = s.inputs[keyInput].Add(zeroShare)
 	}
 }
@@ -101,14 +110,16 @@ func (s *signing) appendRevealScalars(scalars []group.FieldElement) []group.Fiel
 	return scalars
 }
 
-// buildReveals ends step 7. points starts with the multiples of G by the scalars of appendRevealScalars.
-func (s *signing) buildReveals(points []secp.Point) (packets [counterpartyCount]packet) {
+// appendReveals ends step 7. points starts with the multiples of G by the scalars of appendRevealScalars, and
+// the result is the rest of it.
+func (s *signing) appendReveals(packets *[counterpartyCount]packet, points []secp.Point) []secp.Point {
 	s.points[keyInput] = points[0]
 	gammas := points[1:]
 	for j := range s.counterparties {
 		party := &s.counterparties[j]
 		reveal := revealBody{
-			CommitsHash: hashCommits(party.sentCommit, party.receivedCommit),
+			CommitsHash: hashCommits(&party.sentCommit, &party.receivedCommit),
+			Position:    s.position,
 			Salt:        party.salt,
 			Psi:         s.phi.Subtract(convertToScalar(party.bob.b)).Encode(), // ψ_ij = φ_i − χ_ij
 		}
@@ -117,14 +128,19 @@ func (s *signing) buildReveals(points []secp.Point) (packets [counterpartyCount]
 			reveal.Gammas[i] = gammas[j*inputCount+i].Encode() // Γ_ij = c_ij·G
 			reveal.InputOffsets[i] = s.inputs[i].Subtract(convertToScalar(party.alice.a[i])).Encode()
 		}
-		packets[j] = newPacket(kindReveal, digest(s.request.SessionID), encodeBody(&reveal))
+		packets[j] = append(packets[j], encodeBody(&reveal)...)
 	}
-	return packets
+	return gammas[counterpartyCount*inputCount:]
 }
 
 // openReveals starts step 8. It performs the checks that need no curve arithmetic, computes the sums,
-// and sets the equations that each counterparty's values must satisfy. An error is a *Fault.
-func (s *signing) openReveals(equations *[counterpartyCount][inputCount]secp.Equation) error {
+// and sets the equations that each counterparty's values must satisfy.
+func (s *signing) openReveals(received *[counterpartyCount][]revealBody, equations *[counterpartyCount][inputCount]secp.Equation) error {
+	for j := range s.counterparties {
+		if err := s.counterparties[j].acceptReveal(takeBody(&received[j], s.position)); err != nil {
+			return err
+		}
+	}
 	s.psiSum, s.productSums = s.phi, [inputCount]group.FieldElement{curve.Zero(), curve.Zero()}
 	for j := range s.counterparties {
 		if err := s.openReveal(&s.counterparties[j], &equations[j]); err != nil {
@@ -175,6 +191,6 @@ func (s *signing) computeShare(noncePoint secp.Point, seeds *mask.Seeds) Share {
 	r := noncePoint.Compress()
 	u := s.inputs[nonceInput].Multiply(s.psiSum).Add(s.productSums[nonceInput])
 	v := s.inputs[keyInput].Multiply(s.psiSum).Add(s.productSums[keyInput])
-	w := curve.MapToScalar(s.request.Hash).Multiply(s.phi).Add(curve.MapToScalar([32]byte(r[1:])).Multiply(v))
-	return Share{R: r, U: u.Encode(), MaskedW: seeds.Apply(curve, s.request.Digest, r[:], s.request.getOperators(), w.Encode())}
+	w := curve.MapToScalar(s.hash).Multiply(s.phi).Add(curve.MapToScalar([32]byte(r[1:])).Multiply(v))
+	return Share{R: r, U: u.Encode(), MaskedW: seeds.Apply(curve, s.maskDigest, r[:], s.signers, w.Encode())}
 }

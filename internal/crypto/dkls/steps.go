@@ -2,26 +2,16 @@ package dkls
 
 // step is the next computation of one session: step 7 before it has revealed, and step 8 afterwards.
 type step struct {
-	session *session
-	signing *signing
-
-	// Results of step 7. The scalar of nextNonce is an input.
-	reveals   [counterpartyCount]packet
-	nextNonce nonce
-
-	// Results of step 8.
-	share Share
-	err   error
+	session *Session
+	// reveals is the result of step 7.
+	reveals [counterpartyCount]packet
+	// received is the input of step 8.
+	received [counterpartyCount][]revealBody
 }
 
 // advanceSession queues the session once all inputs of its next step are present.
-func (e *Engine) advanceSession(s *session) {
-	first, second := &s.signing.counterparties[0], &s.signing.counterparties[1]
-	hasInputs := first.hasCommits() && second.hasCommits()
-	if s.hasRevealed {
-		hasInputs = first.receivedReveal != nil && second.receivedReveal != nil
-	}
-	if hasInputs && !s.isBusy {
+func (e *Engine) advanceSession(s *Session) {
+	if !s.isBusy && s.findAwaitedSigners() == 0 {
 		s.isBusy = true
 		e.readySessions = append(e.readySessions, s)
 	}
@@ -30,58 +20,55 @@ func (e *Engine) advanceSession(s *session) {
 // CountReadySessions returns the number of sessions whose next step waits for [Engine.TakeSessionJob].
 func (e *Engine) CountReadySessions() int { return len(e.readySessions) }
 
-// TakeSessionJob returns a job that computes the next steps of the oldest count ready sessions, at most
-// limit, or nil if none is ready. The steps share vectors and inversions, and up to about 16 a larger
-// count makes each cheaper.
-func (e *Engine) TakeSessionJob(limit int) (job *Job, count int) {
-	if count = min(limit, len(e.readySessions)); count == 0 {
-		return nil, 0
-	}
-	// Step 7 fills steps from the start, and step 8 from the end.
-	steps, revealCount, shareStart := make([]step, count), 0, count
-	for _, s := range e.readySessions[:count] {
-		if s.hasRevealed {
-			shareStart--
-			steps[shareStart] = step{session: s, signing: s.signing}
+// TakeSessionJob returns a job that computes the next steps of the oldest ready sessions, or nil if none is ready. It
+// takes sessions until their memberCount reaches limit. The steps share vectors and inversions.
+func (e *Engine) TakeSessionJob(limit int) (job *Job, memberCount int) {
+	var revealSteps, shareSteps []step
+	for len(e.readySessions) > 0 && memberCount < limit {
+		s := e.readySessions[0]
+		e.readySessions[0], e.readySessions = nil, e.readySessions[1:]
+		if memberCount += len(s.members); s.hasRevealed {
+			shareSteps = append(shareSteps, step{session: s, received: [...][]revealBody{s.exchanges[0].reveals, s.exchanges[1].reveals}})
 		} else {
-			steps[revealCount] = step{session: s, signing: s.signing, nextNonce: nonce{scalar: e.random.generateScalar()}}
-			revealCount++
+			revealSteps = append(revealSteps, step{session: s})
 		}
 	}
-	clear(e.readySessions[:count])
-	e.readySessions = e.readySessions[count:]
-	seeds := e.seeds
+	if memberCount == 0 {
+		return nil, 0
+	}
 	return &Job{
 		run: func() {
 			batch := stepBatches.Get().(*stepBatch)
 			defer stepBatches.Put(batch)
-			batch.buildReveals(steps[:revealCount])
-			batch.computeShares(steps[revealCount:], seeds)
+			batch.buildReveals(revealSteps)
+			batch.computeShares(shareSteps)
 		},
-		complete: func() { e.completeSteps(steps) },
-	}, count
+		complete: func() { e.completeSteps(append(revealSteps, shareSteps...)) },
+	}, memberCount
 }
 
 // completeSteps applies all bans before any result, so a share never leaves together with a failed
 // check of one of its signers. A failed check bans the peer even if its session has closed.
 func (e *Engine) completeSteps(steps []step) {
-	for i := range steps {
-		e.reportFault(steps[i].err)
+	for _, step := range steps {
+		for i := range step.session.members {
+			//guard:effect I6 TestFaultInOneMemberWithholdsEveryShareOfItsSession
+			e.reportFault(step.session.members[i].result.Err)
+		}
 	}
-	for i := range steps {
-		step, s := &steps[i], steps[i].session
+	for _, step := range steps {
+		s := step.session
 		switch s.isBusy = false; {
 		case s.isClosed:
-			*s.signing = signing{}
+			e.eraseSession(s)
 		case s.hasRevealed:
-			e.finishSession(s, step.share, step.err)
+			e.finishSession(s)
 		default:
-			for j, p := range s.peers {
-				e.sendPacket(p.node, step.reveals[j])
+			for j := range s.exchanges {
+				e.sendPacket(s.exchanges[j].peer.node, step.reveals[j])
 			}
-			s.hasRevealed, e.nonces = true, append(e.nonces, step.nextNonce)
+			s.hasRevealed = true
 			e.advanceSession(s)
 		}
 	}
-	clear(steps)
 }

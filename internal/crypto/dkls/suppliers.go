@@ -58,16 +58,40 @@ func (p *peer) takeAliceCorrelation(id digest) (aliceCorrelation, bool) {
 	return correlation, isPresent
 }
 
-// serveWaitingSessions gives each waiting session a correlation, as far as there are any.
+// countWaitingMembers returns the number of correlations that the sessions in p.waiting lack.
+func (p *peer) countWaitingMembers() (count int) {
+	for _, s := range p.waiting {
+		count += len(s.members) - s.exchanges[s.findExchange(p)].servedCount
+	}
+	return count
+}
+
+// buildCommits is step 6 for the counterparty at index j. It returns nil until each member has a correlation.
+func (s *Session) buildCommits(j int) packet {
+	for x := &s.exchanges[j]; x.servedCount < len(s.members); x.servedCount++ {
+		party, isPresent := &s.members[x.servedCount].counterparties[j], false
+		if party.bob, isPresent = x.peer.takeBobCorrelation(); !isPresent {
+			return nil
+		}
+		party.sentCommit.CorrelationID = party.bob.id
+	}
+	commits := newSessionPacket(kindCommit, s)
+	for i := range s.members {
+		commits = append(commits, encodeBody(&s.members[i].counterparties[j].sentCommit)...)
+	}
+	return commits
+}
+
+// serveWaitingSessions gives the waiting sessions their correlations, as far as there are any.
 func (e *Engine) serveWaitingSessions(p *peer) {
 	for len(p.waiting) > 0 {
-		correlation, isPresent := p.takeBobCorrelation()
-		if !isPresent {
+		s := p.waiting[0]
+		commits := s.buildCommits(s.findExchange(p))
+		if commits == nil {
 			break
 		}
-		s := p.waiting[0]
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
-		e.sendPacket(p.node, s.signing.buildCommit(s.findCounterparty(p), correlation))
+		e.sendPacket(p.node, commits)
 		e.advanceSession(s)
 	}
 	if e.supplier.CountCorrelations(p.node) == 0 {
@@ -101,7 +125,7 @@ type StockStatus struct {
 func (e *Engine) GetStockStatus() StockStatus {
 	result := StockStatus{Bytes: e.supplier.CountStockBytes(), Cover: supply.TargetCover}
 	for _, status := range e.supplier.ListPeers() {
-		waitingCount := len(e.peers[status.Node].waiting)
+		waitingCount := e.peers[status.Node].countWaitingMembers()
 		if status.PeakRate == 0 && waitingCount == 0 {
 			continue
 		}
@@ -119,14 +143,18 @@ func (e *Engine) GetStockStatus() StockStatus {
 	return result
 }
 
-// IdentifyCorrelation returns a public fingerprint of the half of a correlation that the sender of message
-// has used for it, or nil if there is none. The simulation checks that no fingerprint occurs twice.
-func IdentifyCorrelation(message []byte) []byte {
+// IdentifyCorrelations returns a public fingerprint of each half of a correlation that the sender of message
+// has used for it. The simulation checks that no fingerprint occurs twice.
+func IdentifyCorrelations(message []byte) (fingerprints []string) {
 	switch p, err := parsePacket(message); {
 	case err == nil && p.getKind() == kindCommit:
-		return decodeBody[commitBody](p).CorrelationID[:]
+		for _, commit := range decodeBodies[commitBody](p) {
+			fingerprints = append(fingerprints, string(commit.CorrelationID[:]))
+		}
 	case err == nil && p.getKind() == kindReveal:
-		return decodeBody[revealBody](p).Gammas[nonceInput][:]
+		for _, reveal := range decodeBodies[revealBody](p) {
+			fingerprints = append(fingerprints, string(reveal.Gammas[nonceInput][:]))
+		}
 	}
-	return nil
+	return fingerprints
 }

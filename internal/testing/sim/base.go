@@ -33,12 +33,10 @@ func (baseModel) identifyNonce(share *sentShare) string {
 
 // checkCorrelation requires each end to use a correlation once, across all its sessions and processes (I6).
 func (m *monitor) checkCorrelation(sender cluster.NodeID, message *peerproto.ECDSAMessage) {
-	fingerprint := string(dkls.IdentifyCorrelation(message.Data))
-	if fingerprint == "" {
-		return
+	for _, fingerprint := range dkls.IdentifyCorrelations(message.Data) {
+		if m.usedCorrelations[fingerprint] {
+			m.world.fail("correlation reuse: node %v used %x again", sender, fingerprint)
+		}
+		m.usedCorrelations[fingerprint] = true
 	}
-	if m.usedCorrelations[fingerprint] {
-		m.world.fail("correlation reuse: node %v used %x again", sender, fingerprint)
-	}
-	m.usedCorrelations[fingerprint] = true
 }

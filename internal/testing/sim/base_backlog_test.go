@@ -29,7 +29,7 @@ func TestBaseBacklogIsSignedAfterAbstentions(t *testing.T) {
 		_, followers := w.startThreeBaseSigners()
 		w.network.partition(followers[:1], followers[1:2])
 		w.runFor(2 * deadLinkTimeout)
-		for range dkls.MaxSessions / 6 {
+		for range dkls.MaxOpenMembers / 6 {
 			w.completePayment(w.newPayment(w.wallets[0], history.Request{Payee: w.wallets[0].payees[0], Amount: 1}))
 		}
 		w.runFor(time.Second)

@@ -114,7 +114,7 @@ func TestEarlyBaseRoundSendsNothingBeforeTheReservation(t *testing.T) {
 						return nil
 					}
 				case *peerproto.SignRequest:
-					if message.Payment == 0 {
+					if message.Members[0].Payment == 0 {
 						entryIndex = message.Index
 					}
 				case *peerproto.ECDSAMessage:

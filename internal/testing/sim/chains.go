@@ -51,7 +51,7 @@ func (solanaModel) buildTransaction(transfer chain.Transfer, requestID string, n
 
 func describeTask(share *sentShare) *frost.Task {
 	task := &frost.Task{Signer: share.signer, Signers: share.request.Signers, Share: share.reply.Masked}
-	parameters := share.request.Parameters
+	parameters := share.request.Parameters[share.position*len(task.Commitments)*len(task.Commitments[0]):]
 	for i := range task.Commitments {
 		parameters = parameters[copy(task.Commitments[i][:], parameters):]
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,9 +45,12 @@ func TestLeaderAppendsNoForgedRequest(t *testing.T) {
 func TestUnusableReplyIsNotSealed(t *testing.T) {
 	t.Parallel()
 	for name, corrupt := range map[string]func(*peerproto.SignReply){
-		"other nonce point":   func(reply *peerproto.SignReply) { reply.R[0]++; corruptScalar(&reply.Masked) },
-		"non-canonical share": func(reply *peerproto.SignReply) { reply.Masked[len(reply.Masked)-1] = 0xff },
-		"abstention":          func(reply *peerproto.SignReply) { reply.Verdict = peerproto.VerdictAbstain },
+		"other nonce point":   func(reply *peerproto.SignReply) { reply.Members[0].R[0]++; corruptScalar(&reply.Members[0].Masked) },
+		"non-canonical share": func(reply *peerproto.SignReply) { reply.Members[0].Masked[len(reply.Members[0].Masked)-1] = 0xff },
+		"additional member": func(reply *peerproto.SignReply) {
+			reply.Members = append([]peerproto.MemberReply{{Verdict: peerproto.VerdictApprove}}, reply.Members...)
+		},
+		"abstention": func(reply *peerproto.SignReply) { reply.Members[0].Verdict = peerproto.VerdictAbstain },
 	} {
 		for sender := 1; sender < cluster.Threshold; sender++ {
 			t.Run(name, func(t *testing.T) {
@@ -86,8 +90,8 @@ func TestRoundTakesOnlyTheFirstReplyOfEachSigner(t *testing.T) {
 					}
 				}
 				s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
-					conflicting := *reply
-					conflicting.Digest[0]++
+					conflicting := peerproto.SignReply{Round: reply.Round, Members: slices.Clone(reply.Members)}
+					conflicting.Members[0].Digest[0]++
 					for _, sender := range []*node{s.nodes[1], s.nodes[4]} {
 						deliverReply(10*time.Millisecond, sender, conflicting)
 					}
@@ -217,7 +221,7 @@ func holdMessages[M peerproto.Message](s *scenario) (release func()) {
 
 func TestCancellationOfASealedPaymentShowsItsSignature(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		p, release := s.newValidPayment(), holdMessages[*peerproto.MaskShare](s)
+		p, release := s.newValidPayment(), holdMessages[*peerproto.MaskShares](s)
 		s.putPayment(p, nil)
 		s.waitUntil(time.Second, "the payment is sealed", func() bool { return s.coverage["held message"] > 0 })
 		s.schedule(stepDuration, release)

@@ -107,11 +107,11 @@ func TestLeaderOpensOnlyTheSealedRound(t *testing.T) {
 		open := r.appendRequest(r.signPayment(r.newValidPayment()))
 		first, second := r.runRound(open), r.runRound(open)
 		r.require(!r.canOpen(first), "opened a round before its seal")
-		r.appendEntry(0, logformat.AppendSeal(logformat.AppendSeal(nil, *first), *second))
+		r.appendEntry(0, appendSeal(appendSeal(nil, *first), *second))
 		r.require(r.canOpen(first) && !r.canOpen(second), "expected only the first of two seals to open")
 
 		released := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
-		r.appendEntry(0, logformat.AppendSeal(logformat.AppendAbort(nil, r.signAbort(released.Payment, released.Digest, 1)), *released))
+		r.appendEntry(0, appendSeal(logformat.AppendAbort(nil, r.signAbort(released.Payment, released.Digest, 1)), *released))
 		r.require(!r.canOpen(released), "opened a round whose reservation was released")
 	})
 }
@@ -162,7 +162,7 @@ func TestLeaderHoldsSignatureOfPaymentThatProvablyFailed(t *testing.T) {
 		correct := r.runRound(r.appendRequest(r.signPayment(r.newValidPayment())))
 		corrupted := *correct
 		corruptScalar(&corrupted.Masked)
-		r.appendEntry(0, logformat.AppendSeal(nil, corrupted))
+		r.appendEntry(0, appendSeal(nil, corrupted))
 		r.require(!r.canOpen(&corrupted) && r.canOpen(correct), "expected a signature from the leader's own sum, and none from the log's seal")
 	})
 }

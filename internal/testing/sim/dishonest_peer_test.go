@@ -28,7 +28,7 @@ func TestBadShareFailsPaymentAndBansSigner(t *testing.T) {
 		var expectedBans cluster.OperatorSet
 		for _, n := range dishonest {
 			expectedBans = expectedBans.With(n.id.Operator())
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { corruptScalar(&reply.Masked) })
+			n.rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) { corruptScalar(&reply.Masked) })
 		}
 		s.wallet = s.addWallet(100 * paymentAmount)
 		failureCount := 0
@@ -48,7 +48,7 @@ func TestBadShareFailsPaymentAndBansSigner(t *testing.T) {
 func TestBadMaskShareDoesNotStopPayments(t *testing.T) {
 	runWithDishonest(t, 2, func(s *scenario, dishonest []*node) {
 		for _, n := range dishonest {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *peerproto.MaskShare) { corruptScalar(&share.Share) })
+			n.rewrite = rewriteMembers(func(*peerproto.MemberReply) {}, func(share *peerproto.MaskShare) { corruptScalar(&share.Share) })
 		}
 		// The wrong shares arrive first.
 		s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 10 * time.Millisecond})

@@ -19,14 +19,8 @@ func TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		dishonest := s.nodes[1]
 		dishonest.isDishonest = true
-		dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
-			switch message := message.(type) {
-			case *peerproto.SignReply:
-				corruptScalar(&message.Masked)
-			case *peerproto.MaskShare:
-				message.Signature = new([64]byte)
-			}
-		})
+		dishonest.rewrite = rewriteMembers(
+			func(reply *peerproto.MemberReply) { corruptScalar(&reply.Masked) }, func(share *peerproto.MaskShare) { share.Signature = new([64]byte) })
 		s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
 		s.runFor(time.Second)
 		s.pay(s.newPayment(s.wallet, history.Request{Payee: s.wallet.payees[0], Amount: 1, ToleratedReason: api.ReasonBadShare}), api.StatusFailed)
@@ -70,8 +64,8 @@ func TestLeaderThatSpoilsASealHoldsOneCountedSignature(t *testing.T) {
 		correct, other := r.runRound(open), r.runRound(open)
 		corrupted := *correct
 		corruptScalar(&corrupted.Masked)
-		r.appendEntry(0, logformat.AppendSeal(nil, corrupted))
-		r.appendEntry(0, logformat.AppendSeal(nil, *other))
+		r.appendEntry(0, appendSeal(nil, corrupted))
+		r.appendEntry(0, appendSeal(nil, *other))
 		r.require(r.canOpen(correct) && !r.canOpen(&corrupted) && !r.canOpen(other), "expected a signature from the sealed round only")
 		r.requireConsumed(p, api.StatusSigning, 2*paymentAmount) // runRogue has signed one payment.
 	})
@@ -82,7 +76,7 @@ func TestLeaderThatAbortsAnAllowedPaymentHoldsNoSignature(t *testing.T) {
 		p := r.newValidPayment()
 		seal := r.runRound(r.appendRequest(r.signPayment(p)))
 		r.appendEntry(0, logformat.AppendAbort(nil, r.signAbort(seal.Payment, seal.Digest, 1)))
-		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+		r.appendEntry(0, appendSeal(nil, *seal))
 		r.require(!r.canOpen(seal), "the leader has a signature of the aborted payment")
 		r.requireConsumed(p, api.StatusRefused, paymentAmount) // runRogue has signed one payment.
 	})

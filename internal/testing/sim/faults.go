@@ -22,7 +22,7 @@ const (
 
 // crashMessages holds one message of each type before which a node can crash.
 var crashMessages = []peerproto.Message{
-	&peerproto.ReplicaMessage{}, &peerproto.Commitments{}, &peerproto.SignRequest{}, &peerproto.SignReply{}, &peerproto.MaskShare{}, &peerproto.OpenRequest{},
+	&peerproto.ReplicaMessage{}, &peerproto.Commitments{}, &peerproto.SignRequest{}, &peerproto.SignReply{}, &peerproto.MaskShares{}, &peerproto.OpenRequest{},
 	&peerproto.Heads{}, &peerproto.KeyProposal{}, &peerproto.MoveRequest{}, &peerproto.CheckpointRequest{}, &peerproto.CheckpointOffer{}, &peerproto.ChunkRequest{}, &peerproto.Chunk{},
 }
 

@@ -40,7 +40,7 @@ type forkSide struct {
 	// proposed holds the entries that replace those of the first side, in order.
 	proposed [][]byte
 	seal     logformat.Seal
-	// shares is indexed by MaskShare.IsFast.
+	// shares is indexed by MaskShares.IsFast.
 	shares map[bool]*[cluster.OperatorCount]group.Scalar
 }
 
@@ -112,7 +112,7 @@ func (e *equivocator) sealOnEachSide(isPadded bool) {
 	e.proposeToEach(func(side *forkSide) []byte {
 		open := side.ledger.ListOpenPayments()[0]
 		side.seal = logformat.Seal{Payment: open.ID, Digest: open.Evaluation.Digest, Signers: cluster.NewOperatorSet(1, 2, 3), R: []byte{1}}
-		return logformat.AppendSeal(nil, side.seal)
+		return appendSeal(nil, side.seal)
 	})
 	e.require(e.sides[1].ledger.ListOpenPayments()[0].Phase == record.PhaseSealed, "the seal had no effect")
 	e.advance()
@@ -136,9 +136,9 @@ func (e *equivocator) HandleMessage(link peers.Link, id cluster.Shard, message p
 	switch message := message.(type) {
 	case *peerproto.Heads:
 		e.sendHeads(link.Peer, message)
-	case *peerproto.MaskShare:
+	case *peerproto.MaskShares:
 		if operator := link.Peer.Operator(); side != nil {
-			side.shares[message.IsFast][operator-1] = message.Share
+			side.shares[message.IsFast][operator-1] = message.Members[0].Share
 		}
 	case *peerproto.NodeStatus:
 		// A node joins a shard only if its leader reports the voters.
@@ -197,7 +197,7 @@ func runEquivocation(s *forkScenario) {
 	maxDelay = drawItem(s.world, 0, 0, 1500*time.Millisecond)
 	for _, n := range honest {
 		for delay := s.drawDuration(maxDelay); delay < 3*time.Second; delay += 250 * time.Millisecond {
-			s.schedule(delay, func() { e.process.Send(n.id, 0, &peerproto.OpenRequest{Payment: e.sideOf[n.id].seal.Payment}) })
+			s.schedule(delay, func() { e.process.Send(n.id, 0, newOpenRequest(e.sideOf[n.id].seal.Payment)) })
 		}
 	}
 	s.runFor(4 * time.Second)

@@ -260,7 +260,7 @@ func TestCrashForgetsNoEntryOfAReleasedShareOrReceipt(t *testing.T) {
 					n.cutPower()
 				}
 				n.process.crashPoint = func(message peerproto.Message) bool {
-					_, isShare := message.(*peerproto.MaskShare)
+					_, isShare := message.(*peerproto.MaskShares)
 					_, isReceipt := message.(*peerproto.ReceiptReply)
 					return isShare || isReceipt
 				}

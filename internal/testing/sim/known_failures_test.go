@@ -119,7 +119,7 @@ func TestRestoredBackupRevivesNoNonce(t *testing.T) {
 		leader.rewrite = func(sent *packet) []*packet {
 			_, message, _ := peerproto.DecodeMessage(sent.data)
 			if request, isRequest := message.(*peerproto.SignRequest); isRequest && sent.to == restored.id {
-				request.Round, request.NonceID, request.Parameters, request.Signers = 0, used.NonceID, used.Parameters, used.Signers
+				request.Round, request.NonceIDs, request.Parameters, request.Signers = 0, used.NonceIDs, used.Parameters, used.Signers
 				s.coverage["replay"]++
 				return []*packet{{to: sent.to, data: peerproto.AppendMessage(nil, 0, request)}, sent}
 			}

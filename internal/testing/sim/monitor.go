@@ -36,12 +36,12 @@ type monitor struct {
 	maskShares []sentMaskShare
 }
 
-// roundKey identifies one signer's part in a round.
+// roundKey identifies one signer's part in one member of a round.
 type roundKey struct {
 	coordinator, signer cluster.NodeID
 	shard               cluster.Shard
-	payment             logformat.PaymentID
 	round               uint64
+	position            int
 }
 
 // sentShare is a signature share that an honest signer sent.
@@ -49,12 +49,14 @@ type sentShare struct {
 	signer, coordinator cluster.Operator
 	shard               cluster.Shard
 	request             *peerproto.SignRequest
-	reply               peerproto.SignReply
+	position            int
+	reply               peerproto.MemberReply
 }
 
 type sentMaskShare struct {
 	operator cluster.Operator
 	shard    cluster.Shard
+	isFast   bool
 	peerproto.MaskShare
 }
 
@@ -71,8 +73,10 @@ func newMonitor(w *world) *monitor {
 
 func (m *monitor) noteDelivery(from, to cluster.NodeID, id cluster.Shard, message peerproto.Message) {
 	if request, isRequest := message.(*peerproto.SignRequest); isRequest {
-		key := roundKey{from, to, id, request.Payment, request.Round}
-		m.requests[key] = append(m.requests[key], request)
+		for position := range request.Members {
+			key := roundKey{from, to, id, request.Round, position}
+			m.requests[key] = append(m.requests[key], request)
+		}
 	}
 }
 
@@ -91,18 +95,22 @@ func (m *monitor) noteSend(from *node, to cluster.NodeID, id cluster.Shard, mess
 	case *peerproto.ECDSAMessage:
 		m.checkCorrelation(from.id, message)
 	case *peerproto.SignReply:
-		if message.Verdict == peerproto.VerdictApprove {
-			m.checkShare(roundKey{to, from.id, id, message.Payment, message.Round}, message)
+		for position, reply := range message.Members {
+			if reply.Verdict == peerproto.VerdictApprove {
+				m.checkShare(roundKey{to, from.id, id, message.Round, position}, &reply)
+			}
 		}
-	case *peerproto.MaskShare:
-		// The replica sends this while it applies the seal, before the reference has seen the entry.
-		m.maskShares = append(m.maskShares, sentMaskShare{from.id.Operator(), id, *message})
+	case *peerproto.MaskShares:
+		// The reference may not have seen the seals' entry yet.
+		for _, share := range message.Members {
+			m.maskShares = append(m.maskShares, sentMaskShare{from.id.Operator(), id, message.IsFast, share})
+		}
 	}
 }
 
 // checkShare requires a share to be for a committed evaluation that the agent signed (I1), and to
 // use a nonce that no other share has used (I6).
-func (m *monitor) checkShare(key roundKey, reply *peerproto.SignReply) {
+func (m *monitor) checkShare(key roundKey, reply *peerproto.MemberReply) {
 	w, evaluation := m.world, m.references[key.shard].evaluations[reply.Digest]
 	if evaluation == nil {
 		w.fail("node %v sent a share for digest %x, which no committed evaluation has", key.signer, reply.Digest)
@@ -114,7 +122,7 @@ func (m *monitor) checkShare(key roundKey, reply *peerproto.SignReply) {
 		}
 	}
 	for i, request := range m.requests[key] {
-		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, *reply}
+		share := &sentShare{key.signer.Operator(), key.coordinator.Operator(), key.shard, request, key.position, *reply}
 		if !request.Signers.Contains(share.signer) {
 			continue
 		}
@@ -194,9 +202,9 @@ func (m *monitor) checkMaskShare(sent sentMaskShare) {
 	signingScheme := scheme.GetByChain(committed.evaluations[seal.Digest].Chain)
 	id, point := signingScheme.GetGroup(), signingScheme.GetNoncePoint(seal.R)
 	seeds := m.world.credentials.secrets[sent.operator-1].Seeds
-	expected := seeds.DeriveShare(id, seal.Digest, point)
-	if sent.IsFast {
-		expected = seeds.DeriveFastShare(id, seal.Digest, point, new(committed.sealHeads[sent.Payment]))
+	expected := seeds.DeriveShare(id, seal.DeriveMaskDigest(), point)
+	if sent.isFast {
+		expected = seeds.DeriveFastShare(id, seal.DeriveMaskDigest(), point, new(committed.sealHeads[sent.Payment]))
 	} else {
 		m.world.coverage["plain mask share"]++
 	}
@@ -213,7 +221,10 @@ func (m *monitor) checkUnsealedRounds() {
 		committed := m.references[share.shard]
 		evaluation := committed.evaluations[share.reply.Digest]
 		seal := committed.seals[evaluation.payment]
-		if share.reply.Payment == 0 {
+		if share.position > 0 {
+			m.world.coverage["share of a later member"]++
+		}
+		if share.request.Members[share.position].Payment == 0 {
 			m.world.coverage["share of an early round"]++
 		}
 		if seal != nil && seal.Digest == share.reply.Digest && bytes.Equal(seal.R, share.reply.R) {

@@ -37,13 +37,13 @@ func TestLeaderCannotAbortInAnotherOperatorsName(t *testing.T) {
 }
 
 // runWithObjector makes operator 2 a signer of every round, and turns each of its replies into an objection.
-func runWithObjector(t *testing.T, edit func(*peerproto.SignReply), script func(*scenario)) {
+func runWithObjector(t *testing.T, edit func(*peerproto.MemberReply), script func(*scenario)) {
 	t.Helper()
 	runScript(t, func(s *scenario) {
 		s.nodes[3].kill()
 		s.nodes[4].kill()
 		s.nodes[1].isDishonest = true
-		s.nodes[1].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
+		s.nodes[1].rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) {
 			if reply.Verdict == peerproto.VerdictApprove {
 				reply.Verdict, reply.Objection = peerproto.VerdictObject, "denied"
 				reply.Signature = new(logformat.SignObjection(s.credentials.secrets[1].Identity, reply.Digest, reply.Objection))
@@ -55,14 +55,14 @@ func runWithObjector(t *testing.T, edit func(*peerproto.SignReply), script func(
 }
 
 func TestSignedObjectionRefusesPayment(t *testing.T) {
-	runWithObjector(t, func(*peerproto.SignReply) {}, func(s *scenario) {
+	runWithObjector(t, func(*peerproto.MemberReply) {}, func(s *scenario) {
 		reason := s.pay(s.newValidPayment(), api.StatusRefused).Reason
 		s.require(reason.Objector == 2, "reason is %+v, expected objector 2", reason)
 	})
 }
 
 func TestOtherDigestIsTheCoordinatorsOwnObjection(t *testing.T) {
-	runWithObjector(t, func(reply *peerproto.SignReply) { reply.Digest[0]++ }, func(s *scenario) {
+	runWithObjector(t, func(reply *peerproto.MemberReply) { reply.Digest[0]++ }, func(s *scenario) {
 		reason := s.pay(s.newValidPayment(), api.StatusRefused).Reason
 		s.require(reason.Objector == 1, "reason is %+v, expected objector 1", reason)
 	})
@@ -70,7 +70,7 @@ func TestOtherDigestIsTheCoordinatorsOwnObjection(t *testing.T) {
 
 func TestObjectionWithInvalidSignatureIsAnAbstention(t *testing.T) {
 	objectionCount := 0
-	runWithObjector(t, func(reply *peerproto.SignReply) { reply.Signature[0]++; objectionCount++ }, func(s *scenario) {
+	runWithObjector(t, func(reply *peerproto.MemberReply) { reply.Signature[0]++; objectionCount++ }, func(s *scenario) {
 		p := s.newValidPayment()
 		s.putPayment(p, nil)
 		s.waitUntil(setupTimeout, "operator 2 has objected", func() bool { return objectionCount > 0 })
@@ -242,7 +242,7 @@ func TestObjectorObjectsAgainToANewEvaluation(t *testing.T) {
 		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, objection *peerproto.Objection) { latest = *objection })
 		policy.Version++
 		r.appendRequest(r.signRequest(r.credentials.admin, "PUT", r.wallet.getPath()+"/policy", &policy))
-		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+		r.appendEntry(0, appendSeal(nil, *seal))
 		r.require(open.Evaluation.Digest != seal.Digest, "the payment was not evaluated again")
 		r.require(latest.Index == open.Evaluation.Index && latest.Digest == r.committed.ledger.ComputeObjectionDigest(open),
 			"the latest objection is %+v, expected index %d and the objection digest", latest, open.Evaluation.Index)

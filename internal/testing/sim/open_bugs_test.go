@@ -71,7 +71,7 @@ func TestSignerOfBadECDSASharesFailsOnlyOnePayment(t *testing.T) {
 	runScenario(t, 1, func(w *world) {
 		_, followers := w.startBaseCluster(api.ChainBase)
 		followers[0].isDishonest = true
-		followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
+		followers[0].rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 })
 		w.network.impair(followers[2:], w.nodes, impairment{delay: 20 * time.Millisecond}) // The leader prefers the others.
 		var failures []error
 		for i := 0; i < 20 && len(failures) < 2; i++ {

@@ -16,7 +16,7 @@ import (
 func TestNewVoterSendsPlainSharesWithoutARepeatedRequest(t *testing.T) {
 	t.Parallel()
 	for name, delayPayment := range map[string]func(*packet) []*packet{
-		"move before the seal": dropMessages[*peerproto.SignReply], "move after the seal": dropMessages[*peerproto.MaskShare],
+		"move before the seal": dropMessages[*peerproto.SignReply], "move after the seal": dropMessages[*peerproto.MaskShares],
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,23 +42,25 @@ func TestNewVoterSendsPlainSharesWithoutARepeatedRequest(t *testing.T) {
 }
 
 func (r *rogue) obtainsPlainShare(n *node, seal *logformat.Seal) bool {
-	share, isShare := r.ask(n.id.Operator(), &peerproto.OpenRequest{Payment: seal.Payment}).(*peerproto.MaskShare)
-	return isShare && !share.IsFast && share.Payment == seal.Payment
+	share, isShare := r.ask(n.id.Operator(), newOpenRequest(seal.Payment)).(*peerproto.MaskShares)
+	return isShare && !share.IsFast && share.Members[0].Payment == seal.Payment
 }
 
 func TestPlainShareWaitsForClearingOfExactlyItsSeal(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
 		first, second := r.runRound(r.reserveValidPayment()), r.runRound(r.reserveValidPayment())
-		r.appendEntry(0, logformat.AppendSeal(nil, *first))
+		r.appendEntry(0, appendSeal(nil, *first))
 		r.require(r.obtainsPlainShare(follower, first), "no plain share, although heads arrive")
 
 		// No further index can be cleared.
 		for _, n := range r.nodes {
 			n.rewrite = dropMessages[*peerproto.Heads]
 		}
-		r.appendEntry(0, logformat.AppendSeal(nil, *second))
+		r.appendEntry(0, appendSeal(nil, *second))
 		r.require(r.obtainsPlainShare(follower, first), "no plain share for a cleared seal after a later entry")
 		r.require(!r.obtainsPlainShare(follower, second), "a plain share for the seal that follows the cleared index")
+		shares := r.ask(follower.id.Operator(), newOpenRequest(first.Payment, second.Payment)).(*peerproto.MaskShares)
+		r.require(len(shares.Members) == 1, "a request for both seals gave %d shares, expected only that of the cleared one", len(shares.Members))
 
 		follower.stopCleanly()
 		follower.start()

@@ -25,11 +25,12 @@ const stepDuration = 100 * time.Millisecond
 // and holds the secrets of all dishonest operators.
 type rogue struct {
 	*scenario
-	process   *process
-	dishonest cluster.OperatorSet
-	log       disk.Log
-	replica   *replica.Replica
-	committed *reference
+	process    *process
+	dishonest  cluster.OperatorSet
+	log        disk.Log
+	replica    *replica.Replica
+	committed  *reference
+	roundCount uint64
 	// inbox holds the latest message from each operator, other than statuses, heads and Raft's.
 	inbox map[cluster.Operator]peerproto.Message
 }
@@ -77,7 +78,7 @@ func (r *rogue) HandleMessage(link peers.Link, _ cluster.Shard, message peerprot
 	case *peerproto.ReplicaMessage:
 		mustSucceed(r.replica.Step(r.process.GetMonotonicTime(), link.Peer, message.Data))
 		r.advance()
-	case *peerproto.Commitments, *peerproto.SignReply, *peerproto.MaskShare:
+	case *peerproto.Commitments, *peerproto.SignReply, *peerproto.MaskShares:
 		r.inbox[link.Peer.Operator()] = message
 	}
 }
@@ -144,11 +145,15 @@ func (r *rogue) prepareRound() *rogueRound {
 }
 
 // requestShares returns the approving replies of the round's honest signers.
-func (r *rogue) requestShares(round *rogueRound, id logformat.PaymentID, index uint64) (approvals []*peerproto.SignReply) {
+func (r *rogue) requestShares(round *rogueRound, id logformat.PaymentID, index uint64) (approvals []peerproto.MemberReply) {
+	r.roundCount++
 	parameters := slices.Concat(round.commitments[0][:], round.commitments[1][:], round.commitments[2][:])
 	for operator := range (round.signers &^ r.dishonest).All() {
-		request := &peerproto.SignRequest{Payment: id, Index: index, Signers: round.signers, NonceID: round.nonceIDs[round.signers.Rank(operator)], Parameters: parameters}
-		if reply := r.ask(operator, request).(*peerproto.SignReply); reply.Verdict == peerproto.VerdictApprove {
+		request := &peerproto.SignRequest{
+			Index: index, Round: r.roundCount, Signers: round.signers, Members: []peerproto.RoundMember{{Payment: id}},
+			NonceIDs: []uint64{round.nonceIDs[round.signers.Rank(operator)]}, Parameters: parameters,
+		}
+		if reply := r.ask(operator, request).(*peerproto.SignReply).Members[0]; reply.Verdict == peerproto.VerdictApprove {
 			approvals = append(approvals, reply)
 		}
 	}
@@ -188,8 +193,8 @@ func (r *rogue) canOpen(seal *logformat.Seal) bool {
 	for operator := range cluster.AllOperators.All() {
 		if r.dishonest.Contains(operator) {
 			shares[operator-1] = r.credentials.secrets[operator-1].Seeds.DeriveShare(group.Ed25519, seal.Digest, seal.R)
-		} else if share, isShare := r.ask(operator, &peerproto.OpenRequest{Payment: seal.Payment}).(*peerproto.MaskShare); isShare {
-			shares[operator-1] = share.Share
+		} else if share, isShare := r.ask(operator, newOpenRequest(seal.Payment)).(*peerproto.MaskShares); isShare {
+			shares[operator-1] = share.Members[0].Share
 		}
 	}
 	evaluation := r.committed.evaluations[seal.Digest]
@@ -217,6 +222,6 @@ func (r *rogue) canSign(request *logformat.Request) bool {
 	if seal == nil {
 		return false
 	}
-	r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+	r.appendEntry(0, appendSeal(nil, *seal))
 	return r.canOpen(seal)
 }

@@ -32,7 +32,7 @@ func TestOverloadedAnswerWaitsForNoSealedPayment(t *testing.T) {
 		for copyCount := 1; !isOverloaded(); copyCount++ {
 			s.require(copyCount < 10, "%d copies of the edit were accepted", copyCount)
 		}
-		release := holdMessages[*peerproto.MaskShare](s)
+		release := holdMessages[*peerproto.MaskShares](s)
 		s.putPayment(s.newValidPayment(), nil)
 		s.waitUntil(time.Second, "the payment is sealed", func() bool { return s.coverage["held message"] > 0 })
 		s.require(isOverloaded(), "the answer waits for the sealed payment")

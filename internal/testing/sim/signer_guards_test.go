@@ -35,13 +35,13 @@ func (r *rogue) obtainsShare(signer *node, id logformat.PaymentID, index uint64)
 		round = r.prepareRound()
 	}
 	r.requestShares(round, id, index)
-	return r.inbox[operator].(*peerproto.SignReply).Verdict == peerproto.VerdictApprove
+	return r.inbox[operator].(*peerproto.SignReply).Members[0].Verdict == peerproto.VerdictApprove
 }
 
 // obtainsUnaskedShare appends seal, and reports whether n then sends a mask share of its own accord.
 func (r *rogue) obtainsUnaskedShare(n *node, seal *logformat.Seal) (hasShare bool) {
-	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.MaskShare) { hasShare = true })
-	r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+	n.rewrite = rewriteMessages(func(cluster.NodeID, cluster.Shard, *peerproto.MaskShares) { hasShare = true })
+	r.appendEntry(0, appendSeal(nil, *seal))
 	return hasShare
 }
 
@@ -87,7 +87,7 @@ func TestSignerApprovesOnlyItsOwnReservation(t *testing.T) {
 		r.require(r.obtainsShare(follower, open.ID, index), "no share for a valid reservation")
 		r.require(!r.obtainsShare(follower, open.ID+1, index), "a share for an unknown payment")
 		r.require(!r.obtainsShare(follower, open.ID, index-1), "a share for an index that is not the evaluation's")
-		r.appendEntry(0, logformat.AppendSeal(nil, *r.runRound(open)))
+		r.appendEntry(0, appendSeal(nil, *r.runRound(open)))
 		r.require(!r.obtainsShare(follower, open.ID, index), "a share for a sealed payment")
 
 		policy := *r.wallet.policy
@@ -183,7 +183,7 @@ func (r *rogue) requireFollowerStops(follower *node, damage func()) {
 	r.require(r.obtainsUnaskedShare(follower, r.runRound(sealed)), "no mask share for a new seal")
 	requireService := func(expected bool) {
 		hasShare := r.obtainsShare(follower, reserved.ID, reserved.Evaluation.Index)
-		hasMaskShare := r.ask(follower.id.Operator(), &peerproto.OpenRequest{Payment: sealed.ID}) != nil
+		hasMaskShare := r.ask(follower.id.Operator(), newOpenRequest(sealed.ID)) != nil
 		hasReceipt := r.obtainsReceiptSignature(follower, receipt.NewAcknowledgementLeaf(edit.Key, edit.Signature))
 		r.require(hasReceipt == expected, "hasReceipt = %v, expected %v", hasReceipt, expected)
 		isRead := r.canReadReplica(follower)
@@ -213,7 +213,7 @@ func TestSealAppliedDuringCatchUpYieldsNoShare(t *testing.T) {
 	runLoneRogue(t, func(r *rogue, follower *node) {
 		seal := r.runRound(r.reserveValidPayment())
 		follower.kill()
-		r.appendEntry(0, logformat.AppendSeal(nil, *seal))
+		r.appendEntry(0, appendSeal(nil, *seal))
 		// Heads arrive before the log does, so the fork guard no longer withholds shares.
 		r.nodes[0].rewrite = func(sent *packet) []*packet {
 			if sent.to == follower.id {
@@ -222,7 +222,7 @@ func TestSealAppliedDuringCatchUpYieldsNoShare(t *testing.T) {
 			return []*packet{sent}
 		}
 		// The pass in which the replica catches up may send the plain share. Its status is published at the end of that pass.
-		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *peerproto.MaskShare) {
+		follower.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, share *peerproto.MaskShares) {
 			r.require(!share.IsFast, "a fast share for a seal that was applied during the catch-up")
 			r.schedule(0, func() { r.require(follower.getStatus(0).IsCaughtUp, "a mask share before the replica had caught up") })
 		})
@@ -231,7 +231,7 @@ func TestSealAppliedDuringCatchUpYieldsNoShare(t *testing.T) {
 		r.nodes[0].rewrite = nil
 		r.waitUntil(recoveryTimeout, "the follower has caught up", func() bool { return follower.getStatus(0).IsCaughtUp })
 		r.runFor(time.Second)
-		r.require(r.ask(follower.id.Operator(), &peerproto.OpenRequest{Payment: seal.Payment}) != nil, "no mask share on request afterwards")
+		r.require(r.ask(follower.id.Operator(), newOpenRequest(seal.Payment)) != nil, "no mask share on request afterwards")
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 // failPaymentWithBadShare makes followers[0] send wrong shares, and delays followers[2:] so that the leader chooses it.
 func (w *world) failPaymentWithBadShare(followers []*node, delay time.Duration) {
 	followers[0].isDishonest = true
-	followers[0].rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) { reply.Masked[16] ^= 1 })
+	followers[0].rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 })
 	w.network.impair(followers[2:], w.nodes, impairment{delay: delay})
 	w.runFor(time.Second)
 	if w.checkPaymentIsSigned(w.wallets[0]) == nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/testing/history"
 )
@@ -17,13 +16,7 @@ func (s *scenario) checkBadSignerIsAvoided(editShare func(*peerproto.MaskShare))
 	const paymentCount = 10
 	wallet, dishonest := s.addWallet(2*paymentCount*paymentAmount), s.nodes[1]
 	dishonest.isDishonest = true
-	dishonest.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
-		if reply, isReply := message.(*peerproto.SignReply); isReply {
-			corruptScalar(&reply.Masked)
-		} else if share, isShare := message.(*peerproto.MaskShare); isShare {
-			editShare(share)
-		}
-	})
+	dishonest.rewrite = rewriteMembers(func(reply *peerproto.MemberReply) { corruptScalar(&reply.Masked) }, editShare)
 	s.network.impair(s.nodes[3:], s.nodes[:1], impairment{delay: 20 * time.Millisecond})
 	s.nodes[4].kill()
 	s.runFor(time.Second)
@@ -76,17 +69,11 @@ func TestSignerThatStallsOpeningsIsAvoidedAmongFour(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runSeeds(t, limitUnderRace(3), func(w *world) {
 				leader, followers := w.startBaseCluster(test.chain)
-				corruptShares := rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, message peerproto.Message) {
-					if reply, isReply := message.(*peerproto.SignReply); isReply {
-						reply.Masked[16] ^= 1
-					} else if share, isShare := message.(*peerproto.MaskShare); isShare {
-						share.Share[8] ^= 1
-					}
-				})
+				corruptShares := rewriteMembers(func(reply *peerproto.MemberReply) { reply.Masked[16] ^= 1 }, func(share *peerproto.MaskShare) { share.Share[8] ^= 1 })
 				followers[0].isDishonest = true
 				followers[0].rewrite = func(sent *packet) []*packet {
 					if test.dropsMaskShares {
-						remaining := dropMessages[*peerproto.MaskShare](sent)
+						remaining := dropMessages[*peerproto.MaskShares](sent)
 						if len(remaining) == 0 {
 							return nil
 						}

@@ -53,7 +53,7 @@ func TestEarlyRoundOfARefusedPaymentYieldsNoShare(t *testing.T) {
 		}
 		replyCount := 0
 		for _, n := range s.nodes {
-			n.rewrite = rewriteMessages(func(_ cluster.NodeID, _ cluster.Shard, reply *peerproto.SignReply) {
+			n.rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) {
 				replyCount++
 				s.require(reply.Verdict == peerproto.VerdictAbstain, "node %v answered with verdict %d, expected an abstention", n.id, reply.Verdict)
 			})

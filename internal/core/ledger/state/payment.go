@@ -41,6 +41,8 @@ type Payment struct {
 	// SealIndex is set with Seal. It is the index of the seal's entry, or a later applied index if the seal was
 	// loaded from the state, which does not store it. So it may differ between replicas.
 	SealIndex uint64
+	// ObserverState belongs to the Ledger's observer, which therefore needs no index of its own.
+	ObserverState any
 
 	Record      record.Payment
 	Transaction []byte

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+	"github.com/cuvane/cuvane/internal/core/scheme"
+)
+
+// block is the unit of signing: up to peerproto.MaxBlockSize payments of one scheme that one entry has evaluated. They
+// share their signers, messages, commands and timers, and nothing secret. A member that a round leaves
+// unsealed takes part in the block's next one. A member that is evaluated again moves to a new block.
+type block struct {
+	scheme scheme.ID
+	// index is the log index of the evaluations.
+	index     uint64
+	createdAt time.Duration
+	members   []*payment
+	// phaseCounts holds the number of members in each phase.
+	phaseCounts [phaseCount]int
+	isChanged   bool
+
+	// roundTimer says when to start another round, and shareTimer when to ask for plain mask shares.
+	roundTimer, shareTimer retryTimer
+	// rounds holds the unfinished rounds, oldest first.
+	rounds []*round
+	// abandonedSigners are those of the latest round if that was abandoned, at abandonedAt.
+	abandonedSigners cluster.OperatorSet
+	abandonedAt      time.Duration
+	// failureCounts holds, up to maxFailureCount, the rounds in which each operator withheld a share.
+	failureCounts [cluster.OperatorCount]uint8
+}
+
+// newBlock returns an empty block whose timers have expired. A payment that joins it sealed thus gets plain shares
+// at once, as its fast ones went to an earlier leader.
+func (c *Coordinator) newBlock(id scheme.ID, index uint64) *block {
+	b := &block{scheme: id, index: index, createdAt: c.now}
+	c.blocks = append(c.blocks, b)
+	c.markChanged(b)
+	return b
+}
+
+func (b *block) addMember(p *payment) {
+	p.block, b.members = b, append(b.members, p)
+	b.phaseCounts[p.phase]++
+}
+
+func (b *block) removeMember(p *payment) {
+	p.block, b.members = nil, slices.DeleteFunc(b.members, func(member *payment) bool { return member == p })
+	b.phaseCounts[p.phase]--
+}
+
+func (b *block) isFinished() bool { return b.phaseCounts[phaseFinal] == len(b.members) }
+
+func (c *Coordinator) markChanged(b *block) {
+	if !b.isChanged {
+		b.isChanged, c.changed = true, append(c.changed, b)
+	}
+}
+
+// listPayments returns the payments that are in one of phases.
+func (c *Coordinator) listPayments(phases ...phase) iter.Seq[*payment] {
+	return func(yield func(*payment) bool) {
+		isStopping := func(p *payment) bool { return slices.Contains(phases, p.phase) && !yield(p) }
+		if slices.ContainsFunc(c.unassigned, isStopping) {
+			return
+		}
+		for _, b := range c.blocks {
+			hasAny := slices.ContainsFunc(phases, func(selected phase) bool { return b.phaseCounts[selected] > 0 })
+			if hasAny && slices.ContainsFunc(b.members, isStopping) {
+				return
+			}
+		}
+	}
+}
+
+// assignPayments puts each unassigned payment into the block of its early round, or else into one without a round.
+func (c *Coordinator) assignPayments() {
+	for _, p := range c.unassigned {
+		c.abortIfObjected(p)
+	}
+	c.adoptEarlyRounds()
+	var latest [scheme.Count]*block
+	for _, p := range c.unassigned {
+		if p.block != nil || p.phase == phaseFinal {
+			continue
+		}
+		id := p.getScheme()
+		if b := latest[id]; b == nil || b.index != p.evaluation.Index || len(b.members) == peerproto.MaxBlockSize {
+			latest[id] = c.newBlock(id, p.evaluation.Index)
+		}
+		latest[id].addMember(p)
+	}
+	c.unassigned = slices.Delete(c.unassigned, 0, len(c.unassigned))
+}
+
+// advanceBlock takes the next steps for a block that has changed or timed out.
+func (c *Coordinator) advanceBlock(b *block) error {
+	if b.phaseCounts[phaseSigning] == 0 {
+		c.stopSigning(b)
+	} else if c.now >= b.roundTimer.deadline {
+		if err := c.startRound(b); err != nil {
+			return err
+		}
+	}
+	return c.advanceOpening(b)
+}
