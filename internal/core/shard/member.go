@@ -280,6 +280,7 @@ func (m *member) advance() (hasMore bool, err error) {
 		// After a fork, these lines show who led each side and who voted for it.
 		m.logger.Info("new leader", "term", m.status.Term, "leader", m.status.Leader, "vote", m.replica.GetVote(), "voters", m.status.Voters)
 		m.requestedPayment, m.nextObjectionRetry = 0, 0
+		clear(m.earlyShares[:])
 	}
 	hasMore = m.advanceReleaser() || hasMore
 	if m.status.IsTrusted() && m.status.Leader != 0 && (isNewLeader || !wasTrusted) {
@@ -299,6 +300,7 @@ func (m *member) advance() (hasMore bool, err error) {
 			Ledger: m.ledger, Pacer: &m.set.resharingPacer, ProposeCommands: m.coordinator.ProposeCommands,
 			GetResponsiveOperators: func() cluster.OperatorSet { return m.getResponsiveHolders().With(m.set.config.Self.Operator()) },
 		})
+		m.deliverEarlyShares()
 		m.coordinatorTerm, m.requestCount, m.nextLoad = m.status.Term, 0, m.now+loadInterval
 		m.status.Load = m.set.Peers.GetView().GetShard(m.shard.id).Load // until this term has measured its own
 		m.logger.Debug("leading", "term", m.status.Term)

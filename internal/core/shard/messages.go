@@ -22,6 +22,8 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 		m.broadcastNewObjections()
 	case *peerproto.OpenRequest:
 		m.handleOpenRequest(link.Peer, message)
+	case *peerproto.MaskShares:
+		m.handleMaskShares(link.Peer.Operator(), message)
 	case *peerproto.Heads:
 		m.releaser.HandleHeads(link.Peer, message)
 	case *peerproto.ReceiptRequest:
@@ -43,8 +45,6 @@ func (m *member) handleMessage(link peers.Link, message peerproto.Message) {
 	switch message := message.(type) {
 	case *peerproto.SignReply:
 		m.coordinator.HandleSignReply(link.Peer, message)
-	case *peerproto.MaskShares:
-		m.coordinator.HandleMaskShares(link.Peer.Operator(), message)
 	case *peerproto.KeyProposal:
 		m.coordinator.HandleKeyProposal(link.Peer.Operator(), message.KeyMessage)
 	}
