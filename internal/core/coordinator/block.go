@@ -102,9 +102,7 @@ func (c *Coordinator) advanceBlock(b *block) error {
 	if b.phaseCounts[phaseSigning] == 0 {
 		c.stopSigning(b)
 	} else if c.now >= b.roundTimer.deadline {
-		if err := c.startRound(b); err != nil {
-			return err
-		}
+		c.startRound(b)
 	}
 	return c.advanceOpening(b)
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"slices"
 
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
@@ -24,34 +23,23 @@ type earlyRounds struct {
 	reserved signer.Reservations
 }
 
-// startEarlyRounds starts the rounds for requests, which the entry at index holds in that order.
+// startEarlyRounds starts the rounds for requests, which the entry at index holds in that order. It overwrites requests.
 func (c *Coordinator) startEarlyRounds(index uint64, requests []*logformat.Request) {
-	var byScheme [scheme.Count][]*logformat.Request
-	for i, request := range requests {
-		id := scheme.GetByChain(request.Intent.Payee.Chain)
-		byScheme[id] = append(slices.Grow(byScheme[id], len(requests)-i), request)
-	}
-	for id, selected := range byScheme {
-		for members := range slices.Chunk(selected, peerproto.MaxBlockSize) {
-			if len(c.early.pending) < maxEarlyRounds {
-				c.startEarlyRound(scheme.ID(id), index, members)
+	for len(requests) > 0 && len(c.early.pending) < maxEarlyRounds {
+		chain, draft, available := requests[0].Intent.Payee.Chain, newRoundDraft(index, len(requests)), c.getAvailableSigners()
+		requests = slices.DeleteFunc(requests, func(request *logformat.Request) bool {
+			if len(draft.request.Members) == peerproto.MaxBlockSize || request.Intent.Payee.Chain != chain {
+				return false
 			}
+			keys, holders := c.config.Ledger.PredictKeys(request, available)
+			return draft.tryAddMember(peerproto.RoundMember{Tag: peerproto.GetRequestTag(request)}, request, keys, holders)
+		})
+		early := &round{members: make([]*payment, len(draft.request.Members))}
+		if signers, isReady := c.prepareRound(&signerCriteria{scheme: scheme.GetByChain(chain), confirmed: draft.holders}, early); isReady {
+			c.sendRound(early, signers, draft.request)
+			c.early.pending = append(c.early.pending, early)
 		}
 	}
-}
-
-func (c *Coordinator) startEarlyRound(id scheme.ID, index uint64, requests []*logformat.Request) {
-	early := &round{members: make([]*payment, len(requests))}
-	signers, isReady := c.prepareRound(&signerCriteria{scheme: id, confirmed: cluster.AllOperators}, early)
-	if !isReady {
-		return
-	}
-	members := make([]peerproto.RoundMember, len(requests))
-	for i, request := range requests {
-		members[i].Tag = peerproto.GetRequestTag(request)
-	}
-	c.sendRound(early, peerproto.SignRequest{Index: index, Signers: signers, Members: members, Verified: requests})
-	c.early.pending = append(c.early.pending, early)
 }
 
 // adoptEarlyRounds gives a block to each early round whose entry the ledger has applied.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 )
 
@@ -48,27 +47,32 @@ func (r *round) listLiveMembers() iter.Seq2[int, *payment] {
 	}
 }
 
-// startRound starts a block's first round, or hedges its latest one. It returns only an error of the disk.
-func (c *Coordinator) startRound(b *block) error {
+// startRound starts a block's first round, or hedges its latest one.
+func (c *Coordinator) startRound(b *block) {
 	budget, hedgeCost := &c.service.hedgeBudgets[b.scheme], time.Duration(0)
 	if len(b.rounds) > 0 {
 		latest := b.rounds[len(b.rounds)-1]
 		blamed, areSlow := c.blameSigners(latest)
 		hedgeCost = c.computeHedgeCost(b.scheme, latest, areSlow)
 		if !budget.canAfford(hedgeCost, c.now) {
-			return nil // the deadline has passed, so the next tick tries again
+			return // the deadline has passed, so the next tick tries again
 		}
 		for operator := range blamed.All() {
 			c.recordSignerFailure(latest, operator)
 		}
 	}
-	next := &round{members: slices.DeleteFunc(slices.Clone(b.members), func(p *payment) bool { return p.phase != phaseSigning })}
-	confirmed, err := c.findCommonHolders(next.members)
-	if err != nil {
-		return err
+	next, draft, available := new(round), newRoundDraft(b.index, b.phaseCounts[phaseSigning]), c.getAvailableSigners()
+	for _, p := range b.members {
+		if p.phase != phaseSigning {
+			continue
+		}
+		keys, holders := c.config.Ledger.SelectKeys(p.evaluation.Key, available)
+		if draft.tryAddMember(peerproto.RoundMember{Payment: p.open.ID}, p.verified, keys, holders) {
+			next.members = append(next.members, p)
+		}
 	}
 	criteria := signerCriteria{
-		scheme: b.scheme, confirmed: confirmed, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
+		scheme: b.scheme, confirmed: draft.holders, failureCounts: b.failureCounts, evaluationAge: c.now - b.createdAt, evaluationIndex: b.index,
 	}
 	signers, isReady := c.prepareRound(&criteria, next)
 	// The first retry is not limited, because an early round often fails only for being early.
@@ -77,35 +81,14 @@ func (c *Coordinator) startRound(b *block) error {
 		if b.scheme.IsInteractive() {
 			b.roundTimer.deadline = c.now + signerPollInterval
 		}
-		return nil
+		return
 	}
 	if isRepeated && !budget.hasFinishedSince(signers, b.abandonedAt) {
-		next.members = next.members[:1] // A probe uses the stock of one payment.
+		next.members, draft.request.Members = next.members[:1], draft.request.Members[:1] // A probe uses the stock of one payment.
 	}
 	budget.spend(hedgeCost, c.now)
 	c.addRound(b, next)
-	members, verified := make([]peerproto.RoundMember, len(next.members)), make([]*logformat.Request, len(next.members))
-	for i, p := range next.members {
-		members[i].Payment, verified[i] = p.open.ID, p.verified
-	}
-	c.sendRound(next, peerproto.SignRequest{Index: b.index, Signers: signers, Members: members, Verified: verified})
-	return nil
-}
-
-// findCommonHolders returns the operators that have verified their key shares of all members. It skips a member
-// that would leave fewer than three, which then needs a later round.
-func (c *Coordinator) findCommonHolders(members []*payment) (cluster.OperatorSet, error) {
-	common := cluster.AllOperators
-	for _, p := range members {
-		keys, err := c.config.Ledger.GetKeySummary(p.evaluation.Key.Batch)
-		if err != nil {
-			return 0, err
-		}
-		if (common & keys.Confirmed).Len() >= cluster.Threshold {
-			common &= keys.Confirmed
-		}
-	}
-	return common, nil
+	c.sendRound(next, signers, draft.request)
 }
 
 // addRound makes next the block's latest round, and starts its timeout.
@@ -123,10 +106,10 @@ func (c *Coordinator) addRound(b *block, next *round) {
 }
 
 // sendRound gives a prepared round the next ID, completes its requests from common, and sends them.
-func (c *Coordinator) sendRound(next *round, common peerproto.SignRequest) {
+func (c *Coordinator) sendRound(next *round, signers cluster.OperatorSet, common peerproto.SignRequest) {
 	c.service.Counters.Rounds.Add(uint64(len(next.members)))
 	c.lastID++
-	c.rounds[c.lastID] = next
+	c.rounds[c.lastID], common.Signers = next, signers
 	for i, node := range next.signers {
 		request := &next.requests[i]
 		common.Round, common.NonceIDs, common.Parameters = c.lastID, request.NonceIDs, request.Parameters

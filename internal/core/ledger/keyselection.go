@@ -57,6 +57,16 @@ func (l *Ledger) SelectKeys(origin state.KeyRef, available cluster.OperatorSet) 
 	return best, bestHolders
 }
 
+// PredictKeys is SelectKeys for a payment request that has not been applied yet.
+func (l *Ledger) PredictKeys(request *logformat.Request, available cluster.OperatorSet) (logformat.SigningKeys, cluster.OperatorSet) {
+	if l.store.Manifest.Epoch > 0 { // Before that, every wallet has only the batch that generated its key.
+		if w := l.store.LoadWallet(l.store.LoadBusiness(request.Business), request.Wallet); w != nil {
+			return l.SelectKeys(w.Key, available)
+		}
+	}
+	return logformat.SigningKeys{}, cluster.AllOperators
+}
+
 func getNameInSeal(batch *KeyBatch) logformat.KeyBatchID {
 	if batch.IsGeneration() {
 		return 0

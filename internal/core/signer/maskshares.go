@@ -37,9 +37,13 @@ func (s *ShardSigner) PreparePlainShares(recipient cluster.NodeID, payments []*l
 		if payment.Phase != record.PhaseSealed {
 			continue
 		}
-		if seeds := s.findSeeds(payment.Seal.Keys.Seeds); seeds != nil {
-			seals = append(seals, appliedSeal{payment.Seal, seeds, scheme.GetByChain(payment.Evaluation.Chain)})
+		seal := appliedSeal{Seal: payment.Seal, scheme: scheme.GetByChain(payment.Evaluation.Chain)}
+		if last := len(seals) - 1; last >= 0 && seals[last].Keys.Seeds == seal.Keys.Seeds {
+			seal.seeds = seals[last].seeds
+		} else if seal.seeds = s.signer.Keyring.FindSeeds(s.ledger, seal.Keys.Seeds); seal.seeds == nil {
+			continue
 		}
+		seals = append(seals, seal)
 	}
 	if len(seals) == 0 {
 		return nil

@@ -11,7 +11,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
-	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
 const (
@@ -93,18 +92,10 @@ func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
 	return err
 }
 
-// findSeeds returns this operator's seeds of the given name, or nil if it has none.
-func (s *ShardSigner) findSeeds(name logformat.MaskSeeds) *mask.Seeds {
-	if name != (logformat.MaskSeeds{}) {
-		return nil
-	}
-	return s.signer.config.Secrets.Seeds
-}
-
 // decideRound passes to the Signer only the members for which this replica holds a reservation (I1).
 func (s *ShardSigner) decideRound(round *Round) error {
 	request, wallTime := round.Request, s.signer.config.Clock.GetWallTime()
-	round.seeds, round.approved = s.findSeeds(request.Seeds), make([]approvedMember, 0, len(request.Members))
+	round.approved = make([]approvedMember, 0, len(request.Members))
 	tagged := s.reserved.MatchTags(request)
 	for position, member := range request.Members {
 		payment := tagged[position]
@@ -120,7 +111,10 @@ func (s *ShardSigner) decideRound(round *Round) error {
 			return err
 		}
 	}
-	if len(round.approved) == 0 || round.seeds == nil || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
+	if len(round.approved) > 0 { // Only then has the ledger allowed the seeds' name.
+		round.seeds = s.signer.Keyring.FindSeeds(s.ledger, request.Seeds)
+	}
+	if round.seeds == nil || !s.signer.Rounds.Push(round.Link.Peer.Operator(), round) {
 		s.signer.sendReply(round)
 	}
 	return nil

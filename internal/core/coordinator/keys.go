@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/core/peerproto"
+)
+
+// roundDraft collects members that one round can sign: those with equal seeds, whose keys three operators all hold.
+// The members of a block differ in that only during a resharing, or while operators lack shares.
+type roundDraft struct {
+	request peerproto.SignRequest
+	holders cluster.OperatorSet
+}
+
+func newRoundDraft(index uint64, capacity int) roundDraft {
+	capacity = min(capacity, peerproto.MaxBlockSize)
+	return roundDraft{holders: cluster.AllOperators, request: peerproto.SignRequest{
+		Index: index, Members: make([]peerproto.RoundMember, 0, capacity), Verified: make([]*logformat.Request, 0, capacity),
+	}}
+}
+
+// tryAddMember reports whether the round takes member, whose keys holders have.
+func (d *roundDraft) tryAddMember(member peerproto.RoundMember, verified *logformat.Request, keys logformat.SigningKeys, holders cluster.OperatorSet) bool {
+	r := &d.request
+	//guard:reject K4 TestRoundTakesOnlyMembersWithItsSeedsAndThreeCommonHolders
+	isUnfit := keys.Seeds != r.Seeds || (d.holders&holders).Len() < cluster.Threshold || len(r.Members) == peerproto.MaxBlockSize
+	if len(r.Members) > 0 && isUnfit {
+		return false
+	}
+	member.KeyBatch, r.Seeds, d.holders = keys.KeyBatch, keys.Seeds, d.holders&holders
+	r.Members, r.Verified = append(r.Members, member), append(r.Verified, verified)
+	return true
+}
+
+// getAvailableSigners returns the operators that are connected, caught up, responsive and not banned.
+func (c *Coordinator) getAvailableSigners() (available cluster.OperatorSet) {
+	for operator := range (cluster.AllOperators &^ c.service.config.Bans.Get()).All() {
+		if rank := c.getRanking().ranks[operator-1]; rank != 0 && rank&penaltySilent == 0 {
+			available = available.With(operator)
+		}
+	}
+	return available
+}
