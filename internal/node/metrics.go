@@ -139,9 +139,9 @@ func (c collector) collectRequests(s sink, status *api.NodeStatus) {
 	s.addGauge("cuvane_payments_waiting", "Payments that wait for admission.", float64(metrics.PaymentsWaiting))
 	s.addFlag("cuvane_overloaded", "Whether the node sheds payments.", metrics.IsOverloaded)
 	s.addCounter("cuvane_signatures_total", "Signatures that the node coordinated.", status.Signatures)
-	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started.", status.Rounds)
-	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow.", status.HedgedRounds)
-	s.addCounter("cuvane_abstentions_total", "Rounds in which a signer abstained.", status.Abstentions)
+	s.addCounter("cuvane_rounds_total", "Signing rounds that the node started, once for each payment in them.", status.Rounds)
+	s.addCounter("cuvane_hedged_rounds_total", "Rounds started because another was slow, once for each payment in them.", status.HedgedRounds)
+	s.addCounter("cuvane_abstentions_total", "Payments from which a signer abstained in a round.", status.Abstentions)
 	if stock := status.BaseStock; stock != nil {
 		s.addGauge("cuvane_base_stock_bytes", "Memory of the stock for Base payments.", float64(stock.Bytes))
 		s.addGauge("cuvane_base_stock_cover_seconds", "How long the stock would last at the recent peak rate.", float64(stock.CoverSeconds))

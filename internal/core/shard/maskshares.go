@@ -85,6 +85,7 @@ func (h host) GetSilentOperators() cluster.OperatorSet {
 // must not be called from the ledger's observer.
 func (m *member) releaseWhenApplied(recipient cluster.Operator, release func()) {
 	//guard:require I8 sim.TestReplicaThatHasNotCaughtUpServesNothing
+	//guard:require I8 sim.TestSealAppliedDuringCatchUpYieldsNoShare group=fast-share
 	if m.status.IsTrusted() {
 		m.releaser.ReleaseApplied(recipient, release)
 	}
@@ -102,7 +103,7 @@ func (m *member) releaseWhenCleared(recipient cluster.Operator, index uint64, re
 // releaseSealedShares sends the leader the mask shares of the entry that has just been applied. Sending
 // them unasked saves half a round trip.
 func (m *member) releaseSealedShares() {
-	//guard:require I8 sim.TestSealAppliedDuringCatchUpYieldsNoShare
+	//guard:require I8 sim.TestSealAppliedDuringCatchUpYieldsNoShare group=fast-share
 	if m.status.IsTrusted() {
 		m.set.signer.RecordDemand(m.sealed, m.status.Voters[:])
 		for payments := range slices.Chunk(m.sealed, peerproto.MaxBlockSize) {

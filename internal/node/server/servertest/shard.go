@@ -144,7 +144,7 @@ func (s *shard) sign(payment *ledger.Payment) {
 	if s.corruptsRecords.Load() {
 		signature[len(seal.R)]++
 	}
-	s.apply(logformat.AppendRecord(logformat.AppendSeal(nil, seal), logformat.NewRecord(&seal, signature)))
+	s.apply(logformat.AppendRecordBlock(logformat.AppendSealBlock(nil, logformat.SealBlock{seal}), logformat.RecordBlock{logformat.NewRecord(&seal, signature)}))
 }
 
 func (s *shard) read(read func(*ledger.Ledger)) {
