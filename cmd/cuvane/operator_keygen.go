@@ -20,6 +20,7 @@ func init() { operatorCommand.AddCommand(newOperatorKeygenCommand()) }
 type operatorKeygenOptions struct {
 	operator                                  uint8
 	name, keyFile, publicFile, passphraseFile string
+	passphraseCommand                         []string
 }
 
 func newOperatorKeygenCommand() *cobra.Command {
@@ -39,12 +40,13 @@ func newOperatorKeygenCommand() *cobra.Command {
 	flags.StringVar(&options.keyFile, "key-file", "operator.key", "the secret key `file` to create")
 	flags.StringVar(&options.publicFile, "public-file", "", "the `file` for the public part (default \"operator-N.json\")")
 	flags.StringVar(&options.passphraseFile, "passphrase-file", "", "encrypt the key file with the passphrase in this `file`")
+	flags.StringArrayVar(&options.passphraseCommand, "passphrase-command", nil, "encrypt it with what this `program` prints; repeat the flag for each argument")
 	requireFlags(command, "operator", "name")
 	return command
 }
 
 func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error {
-	passphrase, err := keyfile.ReadPassphrase(options.passphraseFile)
+	passphrase, err := keyfile.ReadPassphrase(options.passphraseFile, options.passphraseCommand)
 	if err != nil {
 		return err
 	}

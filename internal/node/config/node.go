@@ -40,7 +40,9 @@ type Node struct {
 	ManifestFile   string `toml:"manifest_file"`
 	KeyFile        string `toml:"key_file"`
 	PassphraseFile string `toml:"passphrase_file,omitempty"`
-	DataDir        string `toml:"data_dir"`
+	// PassphraseCommand is a program, with its arguments, that prints the passphrase.
+	PassphraseCommand []string `toml:"passphrase_command,omitempty"`
+	DataDir           string   `toml:"data_dir"`
 	// AnchorFile records how far DataDir has been written, so that a restored DataDir is detected.
 	AnchorFile string `toml:"anchor_file"`
 	// ArchiveDir receives the log entries that are older than LogRetention. If it is empty, they stay in DataDir.
@@ -155,9 +157,9 @@ func (n *Node) LoadCredentials() (*cluster.Manifest, *keyfile.Keys, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("manifest_file: %w", err)
 	}
-	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile)
+	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile, n.PassphraseCommand)
 	if err != nil {
-		return nil, nil, fmt.Errorf("passphrase_file: %w", err)
+		return nil, nil, fmt.Errorf("passphrase_file or passphrase_command: %w", err)
 	}
 	keys, err := keyfile.Load(n.KeyFile, passphrase)
 	if err != nil {

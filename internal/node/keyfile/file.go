@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"filippo.io/age"
 	"github.com/google/renameio/v2"
@@ -77,23 +76,6 @@ func Update(path, passphrase string, keys *Keys) error {
 	return writeKeys(target, passphrase, keys, (*renameio.PendingFile).CloseAtomicallyReplace)
 }
 
-// ReadPassphrase returns the content of a passphrase file without its line ending. An empty path
-// gives the empty passphrase.
-func ReadPassphrase(path string) (string, error) {
-	if path == "" {
-		return "", nil
-	}
-	data, err := readSecretFile(path)
-	if err != nil {
-		return "", err
-	}
-	passphrase := strings.TrimRight(string(data), "\r\n")
-	if passphrase == "" {
-		return "", fmt.Errorf("passphrase file %s is empty", path)
-	}
-	return passphrase, nil
-}
-
 func readSecretFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -157,7 +139,7 @@ func decrypt(data []byte, passphrase string) ([]byte, error) {
 	case !isEncrypted:
 		return nil, errors.New("a passphrase is set, but the file is not encrypted")
 	case passphrase == "":
-		return nil, errors.New("the file is encrypted, but no passphrase file is set")
+		return nil, errors.New("the file is encrypted, but no passphrase file or command is set")
 	}
 	identity, err := age.NewScryptIdentity(passphrase)
 	if err != nil {

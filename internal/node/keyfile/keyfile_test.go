@@ -148,13 +148,27 @@ func TestKeysAreRedacted(t *testing.T) {
 	}
 }
 
+func TestPassphraseCommand(t *testing.T) {
+	if actual, err := ReadPassphrase("", []string{"echo", "$HOME; a"}); actual != "$HOME; a" || err != nil {
+		t.Errorf("passphrase = %q, error = %v", actual, err)
+	}
+	for expected, command := range map[string][]string{
+		"exit status 3": {"sh", "-c", "echo partial; exit 3"}, "is empty": {"true"}, "exceeds": {"yes"}, "not found": {"missing-program"},
+	} {
+		_, err := ReadPassphrase("", command)
+		checkError(t, err, expected)
+	}
+	_, err := ReadPassphrase("passphrase", []string{"true"})
+	checkError(t, err, "both")
+}
+
 func TestReadPassphrase(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "passphrase")
 	for content, expected := range map[string]string{" a b \r\n": " a b ", "a": "a", "\n": ""} {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if actual, err := ReadPassphrase(path); actual != expected || (err != nil) != (expected == "") {
+		if actual, err := ReadPassphrase(path, nil); actual != expected || (err != nil) != (expected == "") {
 			t.Errorf("ReadPassphrase of %q = %q, %v", content, actual, err)
 		}
 	}

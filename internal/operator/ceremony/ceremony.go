@@ -46,7 +46,7 @@ func Run(ctx context.Context, options Options) (cluster.ID, error) {
 	if err := checkPreconditions(options, keys); err != nil {
 		return cluster.ID{}, err
 	}
-	passphrase, err := keyfile.ReadPassphrase(node.PassphraseFile)
+	passphrase, err := keyfile.ReadPassphrase(node.PassphraseFile, node.PassphraseCommand)
 	if err != nil {
 		return cluster.ID{}, err
 	}
