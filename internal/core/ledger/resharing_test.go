@@ -124,7 +124,9 @@ func (f *epochFixture) signDealing(id logformat.KeyBatchID, dealer cluster.Opera
 	return f.signMessage(batch, dealer, logformat.KeyDealing, must(dkgtest.DealBadShares(random, batch.Batch, dealer, victims, constantTerms...)))
 }
 
-func (f *epochFixture) signComplaint(id logformat.KeyBatchID, victim, dealer cluster.Operator) []byte {
+// signComplaint accuses operator 2.
+func (f *epochFixture) signComplaint(id logformat.KeyBatchID, victim cluster.Operator) []byte {
+	const dealer = 2
 	batch := must(f.GetKeyBatch(id))
 	proof := must(dkg.Complain(batch.Batch, batch.Dealings[batch.FindDealing(dealer)], victim, f.getDecryptionKey(batch, victim)))
 	return f.signMessage(batch, victim, logformat.KeyComplaint, append([]byte{byte(dealer)}, proof...))
@@ -212,7 +214,7 @@ func TestLateComplaintCausesAnotherResharing(t *testing.T) {
 	f.apply(f.signDealing(first, 2, cluster.NewOperatorSet(5)))
 	f.completeBatch(first, 1, 2, 3)
 	f.expectNoEffect(map[string][]byte{"a resharing before the complaint": encodeReshare(firstThree, 1, 1)})
-	complaint := f.signComplaint(first, 5, 2)
+	complaint := f.signComplaint(first, 5)
 	f.apply(complaint)
 	f.expectNoEffect(map[string][]byte{
 		"a second complaint": complaint, "the complainant's acceptance": f.signMessage(f.FindKeySummary(first), 5, logformat.KeyAcceptance, nil),
@@ -251,7 +253,7 @@ func TestFalseAndReplayedAcceptancesHaveNoEffect(t *testing.T) {
 	})
 	f.apply(f.signDealing(id, 2, cluster.NewOperatorSet(1, 3)))
 	f.completeBatch(id, 1)
-	f.apply(f.signComplaint(id, 3, 2))
+	f.apply(f.signComplaint(id, 3))
 	batch, previous := f.FindKeySummary(id), f.current.Predecessor
 	otherDealings, otherRoot := *batch, *batch
 	otherDealings.DealingsHash[0] ^= 1
@@ -261,7 +263,7 @@ func TestFalseAndReplayedAcceptancesHaveNoEffect(t *testing.T) {
 	}
 	f.expectNoEffect(map[string][]byte{
 		"a second acceptance":                  f.signMessage(batch, 1, logformat.KeyAcceptance, nil),
-		"an acceptor's complaint":              f.signComplaint(id, 1, 2),
+		"an acceptor's complaint":              f.signComplaint(id, 1),
 		"a complainant's acceptance":           f.signMessage(batch, 3, logformat.KeyAcceptance, nil),
 		"a complaint without a proof":          f.signMessage(batch, 4, logformat.KeyComplaint, []byte{2}),
 		"an acceptance of other dealings":      f.signMessage(&otherDealings, 4, logformat.KeyAcceptance, nil),
@@ -317,7 +319,7 @@ func TestRemovedSeedBatchStillOpens(t *testing.T) {
 	first := f.startSeeds()
 	f.apply(f.signDealing(first, 2, cluster.NewOperatorSet(5)))
 	expected := f.openShares(f.completeBatch(first, 1, 2, 3, 4), 1)
-	f.apply(f.signComplaint(first, 5, 2))
+	f.apply(f.signComplaint(first, 5))
 	second := f.completeBatch(f.startSeeds(), 1, 3, 4)
 	expectEqual(t, "retained seed batches", f.mirror.epoch.SeedBatches, []logformat.KeyBatchID{first, second})
 	f.sendMessages(second, logformat.KeyAcceptance, 5) // The dealer withholds its acceptance.
@@ -401,7 +403,7 @@ func TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch(t *testing.T) {
 	f.startEpoch("rrrrr")
 	seeds := f.startSeeds()
 	f.apply(f.signDealing(seeds, 2, cluster.NewOperatorSet(5)))
-	f.apply(f.signComplaint(f.completeBatch(seeds, 1, 2, 3), 5, 2))
+	f.apply(f.signComplaint(f.completeBatch(seeds, 1, 2, 3), 5))
 	laterSeeds := f.completeBatch(f.startSeeds(), 1, 2)
 	id, other := f.completeBatch(f.startResharing(1, 1), 1, 2), f.completeBatch(f.startResharing(2, 2), 1, 2, 3)
 	expectSeal("unaccepted-keys", nameKeys(1, seeds, id), false)
