@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -37,6 +38,8 @@ type Coordinator struct {
 	config  Config
 	now     time.Duration
 	status  replica.Status
+	// epoch is the key epoch in force at the latest Process.
+	epoch api.KeyEpoch
 
 	stampClock stampClock
 	proposer   proposer
@@ -84,7 +87,7 @@ type Coordinator struct {
 func (s *Service) Start(now time.Duration, config Config) *Coordinator {
 	c := &Coordinator{
 		service: s, config: config, now: now, gates: newGates(), dealers: make(map[logformat.KeyBatchID]*dealerCount),
-		rounds: make(map[uint64]*round),
+		rounds: make(map[uint64]*round), epoch: config.Ledger.GetManifest().Epoch,
 		// Round IDs start at a random number, so that a late reply to a round of an earlier term matches no
 		// round of this term.
 		lastID: uint64(config.Random.Uint32()),
@@ -128,6 +131,7 @@ func (c *Coordinator) Tick() {
 // only an error of the disk.
 func (c *Coordinator) Process() error {
 	c.status, c.ranking.isCurrent = c.config.Replica.GetStatus(), false
+	c.followKeyEpoch()
 	c.assignPayments()
 	c.releaseBarriers()
 	if c.updateStampClock(); c.stampClock.drainDeadline == 0 {

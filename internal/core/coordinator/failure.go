@@ -60,7 +60,7 @@ func (c *Coordinator) prepareDiagnosis(p *payment) (*diagnosis, error) {
 func (c *Coordinator) addSignedShare(p *payment, from cluster.Operator, signature [64]byte) {
 	signed, share := &p.stall.signedShares, p.plainShares.shares[from-1]
 	//guard:reject I7 sim.TestInvalidSignatureOnAMaskShareDoesNotBlockAFailure only=VerifyMaskShare
-	if signed.Holders.Contains(from) || !logformat.VerifyMaskShare(c.service.config.Manifest, from, p.open.Seal, share, signature) {
+	if signed.Holders.Contains(from) || !logformat.VerifyMaskShare(c.config.Ledger.GetManifest(), from, p.open.Seal, share, signature) {
 		return
 	}
 	signed.Holders, signed.Shares[from-1], signed.Signatures[from-1] = signed.Holders.With(from), share, signature
@@ -138,13 +138,17 @@ func (c *Coordinator) proposeFailure(member *openingMember) bool {
 		if !mask.AreConsistent(p.getScheme().GetGroup(), failure.Holders, &failure.Shares) {
 			continue
 		}
-		c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard, fmt.Sprintf(
-			"the seal of the payment evaluated at log index %d, with signers %v, does not open to a valid signature", p.evaluation.Index, member.seal.Signers.ListNumbers()))
-		c.setPhase(p, phaseRecording)
-		c.ProposeCommands(logformat.AppendFailure(nil, failure))
+		c.appendFailure(p, failure)
 		return true
 	}
 	return false
+}
+
+func (c *Coordinator) appendFailure(p *payment, failure *logformat.Failure) {
+	c.service.config.Alarms.Raise(alarm.PaymentFailed, c.config.Shard, fmt.Sprintf(
+		"the seal of the payment evaluated at log index %d, with signers %v, does not open to a valid signature", p.evaluation.Index, p.open.Seal.Signers.ListNumbers()))
+	c.setPhase(p, phaseRecording)
+	c.ProposeCommands(logformat.AppendFailure(nil, failure))
 }
 
 // recordSuspects lowers the rank of the signers that may have spoiled the seal of member. It believes the seal's list

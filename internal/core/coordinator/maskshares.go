@@ -55,7 +55,7 @@ func (c *Coordinator) requestMissingShares(b *block) {
 	for _, p := range b.members {
 		requests, answered := &unsigned, cluster.OperatorSet(0)
 		switch {
-		case p.phase != phaseSealed:
+		case p.phase != phaseSealed || c.failIfUnopenable(p):
 			continue
 		case p.stall != nil:
 			requests, answered = &signed, p.stall.signedShares.Holders

@@ -25,10 +25,14 @@ func (c *Coordinator) abortIfObjected(p *payment) {
 // proposeOwnAbort aborts p in this operator's name. It is for a disagreement of a signer that has signed nothing
 // about the current digest.
 func (c *Coordinator) proposeOwnAbort(p *payment, message string) {
-	config, digest := &c.service.config, p.evaluation.Digest
+	config, digest, manifest := &c.service.config, p.evaluation.Digest, c.config.Ledger.GetManifest()
+	file := config.KeyFiles.FindKeyFile(manifest)
+	if file == nil { // This operator has just left the shard.
+		return
+	}
 	c.proposeAbort(p, logformat.Abort{
 		Payment: p.open.ID, Digest: digest, Objector: config.Self.Operator(), Message: message,
-		Signature: logformat.SignObjection(config.Identity, digest, message),
+		Signature: logformat.SignObjection(manifest, file.Identity, digest, message),
 	})
 }
 

@@ -70,7 +70,7 @@ func (c *Coordinator) acceptMemberReply(r *round, p *payment, from cluster.Opera
 	case reply.Verdict == peerproto.VerdictObject:
 		abort := logformat.Abort{Payment: p.open.ID, Digest: reply.Digest, Objector: from, Message: reply.Objection, Signature: *reply.Signature}
 		//guard:require I1 sim.TestObjectionWithInvalidSignatureIsAnAbstention
-		if abort.IsAuthentic(c.service.config.Manifest) {
+		if abort.IsAuthentic(c.config.Ledger.GetManifest()) {
 			c.proposeAbort(p, abort)
 		} else { // The abort would be a no-op, and the payment would wait for it until its expiry.
 			c.recordAbstention(r, from)

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"crypto/ed25519"
 	"math"
 	"sync/atomic"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
@@ -19,10 +19,9 @@ const maxQueuedOpenings = 1 << 16
 
 // ServiceConfig holds all that a Service uses.
 type ServiceConfig struct {
-	Self     cluster.NodeID
-	Manifest *cluster.Manifest
-	// Identity signs the coordinator's own objections.
-	Identity ed25519.PrivateKey
+	Self cluster.NodeID
+	// KeyFiles sign the coordinator's own objections.
+	KeyFiles *secrets.Store
 	Peers    *peers.Table
 	Network  peers.Network
 	Pool     *Pool

@@ -105,7 +105,7 @@ func (k *Keyring) FindSeeds(state Ledger, name logformat.MaskSeeds) *mask.Seeds 
 		return nil
 	}
 	batch := state.FindKeySummary(name.SeedBatch)
-	if batch == nil || k.findKeyFile(batch) == nil {
+	if batch == nil || batch.Batch.Purpose != dkg.PurposeSeeds || k.findKeyFile(batch) == nil {
 		return nil
 	}
 	seeds, isCached := k.seeds.Peek(getSharingID(batch))

@@ -11,7 +11,7 @@ import (
 func signAbort(seal logformat.Seal, objector cluster.Operator, message string) logformat.Abort {
 	return logformat.Abort{
 		Payment: seal.Payment, Digest: seal.Digest, Objector: objector, Message: message,
-		Signature: logformat.SignObjection(newOperator(objector).private, seal.Digest, message),
+		Signature: logformat.SignObjection(testManifest, newOperator(objector).private, seal.Digest, message),
 	}
 }
 

@@ -68,41 +68,51 @@ func (l *Ledger) applyRecord(record *logformat.Record, isValid bool) {
 }
 
 func (l *Ledger) applyFailure(failure *logformat.Failure) {
-	switch p := l.findSealedPayment(failure.Payment); {
-	case p == nil:
-	case l.isSealProvenBad(p, &failure.SignedMaskShares):
+	p, proof := l.findSealedPayment(failure.Payment), &failure.SignedMaskShares
+	if p == nil {
+		return
+	}
+	//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree
+	if !proof.AreAuthentic(l.store.Manifest, p.Seal) {
+		// An honest leader may have proposed it just before a switch.
+		previous, _ := l.store.Manifests.GetManifest(max(l.store.Manifest.Epoch, 1) - 1)
+		l.hasForgedRecord = l.hasForgedRecord || !proof.AreAuthentic(previous, p.Seal)
+	} else if l.IsSealProvenBad(p, proof) {
 		l.failPayment(p, failure.Faulty)
-	default:
+	} else {
 		l.hasForgedRecord = true
 	}
 }
 
-// isSealProvenBad reports whether four signed mask shares agree on a mask under which the seal of p gives no
-// valid signature. With one dishonest operator, three of them determine the true mask.
-func (l *Ledger) isSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) bool {
-	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.store.LoadKeyBatch(p.Evaluation.Key.Batch)
-	//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree only=AreConsistent
-	if keys == nil || !mask.AreConsistent(id.GetGroup(), proof.Holders, &proof.Shares) {
+// IsSealProvenBad reports whether proof has enough mask shares, and no three of them open the seal of p. Four that agree are
+// enough: with one dishonest operator, three of them determine the true mask. So are those of all operators that remain of a
+// retired epoch, whose key files that seal would otherwise need for ever. The caller verifies the signatures.
+func (l *Ledger) IsSealProvenBad(p *Payment, proof *logformat.SignedMaskShares) bool {
+	epoch := p.Seal.Keys.Seeds.Epoch
+	//guard:require I3 TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators
+	hasAllRemaining := l.IsRetired(epoch) && l.store.Manifests.GetContinuingOperators(epoch)&^proof.Holders == 0
+	//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree
+	if !hasAllRemaining && !mask.AreConsistent(scheme.GetByChain(p.Evaluation.Chain).GetGroup(), proof.Holders, &proof.Shares) {
 		return false
 	}
-	var openers cluster.OperatorSet
-	for holder := range proof.Holders.All() {
-		//guard:reject I3 TestFailureNeedsFourSignedMaskSharesThatAgree
-		if !logformat.VerifyMaskShare(l.store.Manifest, holder, p.Seal, proof.Shares[holder-1], proof.Signatures[holder-1]) {
-			return false
-		}
-		if !openers.IsQuorum() {
-			openers = openers.With(holder)
-		}
-	}
-	opened, err := mask.Open(id.GetGroup(), p.Seal.Masked, openers, &proof.Shares)
-	if err != nil { // The sealed sum is not a canonical scalar.
-		return true
-	}
-	candidate := &OpenedSeal{Evaluation: p.Evaluation, PublicKey: keys.PublicKeys[p.Evaluation.Key.Index], R: p.Seal.R, Opened: opened}
-	AssembleSignatures(id, []*OpenedSeal{candidate})
 	//guard:require I3 sim.TestLeaderCannotMisreportSealedPayment
-	return candidate.Signature == nil
+	return !l.canAnyThreeOpen(p, proof)
+}
+
+func (l *Ledger) canAnyThreeOpen(p *Payment, proof *logformat.SignedMaskShares) bool {
+	id, keys := scheme.GetByChain(p.Evaluation.Chain), l.store.LoadKeyBatch(p.Evaluation.Key.Batch)
+	for openers := range proof.Holders + 1 {
+		if keys == nil || !openers.IsQuorum() || openers&^proof.Holders != 0 {
+			continue
+		}
+		if opened, err := mask.Open(id.GetGroup(), p.Seal.Masked, openers, &proof.Shares); err == nil {
+			candidate := &OpenedSeal{Evaluation: p.Evaluation, PublicKey: keys.PublicKeys[p.Evaluation.Key.Index], R: p.Seal.R, Opened: opened}
+			if AssembleSignatures(id, []*OpenedSeal{candidate}); candidate.Signature != nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *Ledger) failPayment(p *Payment, faulty cluster.OperatorSet) {

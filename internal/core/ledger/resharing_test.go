@@ -421,3 +421,26 @@ func TestSealNamesARetainedKeyBatchAndSeedBatchOfOneEpoch(t *testing.T) {
 	expectSeal("removed-keys", nameKeys(0, 0, 0), false)
 	expectSeal("next-epochs-seeds", nameKeys(1, f.startEpochWithSeeds("rrrrr"), id), false)
 }
+
+func TestRetiredSealFailsOnlyWithTheSharesOfAllContinuingOperators(t *testing.T) {
+	f := newEpochFixture(t)
+	seal := newSeal(f.reserve("a", 1).Open)
+	f.apply(logformat.AppendSeal(nil, seal))
+	sendFailure := func(holders cluster.OperatorSet, expected string) {
+		t.Helper()
+		failure := &logformat.Failure{Payment: seal.Payment}
+		failure.Holders, failure.Shares[0][0] = holders, 1 // No four shares with the first one agree.
+		for holder := range holders.All() {
+			failure.Signatures[holder-1] = logformat.SignMaskShare(f.current.Manifest, f.current.Identities[holder-1], &seal, failure.Shares[holder-1])
+		}
+		f.apply(logformat.AppendFailure(nil, failure))
+		f.expect(f.getPayment("a"), expected)
+	}
+	f.startEpochWithSeeds("rrrrn")
+	f.apply(logformat.AppendFailure(nil, newFailure(seal, 0)))
+	expectEqual(t, "a failure from before the switch counts as forged", f.HasForgedRecord(), false)
+	sendFailure(0b01111, "signing")
+	f.completeBatch(f.startResharing(1, 1, 2, 2), 1, 2, 3, 4, 5)
+	sendFailure(0b10111, "signing")
+	sendFailure(0b01111, "bad_share")
+}

@@ -33,6 +33,9 @@ func (l *Ledger) GetEpochStatus() EpochStatus {
 	return status
 }
 
+// IsRetired reports whether no new seal can name epoch.
+func (l *Ledger) IsRetired(epoch api.KeyEpoch) bool { return epoch < l.epoch.OldestEpoch }
+
 // countRefreshedOrigin takes a generated batch whose keys have just reached five holders in the epoch in force.
 func (l *Ledger) countRefreshedOrigin(id logformat.KeyBatchID) {
 	//guard:require K6 TestKeyGenerationInFlightAtTheSwitch

@@ -26,8 +26,8 @@ func makeObjectionStatement(digest [32]byte, message string) []byte {
 }
 
 // SignObjection returns an operator's signature on its objection to the evaluation with the given digest.
-func SignObjection(identity ed25519.PrivateKey, digest [32]byte, message string) [64]byte {
-	return [64]byte(ed25519.Sign(identity, makeObjectionStatement(digest, message)))
+func SignObjection(manifest *cluster.Manifest, identity ed25519.PrivateKey, digest [32]byte, message string) [64]byte {
+	return manifest.SignStatement(identity, makeObjectionStatement(digest, message))
 }
 
 // IsAuthentic reports whether a.Objector has signed a.Digest and a.Message.

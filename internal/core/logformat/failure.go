@@ -33,13 +33,23 @@ func makeMaskShareStatement(seal *Seal, share group.Scalar) []byte {
 }
 
 // SignMaskShare returns an operator's signature on its plain mask share of seal.
-func SignMaskShare(identity ed25519.PrivateKey, seal *Seal, share group.Scalar) [64]byte {
-	return [64]byte(ed25519.Sign(identity, makeMaskShareStatement(seal, share)))
+func SignMaskShare(manifest *cluster.Manifest, identity ed25519.PrivateKey, seal *Seal, share group.Scalar) [64]byte {
+	return manifest.SignStatement(identity, makeMaskShareStatement(seal, share))
 }
 
 // VerifyMaskShare reports whether signature is the result of holder's SignMaskShare.
 func VerifyMaskShare(manifest *cluster.Manifest, holder cluster.Operator, seal *Seal, share group.Scalar, signature [64]byte) bool {
 	return manifest.VerifyStatement(holder, makeMaskShareStatement(seal, share), signature)
+}
+
+// AreAuthentic reports whether each holder has signed its share of seal under manifest.
+func (s *SignedMaskShares) AreAuthentic(manifest *cluster.Manifest, seal *Seal) bool {
+	for holder := range s.Holders.All() {
+		if !VerifyMaskShare(manifest, holder, seal, s.Shares[holder-1], s.Signatures[holder-1]) {
+			return false
+		}
+	}
+	return true
 }
 
 // AppendFailure appends the command for failure.

@@ -103,12 +103,12 @@ func NewSet(config Config) *Set {
 	s.Pool = coordinator.NewPool(config.Tuning.NoncePoolSize, config.Clock, s.network)
 	s.background = work.NewTaskQueue(maxQueuedTasks, notify)
 	s.signer = signer.New(signer.Config{
-		Self: config.Self, ClusterID: s.clusterID, Manifest: config.Manifest, Secrets: *config.getKeyFile(), KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
+		Self: config.Self, ClusterID: s.clusterID, NonceKey: config.getKeyFile().Identity, KeyFiles: config.KeyFiles, Rules: config.Rules, Clock: config.Clock,
 		Network: s.network, Random: config.Random, Alarms: s.Alarms, Bans: config.Bans,
 		NoncePoolSize: config.Tuning.NoncePoolSize, MaxStockBytes: config.Tuning.MaxStockBytes, Background: s.background, Notify: notify,
 	})
 	s.Coordinators = coordinator.NewService(coordinator.ServiceConfig{
-		Self: config.Self, Manifest: config.Manifest, Identity: config.getKeyFile().Identity,
+		Self: config.Self, KeyFiles: config.KeyFiles,
 		Peers: s.Peers, Network: s.network, Pool: s.Pool, Bans: config.Bans, Alarms: s.Alarms, Notify: notify,
 		FindAwaitedSigners: s.signer.FindAwaitedSigners,
 	})

@@ -26,7 +26,7 @@ func (c *abstentionCounter) Send(_ cluster.NodeID, _ cluster.Shard, message peer
 func newStalledSigner() (*Signer, *abstentionCounter) {
 	abstentions := new(abstentionCounter)
 	return New(Config{
-		Self: cluster.NewNodeID(1, 1), KeyFiles: secrets.NewStore(1), Secrets: secrets.KeyFile{Identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
+		Self: cluster.NewNodeID(1, 1), KeyFiles: secrets.NewStore(1), NonceKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
 		Network: abstentions, Bans: peers.NewBans(0, nil), Notify: func() {}, Random: rand.Reader,
 	}), abstentions
 }

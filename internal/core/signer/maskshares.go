@@ -18,12 +18,14 @@ type MaskShareBlock struct {
 	recipient cluster.NodeID
 	seals     []appliedSeal
 	// head is the hash after the seals' entry, or nil for plain shares.
-	head            *[32]byte
-	needsSignatures bool
+	head *[32]byte
+	// manifest is the one under which the shares are signed, or nil if they are not.
+	manifest *cluster.Manifest
 }
 
 type appliedSeal struct {
 	*logformat.Seal
+	// seeds is nil if the share is zero, which states that this operator has none.
 	seeds  *mask.Seeds
 	scheme scheme.ID
 }
@@ -40,15 +42,21 @@ func (s *ShardSigner) PreparePlainShares(recipient cluster.NodeID, payments []*l
 		seal := appliedSeal{Seal: payment.Seal, scheme: scheme.GetByChain(payment.Evaluation.Chain)}
 		if last := len(seals) - 1; last >= 0 && seals[last].Keys.Seeds == seal.Keys.Seeds {
 			seal.seeds = seals[last].seeds
-		} else if seal.seeds = s.signer.Keyring.FindSeeds(s.ledger, seal.Keys.Seeds); seal.seeds == nil {
-			continue
+		} else {
+			seal.seeds = s.signer.Keyring.FindSeeds(s.ledger, seal.Keys.Seeds)
 		}
-		seals = append(seals, seal)
+		if seal.seeds != nil || needsSignatures && s.ledger.IsRetired(seal.Keys.Seeds.Epoch) {
+			seals = append(seals, seal)
+		}
 	}
 	if len(seals) == 0 {
 		return nil
 	}
-	return &MaskShareBlock{signer: s.signer, shard: s.shard, recipient: recipient, seals: seals, needsSignatures: needsSignatures}
+	block := &MaskShareBlock{signer: s.signer, shard: s.shard, recipient: recipient, seals: seals}
+	if needsSignatures && s.findKeyFile() != nil {
+		block.manifest = s.ledger.GetManifest()
+	}
+	return block
 }
 
 // PrepareFastShares is PreparePlainShares for fast shares. head is the hash after the entry that has sealed payments.
@@ -70,11 +78,11 @@ func (s *Signer) sendMaskShares(blocks []*MaskShareBlock) {
 			member, id, point := &message.Members[i], seal.scheme.GetGroup(), seal.scheme.GetNoncePoint(seal.R)
 			if member.Payment = seal.Payment; message.IsFast {
 				member.Share = seal.seeds.DeriveFastShare(id, seal.DeriveMaskDigest(), point, block.head)
-			} else {
+			} else if seal.seeds != nil {
 				member.Share = seal.seeds.DeriveShare(id, seal.DeriveMaskDigest(), point)
 			}
-			if block.needsSignatures {
-				member.Signature = new(logformat.SignMaskShare(s.config.Secrets.Identity, seal.Seal, member.Share))
+			if block.manifest != nil {
+				member.Signature = new(logformat.SignMaskShare(block.manifest, s.config.KeyFiles.FindKeyFile(block.manifest).Identity, seal.Seal, member.Share))
 			}
 		}
 		s.config.Network.Send(block.recipient, block.shard, message)

@@ -53,7 +53,7 @@ type nonceStore struct {
 func newNonceStore(config *Config) *nonceStore {
 	return &nonceStore{
 		config:  config,
-		secret:  sha256.Sum256(append([]byte("cuvane-nonce-secret-v1\n"), config.Secrets.Identity.Seed()...)),
+		secret:  sha256.Sum256(append([]byte("cuvane-nonce-secret-v1\n"), config.NonceKey.Seed()...)),
 		windows: make(map[peers.Link]*nonceWindow),
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
-	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
 )
 
@@ -26,8 +25,8 @@ func (l *commitmentLog) Send(_ cluster.NodeID, _ cluster.Shard, message peerprot
 func newTestNonceStore(seed byte) (*nonceStore, *commitmentLog) {
 	log := new(commitmentLog)
 	return newNonceStore(&Config{
-		Secrets: secrets.KeyFile{Identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
-		Network: log, Random: rand.NewChaCha8([32]byte{seed}), NoncePoolSize: 4,
+		NonceKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
+		Network:  log, Random: rand.NewChaCha8([32]byte{seed}), NoncePoolSize: 4,
 	}), log
 }
 

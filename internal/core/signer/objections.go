@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -20,6 +22,8 @@ const maxWaitingObjections = 1 << 10
 type objectionStore struct {
 	// byPayment holds one authentic objection for each payment that has any, until it is sealed or final.
 	byPayment map[logformat.PaymentID]*peerproto.Objection
+	// epoch is the key epoch of the signatures in byPayment.
+	epoch api.KeyEpoch
 	// added holds the objections that TakeNewObjections has not returned yet.
 	added []*peerproto.Objection
 	// waiting is indexed by the sender's operator.
@@ -45,13 +49,13 @@ func (s *ShardSigner) HandleObjection(now time.Duration, from cluster.Operator, 
 }
 
 func (s *ShardSigner) acceptObjection(objection *peerproto.Objection) {
-	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.objections.byPayment[objection.Payment]
+	payment, known := s.ledger.GetOpenPayment(objection.Payment), s.FindObjection(objection.Payment)
 	if payment == nil || payment.Phase != record.PhaseSigning || known != nil {
 		return
 	}
 	config := &s.signer.config
 	//guard:require I1 sim.TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest
-	if s.ledger.ComputeObjectionDigest(payment) == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(config.Manifest) {
+	if s.ledger.ComputeObjectionDigest(payment) == objection.Digest && !config.Bans.Get().Contains(objection.Objector) && objection.IsAuthentic(s.ledger.GetManifest()) {
 		s.objections.add(&peerproto.Objection{Index: payment.Evaluation.Index, Abort: objection.Abort})
 	}
 }
@@ -63,7 +67,7 @@ func (s *ShardSigner) applyRules(payment *ledger.Payment) *peerproto.Objection {
 	if rule == "" {
 		return nil
 	}
-	abort := s.signer.signObjection(payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
+	abort := s.signer.signObjection(s.ledger.GetManifest(), payment.ID, s.ledger.ComputeObjectionDigest(payment), "its local rule "+rule+" denies the payment")
 	objection := &peerproto.Objection{Index: evaluation.Index, Abort: abort}
 	//guard:effect I1 sim.TestObjectionAfterAnAbstentionRefusesPayment
 	s.objections.add(objection)
@@ -103,7 +107,25 @@ func (s *ShardSigner) processWaitingObjections(now time.Duration) {
 
 // FindObjection returns an authentic objection to the current or an earlier evaluation of an unsealed payment, or nil.
 func (s *ShardSigner) FindObjection(id logformat.PaymentID) *peerproto.Objection {
+	s.renewObjections()
 	return s.objections.byPayment[id]
+}
+
+// renewObjections signs all objections again after a switch of the key epoch, which has made their signatures invalid. It signs
+// another operator's in its own name, because that one may have left or be down.
+func (s *ShardSigner) renewObjections() {
+	manifest := s.ledger.GetManifest()
+	if manifest.Epoch == s.objections.epoch || s.findKeyFile() == nil {
+		return
+	}
+	s.objections.epoch = manifest.Epoch
+	for _, stale := range s.ListObjections() {
+		message := stale.Message
+		if stale.Objector != s.signer.config.Self.Operator() {
+			message = fmt.Sprintf("operator %d: %s", stale.Objector, message)
+		}
+		s.objections.add(&peerproto.Objection{Index: stale.Index, Abort: s.signer.signObjection(manifest, stale.Payment, stale.Digest, message)})
+	}
 }
 
 // ListObjections returns all results of FindObjection, in order of payment.

@@ -18,7 +18,9 @@ type Round struct {
 	Shard   cluster.Shard
 	Request *peerproto.SignRequest
 
-	seeds *mask.Seeds
+	// manifest is the one in force in the shard.
+	manifest *cluster.Manifest
+	seeds    *mask.Seeds
 	// approved holds the members that have passed all checks so far, in order.
 	approved []approvedMember
 	// replies is parallel to Request.Members.

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
 	"github.com/cuvane/cuvane/internal/core/scheme"
+	"github.com/cuvane/cuvane/internal/core/secrets"
 )
 
 const (
@@ -71,8 +72,10 @@ func (s *ShardSigner) HandlePayment(payment *ledger.Payment) {
 // Process decides the requests whose evaluations the replica has applied. It abstains from all
 // unless isTrusted, which says that the replica has caught up (I8) and has not diverged (I10).
 func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
+	s.renewObjections()
 	s.processWaitingObjections(now)
 	applied := s.ledger.GetHead().Index
+	isTrusted = isTrusted && s.findKeyFile() != nil
 	s.waiting = slices.DeleteFunc(s.waiting, func(waiting waitingRequest) bool {
 		switch {
 		case err != nil:
@@ -92,10 +95,15 @@ func (s *ShardSigner) Process(now time.Duration, isTrusted bool) (err error) {
 	return err
 }
 
+// findKeyFile returns the key file of the manifest in force, or nil.
+func (s *ShardSigner) findKeyFile() *secrets.KeyFile {
+	return s.signer.config.KeyFiles.FindKeyFile(s.ledger.GetManifest())
+}
+
 // decideRound passes to the Signer only the members for which this replica holds a reservation (I1).
 func (s *ShardSigner) decideRound(round *Round) error {
 	request, wallTime := round.Request, s.signer.config.Clock.GetWallTime()
-	round.approved = make([]approvedMember, 0, len(request.Members))
+	round.manifest, round.approved = s.ledger.GetManifest(), make([]approvedMember, 0, len(request.Members))
 	tagged := s.reserved.MatchTags(request)
 	for position, member := range request.Members {
 		payment := tagged[position]
@@ -125,7 +133,7 @@ func (s *ShardSigner) decideMember(round *Round, position int, payment *ledger.P
 	evaluation := payment.Evaluation
 	//guard:reject I1 sim.TestSignerSendsNoShareAgainstItsDenyRule
 	if objection := s.applyRules(payment); objection != nil {
-		round.replies[position] = s.signer.makeObjectingReply(evaluation, objection.Message)
+		round.replies[position] = s.signer.makeObjectingReply(round.manifest, evaluation, objection.Message)
 		return nil
 	}
 	key, isUsable := s.ledger.LocateKey(evaluation, round.Request.GetKeys(position))

@@ -5,6 +5,7 @@
 package signer
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -40,12 +41,12 @@ type Rules interface {
 type Config struct {
 	Self      cluster.NodeID
 	ClusterID cluster.ID
-	Manifest  *cluster.Manifest
-	Secrets   secrets.KeyFile
-	KeyFiles  *secrets.Store
-	Rules     Rules
-	Clock     peers.Clock
-	Network   peers.Network
+	// NonceKey is any of the operator's identity keys. It protects the nonces from a weak Random.
+	NonceKey ed25519.PrivateKey
+	KeyFiles *secrets.Store
+	Rules    Rules
+	Clock    peers.Clock
+	Network  peers.Network
 	// Random is a cryptographic source that is safe for concurrent use.
 	Random io.Reader
 	Alarms *alarm.List
@@ -166,7 +167,7 @@ func (s *Signer) prepareMember(round *Round, member *approvedMember) bool {
 	if !member.isVerified {
 		s.config.Alarms.Raise(alarm.ForgedRequest, round.Shard,
 			fmt.Sprintf("a payment evaluated at log index %d has an invalid agent signature", member.evaluation.Index))
-		round.replies[member.position] = s.makeObjectingReply(member.evaluation, "the agent's signature is invalid")
+		round.replies[member.position] = s.makeObjectingReply(round.manifest, member.evaluation, "the agent's signature is invalid")
 		return false
 	}
 	var err error
@@ -179,17 +180,18 @@ func (s *Signer) prepareMember(round *Round, member *approvedMember) bool {
 	return err == nil
 }
 
-// signObjection returns this operator's objection. Replicas apply an abort only with its objector's signature.
-func (s *Signer) signObjection(id logformat.PaymentID, digest [32]byte, message string) logformat.Abort {
+// signObjection returns this operator's objection under manifest, whose key file must be loaded. Replicas apply an abort only
+// with its objector's signature.
+func (s *Signer) signObjection(manifest *cluster.Manifest, id logformat.PaymentID, digest [32]byte, message string) logformat.Abort {
 	message = message[:min(len(message), peerproto.MaxObjectionSize)]
 	return logformat.Abort{
 		Payment: id, Digest: digest, Objector: s.config.Self.Operator(), Message: message,
-		Signature: logformat.SignObjection(s.config.Secrets.Identity, digest, message),
+		Signature: logformat.SignObjection(manifest, s.config.KeyFiles.FindKeyFile(manifest).Identity, digest, message),
 	}
 }
 
-func (s *Signer) makeObjectingReply(evaluation *ledger.Evaluation, message string) peerproto.MemberReply {
-	objection := s.signObjection(0, evaluation.Digest, message)
+func (s *Signer) makeObjectingReply(manifest *cluster.Manifest, evaluation *ledger.Evaluation, message string) peerproto.MemberReply {
+	objection := s.signObjection(manifest, 0, evaluation.Digest, message)
 	return peerproto.MemberReply{Verdict: peerproto.VerdictObject, Digest: objection.Digest, Objection: objection.Message, Signature: &objection.Signature}
 }
 

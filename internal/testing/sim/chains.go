@@ -26,7 +26,7 @@ type chainModel interface {
 // shareChecker is a chainModel whose signature shares can be verified one by one.
 type shareChecker interface {
 	// isUnmasked reports whether the share is a valid signature share as it was sent.
-	isUnmasked(share *sentShare, evaluation *ledger.Evaluation, keys *ledger.KeyBatch) bool
+	isUnmasked(share *sentShare, evaluation *ledger.Evaluation, key dkg.SourceKey) bool
 }
 
 var chainModels = map[api.Chain]chainModel{api.ChainSolana: solanaModel{}, api.ChainBase: baseModel{}}
@@ -63,10 +63,10 @@ func (solanaModel) identifyNonce(share *sentShare) string {
 	return string(task.Commitments[task.Signers.Rank(task.Signer)][:])
 }
 
-func (solanaModel) isUnmasked(share *sentShare, evaluation *ledger.Evaluation, keys *ledger.KeyBatch) bool {
+func (solanaModel) isUnmasked(share *sentShare, evaluation *ledger.Evaluation, key dkg.SourceKey) bool {
 	task := describeTask(share)
 	task.PublicKey, task.Message = evaluation.Address.Bytes, evaluation.Payload
-	publicShare := must(dkg.DerivePublicShare(keys.Batch, keys.Dealings, evaluation.Key.Index, share.signer))
+	publicShare := must(dkg.DerivePublicShare(key.Batch, key.Dealings, key.Index, share.signer))
 	err := frost.VerifyShare(task, [32]byte(publicShare))
 	if !errors.Is(err, frost.ErrInvalidShare) {
 		mustSucceed(err)

@@ -15,9 +15,11 @@ import (
 
 // credentials holds the manifest, the operators' secrets and the clients' keys.
 type credentials struct {
-	manifest                         *cluster.Manifest
-	clusterID                        cluster.ID
-	secrets                          [cluster.OperatorCount]secrets.KeyFile
+	manifest  *cluster.Manifest
+	clusterID cluster.ID
+	secrets   [cluster.OperatorCount]secrets.KeyFile
+	// keyFiles holds the files of all key epochs, for the monitor.
+	keyFiles                         [cluster.OperatorCount]*secrets.Store
 	platform, admin, approver, agent actor
 }
 
@@ -54,6 +56,7 @@ func newCredentials(source *rand.ChaCha8, shardCount int) *credentials {
 		}
 		c.manifest.Operators[operator-1] = keys.DerivePublicKeys(fmt.Sprint("Operator ", operator))
 		c.secrets[operator-1] = secrets.KeyFile{Identity: keys.Identity, DecryptionKey: keys.DecryptionKey, Seeds: must(mask.NewSeeds(operator, held))}
+		c.keyFiles[operator-1] = secrets.NewStore(operator, c.secrets[operator-1])
 	}
 	c.clusterID = c.manifest.ComputeClusterID()
 	return c

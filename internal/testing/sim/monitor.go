@@ -13,6 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/crypto/frost"
+	"github.com/cuvane/cuvane/internal/crypto/group"
 )
 
 // monitor checks what honest nodes send and apply. It knows every secret, and sees every message
@@ -199,9 +200,12 @@ func (m *monitor) checkMaskShare(sent sentMaskShare) {
 	if seal == nil {
 		m.world.fail("operator %d released a mask share for payment %d of shard %d, which has no committed seal", sent.operator, sent.Payment, sent.shard)
 	}
+	if sent.Share == (group.Scalar{}) && committed.ledger.IsRetired(seal.Keys.Seeds.Epoch) {
+		return // The operator lacks the seeds.
+	}
 	signingScheme := scheme.GetByChain(committed.evaluations[seal.Digest].Chain)
 	id, point := signingScheme.GetGroup(), signingScheme.GetNoncePoint(seal.R)
-	seeds := m.world.credentials.secrets[sent.operator-1].Seeds
+	seeds := committed.openSeeds(sent.operator, seal.Keys.Seeds.SeedBatch)
 	expected := seeds.DeriveShare(id, seal.DeriveMaskDigest(), point)
 	if sent.isFast {
 		expected = seeds.DeriveFastShare(id, seal.DeriveMaskDigest(), point, new(committed.sealHeads[sent.Payment]))
@@ -232,7 +236,7 @@ func (m *monitor) checkUnsealedRounds() {
 		}
 		m.world.coverage["share of an unsealed round"]++
 		checker, canCheck := chainModels[evaluation.Chain].(shareChecker)
-		if canCheck && checker.isUnmasked(share, evaluation.Evaluation, committed.getKeys(evaluation.Key.Batch)) {
+		if canCheck && checker.isUnmasked(share, evaluation.Evaluation, committed.findKey(evaluation.Key, share.request.Members[share.position].KeyBatch)) {
 			m.world.fail("unmasked share: operator %d's share gives operator %d a signature for payment %q that the log did not choose",
 				share.signer, share.coordinator, evaluation.Request.RequestID)
 		}

@@ -15,7 +15,7 @@ import (
 // signAbort returns an abort that names objector and has the dishonest leader's own signature.
 func (r *rogue) signAbort(id logformat.PaymentID, digest [32]byte, objector cluster.Operator) logformat.Abort {
 	identity := r.credentials.secrets[r.process.id.Operator()-1].Identity
-	return logformat.Abort{Payment: id, Digest: digest, Objector: objector, Signature: logformat.SignObjection(identity, digest, "")}
+	return logformat.Abort{Payment: id, Digest: digest, Objector: objector, Signature: logformat.SignObjection(r.credentials.manifest, identity, digest, "")}
 }
 
 // getCommittedPayment returns p as the committed log has it.
@@ -46,7 +46,7 @@ func runWithObjector(t *testing.T, edit func(*peerproto.MemberReply), script fun
 		s.nodes[1].rewrite = rewriteMemberReplies(func(reply *peerproto.MemberReply) {
 			if reply.Verdict == peerproto.VerdictApprove {
 				reply.Verdict, reply.Objection = peerproto.VerdictObject, "denied"
-				reply.Signature = new(logformat.SignObjection(s.credentials.secrets[1].Identity, reply.Digest, reply.Objection))
+				reply.Signature = new(logformat.SignObjection(s.credentials.manifest, s.credentials.secrets[1].Identity, reply.Digest, reply.Objection))
 				edit(reply)
 			}
 		})
@@ -199,7 +199,7 @@ func TestUnaskedObjectionNeedsAnUnbannedOperatorsSignatureOnTheDigest(t *testing
 				case "other digest":
 					abort.Digest[0]++
 				}
-				abort.Signature = logformat.SignObjection(identity, abort.Digest, "")
+				abort.Signature = logformat.SignObjection(s.credentials.manifest, identity, abort.Digest, "")
 				sender.process.Send(s.nodes[1].id, 0, &peerproto.Objection{Index: open.Evaluation.Index, Abort: abort})
 				s.runFor(stepDuration)
 				release()
@@ -219,7 +219,7 @@ func TestObjectionBindsALaterEvaluation(t *testing.T) {
 		s.waitUntil(time.Second, "a signer has replied", func() bool { return s.coverage["held message"] > 0 })
 		open := s.monitor.references[0].ledger.ListOpenPayments()[0]
 		objection := &peerproto.Objection{Abort: logformat.Abort{Payment: open.ID, Digest: s.monitor.references[0].ledger.ComputeObjectionDigest(open), Objector: 5}}
-		objection.Signature = logformat.SignObjection(s.credentials.secrets[4].Identity, objection.Digest, "")
+		objection.Signature = logformat.SignObjection(s.credentials.manifest, s.credentials.secrets[4].Identity, objection.Digest, "")
 		policy.Version++
 		s.submitTo(leader, s.signRequest(s.credentials.admin, "PUT", s.wallet.getPath()+"/policy", &policy))
 		editIndex := leader.getStatus(0).LastIndex

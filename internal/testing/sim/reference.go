@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -9,6 +11,8 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
+	"github.com/cuvane/cuvane/internal/crypto/dkg"
+	"github.com/cuvane/cuvane/internal/crypto/mask"
 )
 
 // reference is one shard's committed log, and a ledger that applies each entry as soon as any replica
@@ -28,12 +32,19 @@ type reference struct {
 	sealHeads map[logformat.PaymentID][32]byte
 	newSeals  []logformat.PaymentID
 	batches   map[logformat.KeyBatchID]*ledger.KeyBatch
+	// sharings holds each batch with its dealings as it was when it became final, because the ledger removes them.
+	sharings map[logformat.KeyBatchID]*ledger.KeyBatch
+	seeds    [cluster.OperatorCount]map[logformat.KeyBatchID]*mask.Seeds
 }
 
 func newReference(w *world, id cluster.Shard) *reference {
 	r := &reference{
 		world: w, shard: id, state: memorydisk.New().State(), evaluations: map[[32]byte]*trackedEvaluation{},
 		seals: map[logformat.PaymentID]*logformat.Seal{}, sealHeads: map[logformat.PaymentID][32]byte{}, batches: map[logformat.KeyBatchID]*ledger.KeyBatch{},
+	}
+	r.sharings = map[logformat.KeyBatchID]*ledger.KeyBatch{}
+	for i, file := range w.credentials.secrets {
+		r.seeds[i] = map[logformat.KeyBatchID]*mask.Seeds{0: file.Seeds}
 	}
 	r.ledger = must(ledger.Open(ledger.Config{
 		Manifest: w.credentials.manifest, Shard: id, State: r.state, Chains: w.newChains(), Observer: r,
@@ -84,10 +95,33 @@ func (r *reference) getKeys(id logformat.KeyBatchID) *ledger.KeyBatch {
 	return must(r.ledger.GetKeyBatch(id))
 }
 
-// isSettled reports whether no payment is open, and all of operators have confirmed every key batch.
+// findKey returns the sharing that a round names for the wallet key at origin.
+func (r *reference) findKey(origin state.KeyRef, name logformat.KeyBatchID) dkg.SourceKey {
+	batch, index := r.sharings[cmp.Or(name, origin.Batch)], origin.Index
+	for _, member := range batch.Members {
+		if member.Origin == origin.Batch {
+			break
+		}
+		index += member.KeyCount
+	}
+	return dkg.SourceKey{Batch: batch.Batch, Dealings: batch.Dealings, Index: index}
+}
+
+// openSeeds returns operator's seeds of a seed batch, or of its first key file for the ID zero.
+func (r *reference) openSeeds(operator cluster.Operator, id logformat.KeyBatchID) *mask.Seeds {
+	if r.seeds[operator-1][id] == nil {
+		batch := r.sharings[id]
+		file := r.world.credentials.keyFiles[operator-1].FindByEncryptionKey(batch.Batch.Recipients[operator-1])
+		shares := must(dkg.OpenShares(batch.Batch, batch.Dealings, operator, file.DecryptionKey))
+		r.seeds[operator-1][id] = must(mask.NewSeeds(operator, dkg.DeriveSeeds(batch.Batch, operator, shares)))
+	}
+	return r.seeds[operator-1][id]
+}
+
+// isSettled reports whether no payment is open, and all of operators have confirmed every key batch that still takes messages.
 func (r *reference) isSettled(operators cluster.OperatorSet) bool {
 	for _, batch := range r.batches {
-		if operators&^batch.Confirmed != 0 {
+		if operators&^batch.Confirmed != 0 && !batch.IsRemoved && batch.KeyEpoch == r.ledger.GetManifest().Epoch {
 			return false
 		}
 	}
@@ -132,7 +166,9 @@ func (r *reference) HandlePayment(payment *ledger.Payment) {
 
 // HandleKeyBatch implements ledger.Observer.
 func (r *reference) HandleKeyBatch(batch *ledger.KeyBatch) {
-	r.batches[batch.ID] = batch
+	if r.batches[batch.ID] = batch; batch.IsFinal() && r.sharings[batch.ID] == nil {
+		r.sharings[batch.ID] = r.getKeys(batch.ID)
+	}
 	for operator := range cluster.AllOperators.All() {
 		if repair := batch.GetRepair(operator); repair != nil && repair.IsComplete() && batch.Confirmed.Contains(operator) {
 			r.world.coverage["share repaired"]++
